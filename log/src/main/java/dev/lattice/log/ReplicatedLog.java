@@ -1,0 +1,47 @@
+package dev.lattice.log;
+
+import java.util.List;
+import java.util.function.Consumer;
+
+/** One node's view of all shard logs. Every method and callback runs on the node's event loop. */
+public interface ReplicatedLog {
+    /** A node's own view of its disk and replicas. */
+    record Health(boolean diskHealthy, List<Integer> unverifiedShards) {}
+
+    /** Recovers from disk, joins the cluster and starts calling {@code listener}. */
+    void start(OwnershipListener listener);
+
+    /**
+     * Appends {@code payload}, which must not be empty, to a shard that this node serves. It commits unless {@link
+     * OwnershipListener#onServingStopped} comes first, in which case its outcome is unknown.
+     *
+     * @return the entry's index in the shard log
+     */
+    long append(int shard, byte[] payload);
+
+    /** Returns whether a served shard admits new entries. It does not while its backlog is full or during a handover. */
+    boolean canAppend(int shard);
+
+    /** Returns whether this node serves {@code shard} and a quorum answered it within the lease timeout. */
+    boolean hasQuorum(int shard);
+
+    /**
+     * Reports true once a quorum has confirmed this node's epoch after the call, which makes a read of the committed
+     * state linearizable. Reports false if serving stops or the lease timeout passes. Concurrent calls share messages.
+     */
+    void confirmEpoch(int shard, Consumer<Boolean> callback);
+
+    /** Reports that the stored state of {@code shard} is damaged. The replica is discarded and copied from a peer. */
+    void reportCorruption(int shard);
+
+    /** Reports that a gateway cannot reach {@code nodeId}. Gateways repeat the report every 500 ms while it holds. */
+    void reportUnreachableNode(String gatewayId, String nodeId);
+
+    /** Sets how many gateways have a link to this node, against which reports about this node are weighed. */
+    void setConnectedGatewayCount(int gatewayCount);
+
+    Health getHealth();
+
+    /** Hands over every served shard, records a clean shutdown, then calls {@code onStopped}. */
+    void stop(Runnable onStopped);
+}

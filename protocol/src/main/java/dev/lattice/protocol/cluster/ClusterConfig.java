@@ -1,0 +1,24 @@
+package dev.lattice.protocol.cluster;
+
+import java.nio.charset.StandardCharsets;
+import java.util.zip.CRC32C;
+
+/**
+ * The settings that cluster creation fixes. Written after every {@link ShardRecord}, so its presence means that the
+ * cluster exists.
+ *
+ * @param clusterId random and positive; a restore from backup creates a cluster with another one
+ */
+public record ClusterConfig(long clusterId, int shardCount) {
+    /** The only key of {@link MetadataTable#CLUSTER}. */
+    public static final String KEY = "config";
+
+    /** Returns the shard whose hash range holds {@code documentId}. Stored data depends on this function. */
+    public static int getShard(String documentId, int shardCount) {
+        var checksum = new CRC32C();
+        checksum.update(documentId.getBytes(StandardCharsets.UTF_8));
+        // A CRC is linear; the multiplication spreads similar IDs over the high bits.
+        long hash = (checksum.getValue() * 0x9E3779B97F4A7C15L) >>> 32;
+        return (int) ((hash * shardCount) >>> 32);
+    }
+}

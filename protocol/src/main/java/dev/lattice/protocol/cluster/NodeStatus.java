@@ -1,0 +1,26 @@
+package dev.lattice.protocol.cluster;
+
+import java.util.List;
+import java.util.Map;
+
+/**
+ * What a sequencer reports about itself every two seconds, for placement and operators. Never used for safety.
+ *
+ * @param reportedAtMillis the node's wall clock; for display, since liveness is judged by the record's version changing
+ * @param stopping whether the node is handing over its shards to shut down
+ * @param diskHealthy false while its disk is stalled, full or failing
+ * @param servingShards the shards that it owns and serves
+ * @param unverifiedShards the shards of which it holds a replica that does not count toward a quorum
+ * @param shardEditsPerSecond the load of each served shard that has any
+ * @param documentEditsPerSecond the load of its ten busiest documents
+ */
+public record NodeStatus(
+        String nodeId,
+        long incarnation,
+        long reportedAtMillis,
+        boolean stopping,
+        boolean diskHealthy,
+        List<Integer> servingShards,
+        List<Integer> unverifiedShards,
+        Map<Integer, Integer> shardEditsPerSecond,
+        Map<String, Integer> documentEditsPerSecond) {}

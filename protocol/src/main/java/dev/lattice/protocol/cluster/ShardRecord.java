@@ -1,0 +1,12 @@
+package dev.lattice.protocol.cluster;
+
+import java.util.List;
+
+/**
+ * The authority on who may write a shard's log. Changed only by compare-and-set; every change raises {@code epoch}.
+ *
+ * @param epoch the fencing token; 0 from cluster creation until the first claim, so no entry exists at epoch 0
+ * @param owner node ID, or empty if nobody has claimed this epoch
+ * @param nextReplicas empty unless a membership change is in progress
+ */
+public record ShardRecord(int shard, long epoch, String owner, List<String> replicas, List<String> nextReplicas) {}

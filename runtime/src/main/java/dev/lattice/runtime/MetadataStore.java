@@ -1,0 +1,41 @@
+package dev.lattice.runtime;
+
+import dev.lattice.protocol.cluster.MetadataTable;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+
+/**
+ * The coordinators, as a store of versioned records. Every method is called on the caller's event loop, and every
+ * callback runs there exactly once, never before the method returns.
+ */
+public interface MetadataStore {
+    /** The {@code expectedVersion} of a record that must not exist. */
+    int ABSENT = -1;
+
+    /** A record and its version, which is 0 at creation and grows by 1 with each write. Records are never deleted. */
+    record Versioned<T>(T value, int version) {}
+
+    /** The result of a compare-and-set. */
+    enum Outcome {
+        APPLIED,
+        /** The version differed, and this call changed nothing. */
+        CONFLICT,
+        /** The coordinators did not answer in time. The write may have applied, or may still apply. */
+        UNKNOWN
+    }
+
+    /** Reads a whole table linearizably, in key order. The result is empty if the coordinators did not answer in time. */
+    <T> void readTable(MetadataTable<T> table, Consumer<Optional<Map<String, Versioned<T>>>> callback);
+
+    /** Writes {@code value} if the record's version is {@code expectedVersion}. Concurrent calls are pipelined. */
+    <T> void compareAndSet(
+            MetadataTable<T> table, String key, int expectedVersion, T value, Consumer<Outcome> callback);
+
+    /**
+     * Reports every existing record of {@code table}, then changes, for the life of the store. Reports may be late and
+     * may skip versions, but the versions of one key only grow, and the latest one is eventually reported.
+     */
+    <T> void watchTable(MetadataTable<T> table, BiConsumer<String, Versioned<T>> listener);
+}

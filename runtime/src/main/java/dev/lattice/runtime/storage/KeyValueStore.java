@@ -1,0 +1,21 @@
+package dev.lattice.runtime.storage;
+
+/** An ordered store whose blocks are compressed and checksummed. */
+public interface KeyValueStore extends KeyValueReader {
+    /** A view of the store at one moment. */
+    interface Snapshot extends KeyValueReader, AutoCloseable {
+        @Override
+        void close();
+    }
+
+    Snapshot openSnapshot();
+
+    /**
+     * Applies {@code batch} atomically. With {@code sync}, this batch and all earlier ones are durable on return.
+     * Without, a power loss may drop a suffix of the batches.
+     */
+    void write(WriteBatch batch, boolean sync);
+
+    /** Rewrites the files that hold {@code [startKey, endKey)}, so that deleted values leave the disk. Slow. */
+    void compactRange(byte[] startKey, byte[] endKey);
+}
