@@ -1,0 +1,26 @@
+package dev.lattice.protocol;
+
+import dev.lattice.protocol.codec.ByteReader;
+import dev.lattice.protocol.codec.ByteWriter;
+import dev.lattice.protocol.codec.Encodable;
+
+/**
+ * One edit of a document's log. The owner encodes it once; the log, the links and every client get those bytes.
+ *
+ * @param delta encoded, as transformed by the owner
+ */
+public record Entry(String user, String clientId, long clientSeq, long timeMillis, byte[] delta) implements Encodable {
+    public static Entry readFrom(ByteReader reader) {
+        return new Entry(
+                reader.readString(), reader.readString(), reader.readVarint(), reader.readVarint(), reader.readBytes());
+    }
+
+    @Override
+    public void writeTo(ByteWriter writer) {
+        writer.writeString(user)
+                .writeString(clientId)
+                .writeVarint(clientSeq)
+                .writeVarint(timeMillis)
+                .writeBytes(delta);
+    }
+}

@@ -1,0 +1,27 @@
+package dev.lattice.protocol;
+
+import java.util.regex.Pattern;
+
+/** Limits on what clients send. The limits on text length are in the schema. */
+public final class Limits {
+    /** The largest encoded delta of an edit. */
+    public static final int MAX_EDIT_BYTES = 16 << 20;
+
+    /** The largest encoded content of a new document. */
+    public static final int MAX_CONTENT_BYTES = 56 << 20;
+
+    public static final int MAX_USER_LENGTH = 256;
+
+    private static final Pattern DOCUMENT_ID = Pattern.compile("[A-Za-z0-9][A-Za-z0-9_.:-]{0,127}");
+    private static final Pattern CLIENT_ID = Pattern.compile("[A-Za-z0-9_.:-]{1,64}");
+
+    private Limits() {}
+
+    public static boolean isValidDocumentId(String documentId) {
+        return DOCUMENT_ID.matcher(documentId).matches();
+    }
+
+    public static boolean isValidClientId(String clientId) {
+        return CLIENT_ID.matcher(clientId).matches();
+    }
+}

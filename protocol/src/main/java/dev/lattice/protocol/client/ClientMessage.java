@@ -1,0 +1,125 @@
+package dev.lattice.protocol.client;
+
+import dev.lattice.protocol.codec.ByteReader;
+import dev.lattice.protocol.codec.ByteWriter;
+import dev.lattice.protocol.codec.MalformedDataException;
+import dev.lattice.protocol.codec.TypedMessage;
+
+/** What a client sends to a gateway. See docs/protocol.md. */
+public sealed interface ClientMessage extends TypedMessage {
+    /** The WebSocket subprotocol of this version. */
+    String SUBPROTOCOL = "lattice.v1";
+
+    /** Reads one message. */
+    static ClientMessage readFrom(ByteReader reader) {
+        int type = reader.readByte();
+        ByteReader fields = reader.readDelimited();
+        return switch (type) {
+            case Open.TYPE ->
+                new Open(
+                        fields.readVarint32(),
+                        fields.readString(),
+                        fields.readString(),
+                        fields.readVarint(),
+                        fields.readVarint(),
+                        fields.readBytes(),
+                        fields.readBoolean());
+            case Submit.TYPE ->
+                new Submit(fields.readVarint(), fields.readVarint(), fields.readVarint(), fields.readBytes());
+            case SetPresence.TYPE -> new SetPresence(fields.readVarint(), fields.readVarint32(), fields.readVarint32());
+            case RefreshToken.TYPE -> new RefreshToken(fields.readString());
+            case Ping.TYPE -> new Ping();
+            default -> throw new MalformedDataException("Unknown message type=" + type);
+        };
+    }
+
+    /** Authenticates, and opens the document (generation 0) or resumes it. */
+    record Open(
+            int schemaVersion,
+            String token,
+            String clientId,
+            long generation,
+            long seq,
+            byte[] resumeToken,
+            boolean acceptsSnapshot)
+            implements ClientMessage {
+        public static final int TYPE = 1;
+
+        @Override
+        public int getType() {
+            return TYPE;
+        }
+
+        @Override
+        public void writeFields(ByteWriter writer) {
+            writer.writeVarint(schemaVersion)
+                    .writeString(token)
+                    .writeString(clientId)
+                    .writeVarint(generation)
+                    .writeVarint(seq)
+                    .writeBytes(resumeToken)
+                    .writeBoolean(acceptsSnapshot);
+        }
+    }
+
+    /** One edit. */
+    record Submit(long clientSeq, long baseSeq, long attempt, byte[] delta) implements ClientMessage {
+        public static final int TYPE = 2;
+
+        @Override
+        public int getType() {
+            return TYPE;
+        }
+
+        @Override
+        public void writeFields(ByteWriter writer) {
+            writer.writeVarint(clientSeq)
+                    .writeVarint(baseSeq)
+                    .writeVarint(attempt)
+                    .writeBytes(delta);
+        }
+    }
+
+    /** The client's selection. */
+    record SetPresence(long seq, int anchor, int head) implements ClientMessage {
+        public static final int TYPE = 3;
+
+        @Override
+        public int getType() {
+            return TYPE;
+        }
+
+        @Override
+        public void writeFields(ByteWriter writer) {
+            writer.writeVarint(seq).writeVarint(anchor).writeVarint(head);
+        }
+    }
+
+    /** A newer token of the same user. */
+    record RefreshToken(String token) implements ClientMessage {
+        public static final int TYPE = 4;
+
+        @Override
+        public int getType() {
+            return TYPE;
+        }
+
+        @Override
+        public void writeFields(ByteWriter writer) {
+            writer.writeString(token);
+        }
+    }
+
+    /** Keeps an idle connection open. */
+    record Ping() implements ClientMessage {
+        public static final int TYPE = 5;
+
+        @Override
+        public int getType() {
+            return TYPE;
+        }
+
+        @Override
+        public void writeFields(ByteWriter writer) {}
+    }
+}

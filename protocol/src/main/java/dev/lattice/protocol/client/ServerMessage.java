@@ -1,0 +1,235 @@
+package dev.lattice.protocol.client;
+
+import dev.lattice.protocol.codec.ByteReader;
+import dev.lattice.protocol.codec.ByteWriter;
+import dev.lattice.protocol.codec.TypedMessage;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** What a gateway sends to a client. See docs/protocol.md. */
+public sealed interface ServerMessage extends TypedMessage {
+    /** Reads one message, or returns null for a type from a newer release. */
+    static @Nullable ServerMessage readFrom(ByteReader reader) {
+        int type = reader.readByte();
+        ByteReader fields = reader.readDelimited();
+        return switch (type) {
+            case Opened.TYPE ->
+                new Opened(
+                        fields.readString(),
+                        fields.readString(),
+                        fields.readVarint(),
+                        fields.readVarint(),
+                        fields.readVarint(),
+                        fields.readBytes(),
+                        fields.readBoolean());
+            case Snapshot.TYPE ->
+                new Snapshot(fields.readVarint(), fields.readInt32(), fields.readVarint32(), fields.readBytes());
+            case Edits.TYPE -> new Edits(fields.readVarint(), fields.readList(ByteReader::readBytes));
+            case Heartbeat.TYPE ->
+                new Heartbeat(fields.readVarint(), fields.readVarint32(), fields.readBoolean(), fields.readInt32());
+            case Resend.TYPE -> new Resend(fields.readVarint(), fields.readVarint(), fields.readVarint32());
+            case Reset.TYPE -> new Reset(fields.readVarint());
+            case Rejected.TYPE ->
+                new Rejected(
+                        fields.readString(),
+                        fields.readString(),
+                        fields.readString(),
+                        fields.readVarint(),
+                        fields.readVarint());
+            case Failure.TYPE ->
+                new Failure(fields.readString(), fields.readString(), fields.readBoolean(), fields.readVarint32());
+            case Move.TYPE -> new Move();
+            case Presence.TYPE -> new Presence(fields.readList(ByteReader::readBytes));
+            case TokenAccepted.TYPE -> new TokenAccepted(fields.readString(), fields.readVarint());
+            default -> null;
+        };
+    }
+
+    /** Accepts an open or a resume. */
+    record Opened(
+            String user,
+            String role,
+            long expiresInMillis,
+            long generation,
+            long headSeq,
+            byte[] resumeToken,
+            boolean sendsSnapshot)
+            implements ServerMessage {
+        public static final int TYPE = 16;
+
+        @Override
+        public int getType() {
+            return TYPE;
+        }
+
+        @Override
+        public void writeFields(ByteWriter writer) {
+            writer.writeString(user)
+                    .writeString(role)
+                    .writeVarint(expiresInMillis)
+                    .writeVarint(generation)
+                    .writeVarint(headSeq)
+                    .writeBytes(resumeToken)
+                    .writeBoolean(sendsSnapshot);
+        }
+    }
+
+    /** A part of the encoded content. */
+    record Snapshot(long seq, int checksum, int totalBytes, byte[] part) implements ServerMessage {
+        public static final int TYPE = 17;
+
+        @Override
+        public int getType() {
+            return TYPE;
+        }
+
+        @Override
+        public void writeFields(ByteWriter writer) {
+            writer.writeVarint(seq).writeInt32(checksum).writeVarint(totalBytes).writeBytes(part);
+        }
+    }
+
+    /** Consecutive encoded entries. */
+    record Edits(long firstSeq, List<byte[]> entries) implements ServerMessage {
+        public static final int TYPE = 18;
+
+        @Override
+        public int getType() {
+            return TYPE;
+        }
+
+        @Override
+        public void writeFields(ByteWriter writer) {
+            writer.writeVarint(firstSeq).writeList(entries, ByteWriter::writeBytes);
+        }
+    }
+
+    /** Shows that an idle stream is live. */
+    record Heartbeat(long seq, int intervalMillis, boolean hasChecksum, int checksum) implements ServerMessage {
+        public static final int TYPE = 19;
+
+        @Override
+        public int getType() {
+            return TYPE;
+        }
+
+        @Override
+        public void writeFields(ByteWriter writer) {
+            writer.writeVarint(seq)
+                    .writeVarint(intervalMillis)
+                    .writeBoolean(hasChecksum)
+                    .writeInt32(checksum);
+        }
+    }
+
+    /** Asks for the pending edits again. */
+    record Resend(long attempt, long minBaseSeq, int retryAfterMillis) implements ServerMessage {
+        public static final int TYPE = 20;
+
+        @Override
+        public int getType() {
+            return TYPE;
+        }
+
+        @Override
+        public void writeFields(ByteWriter writer) {
+            writer.writeVarint(attempt).writeVarint(minBaseSeq).writeVarint(retryAfterMillis);
+        }
+    }
+
+    /** Edits in flight may have been dropped. */
+    record Reset(long headSeq) implements ServerMessage {
+        public static final int TYPE = 21;
+
+        @Override
+        public int getType() {
+            return TYPE;
+        }
+
+        @Override
+        public void writeFields(ByteWriter writer) {
+            writer.writeVarint(headSeq);
+        }
+    }
+
+    /** Closes a client ID permanently. */
+    record Rejected(String code, String message, String clientId, long lastClientSeq, long lastSeq)
+            implements ServerMessage {
+        public static final int TYPE = 22;
+
+        @Override
+        public int getType() {
+            return TYPE;
+        }
+
+        @Override
+        public void writeFields(ByteWriter writer) {
+            writer.writeString(code)
+                    .writeString(message)
+                    .writeString(clientId)
+                    .writeVarint(lastClientSeq)
+                    .writeVarint(lastSeq);
+        }
+    }
+
+    /** The ERROR message, which ends the connection. */
+    record Failure(String code, String message, boolean retryable, int retryAfterMillis) implements ServerMessage {
+        public static final int TYPE = 23;
+
+        @Override
+        public int getType() {
+            return TYPE;
+        }
+
+        @Override
+        public void writeFields(ByteWriter writer) {
+            writer.writeString(code)
+                    .writeString(message)
+                    .writeBoolean(retryable)
+                    .writeVarint(retryAfterMillis);
+        }
+    }
+
+    /** Asks the client to resume on another gateway. */
+    record Move() implements ServerMessage {
+        public static final int TYPE = 24;
+
+        @Override
+        public int getType() {
+            return TYPE;
+        }
+
+        @Override
+        public void writeFields(ByteWriter writer) {}
+    }
+
+    /** Encoded participants that changed. */
+    record Presence(List<byte[]> participants) implements ServerMessage {
+        public static final int TYPE = 25;
+
+        @Override
+        public int getType() {
+            return TYPE;
+        }
+
+        @Override
+        public void writeFields(ByteWriter writer) {
+            writer.writeList(participants, ByteWriter::writeBytes);
+        }
+    }
+
+    /** Accepts a refreshed token. */
+    record TokenAccepted(String role, long expiresInMillis) implements ServerMessage {
+        public static final int TYPE = 26;
+
+        @Override
+        public int getType() {
+            return TYPE;
+        }
+
+        @Override
+        public void writeFields(ByteWriter writer) {
+            writer.writeString(role).writeVarint(expiresInMillis);
+        }
+    }
+}

@@ -1,0 +1,111 @@
+package dev.lattice.protocol.link;
+
+import dev.lattice.protocol.ErrorCode;
+import dev.lattice.protocol.codec.ByteReader;
+import dev.lattice.protocol.codec.ByteWriter;
+import dev.lattice.protocol.codec.MalformedDataException;
+import dev.lattice.protocol.codec.TypedMessage;
+import java.util.List;
+
+/** The answer to a {@link DocumentRequest}. A frame holds {@code requestId: varint} and the message. Answers may come in any order. */
+public sealed interface DocumentResponse extends TypedMessage {
+    /** Reads one message. */
+    static DocumentResponse readFrom(ByteReader reader) {
+        int type = reader.readByte();
+        ByteReader fields = reader.readDelimited();
+        return switch (type) {
+            case Failure.TYPE ->
+                new Failure(ErrorCode.fromWireName(fields.readString()), fields.readString(), fields.readVarint32());
+            case Committed.TYPE -> new Committed(fields.readVarint());
+            case Content.TYPE ->
+                new Content(fields.readVarint(), fields.readVarint(), fields.readInt32(), fields.readBytes());
+            case Entries.TYPE ->
+                new Entries(fields.readVarint(), fields.readVarint(), fields.readList(ByteReader::readBytes));
+            case Placement.TYPE ->
+                new Placement(
+                        fields.readVarint32(),
+                        fields.readVarint(),
+                        fields.readString(),
+                        fields.readList(ByteReader::readString));
+            default -> throw new MalformedDataException("Unknown message type=" + type);
+        };
+    }
+
+    /** After {@code UNAVAILABLE} a write's outcome is unknown; after any other code it changed no document. */
+    record Failure(ErrorCode code, String message, int retryAfterMillis) implements DocumentResponse {
+        public static final int TYPE = 1;
+
+        @Override
+        public int getType() {
+            return TYPE;
+        }
+
+        @Override
+        public void writeFields(ByteWriter writer) {
+            writer.writeString(code.getWireName()).writeString(message).writeVarint(retryAfterMillis);
+        }
+    }
+
+    /** The write is durable. */
+    record Committed(long seq) implements DocumentResponse {
+        public static final int TYPE = 2;
+
+        @Override
+        public int getType() {
+            return TYPE;
+        }
+
+        @Override
+        public void writeFields(ByteWriter writer) {
+            writer.writeVarint(seq);
+        }
+    }
+
+    /** The content as an encoded delta. */
+    record Content(long generation, long seq, int checksum, byte[] content) implements DocumentResponse {
+        public static final int TYPE = 3;
+
+        @Override
+        public int getType() {
+            return TYPE;
+        }
+
+        @Override
+        public void writeFields(ByteWriter writer) {
+            writer.writeVarint(generation).writeVarint(seq).writeInt32(checksum).writeBytes(content);
+        }
+    }
+
+    /** Consecutive encoded entries. */
+    record Entries(long generation, long firstSeq, List<byte[]> entries) implements DocumentResponse {
+        public static final int TYPE = 4;
+
+        @Override
+        public int getType() {
+            return TYPE;
+        }
+
+        @Override
+        public void writeFields(ByteWriter writer) {
+            writer.writeVarint(generation).writeVarint(firstSeq).writeList(entries, ByteWriter::writeBytes);
+        }
+    }
+
+    /** Where the document is stored. */
+    record Placement(int shard, long epoch, String owner, List<String> replicas) implements DocumentResponse {
+        public static final int TYPE = 5;
+
+        @Override
+        public int getType() {
+            return TYPE;
+        }
+
+        @Override
+        public void writeFields(ByteWriter writer) {
+            writer.writeVarint(shard)
+                    .writeVarint(epoch)
+                    .writeString(owner)
+                    .writeList(replicas, ByteWriter::writeString);
+        }
+    }
+}

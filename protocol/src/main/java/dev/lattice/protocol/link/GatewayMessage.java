@@ -1,0 +1,154 @@
+package dev.lattice.protocol.link;
+
+import dev.lattice.protocol.codec.ByteReader;
+import dev.lattice.protocol.codec.ByteWriter;
+import dev.lattice.protocol.codec.TypedMessage;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** What a gateway sends on a live link, one message per frame. The gateway chooses each {@code subscriptionId}, and does not reuse one on a link. */
+public sealed interface GatewayMessage extends TypedMessage {
+    /** Reads one message, or returns null for a type from a newer release. */
+    static @Nullable GatewayMessage readFrom(ByteReader reader) {
+        int type = reader.readByte();
+        ByteReader fields = reader.readDelimited();
+        return switch (type) {
+            case Hello.TYPE -> new Hello(fields.readString());
+            case Subscribe.TYPE -> new Subscribe(fields.readVarint32(), fields.readString());
+            case Unsubscribe.TYPE -> new Unsubscribe(fields.readVarint32());
+            case Submit.TYPE ->
+                new Submit(
+                        fields.readVarint32(),
+                        fields.readVarint(),
+                        fields.readString(),
+                        fields.readString(),
+                        fields.readVarint(),
+                        fields.readVarint(),
+                        fields.readVarint(),
+                        fields.readBytes());
+            case Presence.TYPE -> new Presence(fields.readVarint32(), fields.readList(ByteReader::readBytes));
+            case NodeUnreachable.TYPE -> new NodeUnreachable(fields.readString());
+            case Heartbeat.TYPE -> new Heartbeat();
+            default -> null;
+        };
+    }
+
+    /** The first message. The event loops of one gateway share its ID. */
+    record Hello(String gatewayId) implements GatewayMessage {
+        public static final int TYPE = 1;
+
+        @Override
+        public int getType() {
+            return TYPE;
+        }
+
+        @Override
+        public void writeFields(ByteWriter writer) {
+            writer.writeString(gatewayId);
+        }
+    }
+
+    /** Asks for the entries that commit from now on. Loads no snapshot. */
+    record Subscribe(int subscriptionId, String documentId) implements GatewayMessage {
+        public static final int TYPE = 2;
+
+        @Override
+        public int getType() {
+            return TYPE;
+        }
+
+        @Override
+        public void writeFields(ByteWriter writer) {
+            writer.writeVarint(subscriptionId).writeString(documentId);
+        }
+    }
+
+    /** Ends a subscription, without an answer. */
+    record Unsubscribe(int subscriptionId) implements GatewayMessage {
+        public static final int TYPE = 3;
+
+        @Override
+        public int getType() {
+            return TYPE;
+        }
+
+        @Override
+        public void writeFields(ByteWriter writer) {
+            writer.writeVarint(subscriptionId);
+        }
+    }
+
+    /** An edit, sent only after {@code Subscribed}. {@code connectionId} is echoed in a refusal. */
+    record Submit(
+            int subscriptionId,
+            long connectionId,
+            String user,
+            String clientId,
+            long clientSeq,
+            long baseSeq,
+            long attempt,
+            byte[] delta)
+            implements GatewayMessage {
+        public static final int TYPE = 4;
+
+        @Override
+        public int getType() {
+            return TYPE;
+        }
+
+        @Override
+        public void writeFields(ByteWriter writer) {
+            writer.writeVarint(subscriptionId)
+                    .writeVarint(connectionId)
+                    .writeString(user)
+                    .writeString(clientId)
+                    .writeVarint(clientSeq)
+                    .writeVarint(baseSeq)
+                    .writeVarint(attempt)
+                    .writeBytes(delta);
+        }
+    }
+
+    /** Encoded participants, for the document's other subscribers. */
+    record Presence(int subscriptionId, List<byte[]> participants) implements GatewayMessage {
+        public static final int TYPE = 5;
+
+        @Override
+        public int getType() {
+            return TYPE;
+        }
+
+        @Override
+        public void writeFields(ByteWriter writer) {
+            writer.writeVarint(subscriptionId).writeList(participants, ByteWriter::writeBytes);
+        }
+    }
+
+    /** Repeated every 500 ms, to every other sequencer, while a needed owner is silent. */
+    record NodeUnreachable(String nodeId) implements GatewayMessage {
+        public static final int TYPE = 6;
+
+        @Override
+        public int getType() {
+            return TYPE;
+        }
+
+        @Override
+        public void writeFields(ByteWriter writer) {
+            writer.writeString(nodeId);
+        }
+    }
+
+    /** Sent after 1 s without another message. The sequencer closes a link that is silent for 15 s. */
+    record Heartbeat() implements GatewayMessage {
+        public static final int TYPE = 7;
+
+        @Override
+        public int getType() {
+            return TYPE;
+        }
+
+        @Override
+        public void writeFields(ByteWriter writer) {}
+    }
+}

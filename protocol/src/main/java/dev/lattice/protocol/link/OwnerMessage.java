@@ -1,0 +1,213 @@
+package dev.lattice.protocol.link;
+
+import dev.lattice.protocol.ErrorCode;
+import dev.lattice.protocol.codec.ByteReader;
+import dev.lattice.protocol.codec.ByteWriter;
+import dev.lattice.protocol.codec.TypedMessage;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** What a sequencer sends on a live link, one message per frame. */
+public sealed interface OwnerMessage extends TypedMessage {
+    /** Reads one message, or returns null for a type from a newer release. */
+    static @Nullable OwnerMessage readFrom(ByteReader reader) {
+        int type = reader.readByte();
+        ByteReader fields = reader.readDelimited();
+        return switch (type) {
+            case ShardMap.TYPE ->
+                new ShardMap(
+                        fields.readString(),
+                        fields.readVarint(),
+                        fields.readVarint32(),
+                        fields.readList(NodeAddress::readFrom),
+                        fields.readList(ShardRoute::readFrom));
+            case Heartbeat.TYPE -> new Heartbeat();
+            case Subscribed.TYPE ->
+                new Subscribed(fields.readVarint32(), fields.readVarint(), fields.readVarint(), fields.readVarint());
+            case SubscriptionEnded.TYPE ->
+                new SubscriptionEnded(
+                        fields.readVarint32(), ErrorCode.fromWireName(fields.readString()), fields.readString());
+            case Entries.TYPE ->
+                new Entries(fields.readVarint32(), fields.readVarint(), fields.readList(ByteReader::readBytes));
+            case Checksum.TYPE -> new Checksum(fields.readVarint32(), fields.readVarint(), fields.readInt32());
+            case Resend.TYPE ->
+                new Resend(
+                        fields.readVarint32(),
+                        fields.readVarint(),
+                        fields.readVarint(),
+                        fields.readVarint(),
+                        fields.readVarint32());
+            case Rejected.TYPE ->
+                new Rejected(
+                        fields.readVarint32(),
+                        fields.readVarint(),
+                        ErrorCode.fromWireName(fields.readString()),
+                        fields.readString(),
+                        fields.readString(),
+                        fields.readVarint(),
+                        fields.readVarint());
+            case Presence.TYPE -> new Presence(fields.readVarint32(), fields.readList(ByteReader::readBytes));
+            default -> null;
+        };
+    }
+
+    /** The first message, with every node and shard; later ones list only changes. {@code nodeId} is the sender. */
+    record ShardMap(String nodeId, long clusterId, int shardCount, List<NodeAddress> nodes, List<ShardRoute> routes)
+            implements OwnerMessage {
+        public static final int TYPE = 1;
+
+        @Override
+        public int getType() {
+            return TYPE;
+        }
+
+        @Override
+        public void writeFields(ByteWriter writer) {
+            writer.writeString(nodeId)
+                    .writeVarint(clusterId)
+                    .writeVarint(shardCount)
+                    .writeList(nodes, (output, node) -> node.writeTo(output))
+                    .writeList(routes, (output, route) -> route.writeTo(output));
+        }
+    }
+
+    /** Sent after 250 ms without another message. */
+    record Heartbeat() implements OwnerMessage {
+        public static final int TYPE = 2;
+
+        @Override
+        public int getType() {
+            return TYPE;
+        }
+
+        @Override
+        public void writeFields(ByteWriter writer) {}
+    }
+
+    /** Accepts a subscription. {@code headSeq} is linearizable, and entries follow from the next one. */
+    record Subscribed(int subscriptionId, long epoch, long generation, long headSeq) implements OwnerMessage {
+        public static final int TYPE = 3;
+
+        @Override
+        public int getType() {
+            return TYPE;
+        }
+
+        @Override
+        public void writeFields(ByteWriter writer) {
+            writer.writeVarint(subscriptionId)
+                    .writeVarint(epoch)
+                    .writeVarint(generation)
+                    .writeVarint(headSeq);
+        }
+    }
+
+    /** Refuses or ends a subscription. */
+    record SubscriptionEnded(int subscriptionId, ErrorCode code, String message) implements OwnerMessage {
+        public static final int TYPE = 4;
+
+        @Override
+        public int getType() {
+            return TYPE;
+        }
+
+        @Override
+        public void writeFields(ByteWriter writer) {
+            writer.writeVarint(subscriptionId).writeString(code.getWireName()).writeString(message);
+        }
+    }
+
+    /** Committed entries. After the link was unwritable, {@code firstSeq} may skip ahead, with or without entries; the gateway then reads the gap with a request. */
+    record Entries(int subscriptionId, long firstSeq, List<byte[]> entries) implements OwnerMessage {
+        public static final int TYPE = 5;
+
+        @Override
+        public int getType() {
+            return TYPE;
+        }
+
+        @Override
+        public void writeFields(ByteWriter writer) {
+            writer.writeVarint(subscriptionId).writeVarint(firstSeq).writeList(entries, ByteWriter::writeBytes);
+        }
+    }
+
+    /** The checksum of the content at a committed {@code seq}, sent when editing has paused for 500 ms. */
+    record Checksum(int subscriptionId, long seq, int checksum) implements OwnerMessage {
+        public static final int TYPE = 6;
+
+        @Override
+        public int getType() {
+            return TYPE;
+        }
+
+        @Override
+        public void writeFields(ByteWriter writer) {
+            writer.writeVarint(subscriptionId).writeVarint(seq).writeInt32(checksum);
+        }
+    }
+
+    /** Refuses an edit for now. */
+    record Resend(int subscriptionId, long connectionId, long attempt, long minBaseSeq, int retryAfterMillis)
+            implements OwnerMessage {
+        public static final int TYPE = 7;
+
+        @Override
+        public int getType() {
+            return TYPE;
+        }
+
+        @Override
+        public void writeFields(ByteWriter writer) {
+            writer.writeVarint(subscriptionId)
+                    .writeVarint(connectionId)
+                    .writeVarint(attempt)
+                    .writeVarint(minBaseSeq)
+                    .writeVarint(retryAfterMillis);
+        }
+    }
+
+    /** Reports that the closure of a client ID has committed. */
+    record Rejected(
+            int subscriptionId,
+            long connectionId,
+            ErrorCode code,
+            String message,
+            String clientId,
+            long lastClientSeq,
+            long lastSeq)
+            implements OwnerMessage {
+        public static final int TYPE = 8;
+
+        @Override
+        public int getType() {
+            return TYPE;
+        }
+
+        @Override
+        public void writeFields(ByteWriter writer) {
+            writer.writeVarint(subscriptionId)
+                    .writeVarint(connectionId)
+                    .writeString(code.getWireName())
+                    .writeString(message)
+                    .writeString(clientId)
+                    .writeVarint(lastClientSeq)
+                    .writeVarint(lastSeq);
+        }
+    }
+
+    /** Encoded participants from other subscribers. Dropped while the link is unwritable. */
+    record Presence(int subscriptionId, List<byte[]> participants) implements OwnerMessage {
+        public static final int TYPE = 9;
+
+        @Override
+        public int getType() {
+            return TYPE;
+        }
+
+        @Override
+        public void writeFields(ByteWriter writer) {
+            writer.writeVarint(subscriptionId).writeList(participants, ByteWriter::writeBytes);
+        }
+    }
+}
