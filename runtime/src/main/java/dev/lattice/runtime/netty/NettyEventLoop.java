@@ -1,0 +1,124 @@
+package dev.lattice.runtime.netty;
+
+import dev.lattice.runtime.BackgroundExecutor;
+import dev.lattice.runtime.EventLoop;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+
+/**
+ * A Netty I/O thread as an {@link EventLoop}. Netty would only log what a task throws, so this class passes it to the
+ * thread's uncaught exception handler: a server halts rather than continue after a broken invariant.
+ */
+public final class NettyEventLoop implements EventLoop, AutoCloseable {
+    private static final long CLOCK_ORIGIN_NANOS = System.nanoTime();
+
+    private final EventLoopGroup group;
+    private final io.netty.channel.EventLoop nettyLoop;
+    private final List<ExecutorService> threadPools = new CopyOnWriteArrayList<>();
+
+    public NettyEventLoop(String threadName) {
+        group = new MultiThreadIoEventLoopGroup(
+                1, new DefaultThreadFactory(threadName, true), NettyTransport.createIoHandlerFactory());
+        nettyLoop = group.next();
+    }
+
+    /** Passes {@code failure}, which no state machine can recover from, to the uncaught exception handler. */
+    public static void reportUncaughtException(Throwable failure) {
+        Thread thread = Thread.currentThread();
+        thread.getUncaughtExceptionHandler().uncaughtException(thread, failure);
+    }
+
+    public io.netty.channel.EventLoop getNettyLoop() {
+        return nettyLoop;
+    }
+
+    /** Creates threads whose callbacks run on this loop, and which end when it closes. */
+    public BackgroundExecutor createExecutor(String threadName, int threadCount) {
+        ExecutorService threadPool =
+                Executors.newFixedThreadPool(threadCount, new DefaultThreadFactory(threadName, true));
+        threadPools.add(threadPool);
+        return new BackgroundExecutor() {
+            @Override
+            public <T> void submit(Supplier<T> task, Consumer<T> onSuccess, Consumer<RuntimeException> onFailure) {
+                if (threadPool.isShutdown()) {
+                    return;
+                }
+                threadPool.execute(() -> {
+                    try {
+                        T result = task.get();
+                        execute(() -> onSuccess.accept(result));
+                    } catch (RuntimeException exception) {
+                        execute(() -> onFailure.accept(exception));
+                    }
+                });
+            }
+        };
+    }
+
+    @Override
+    public long getNanoTime() {
+        return System.nanoTime() - CLOCK_ORIGIN_NANOS;
+    }
+
+    @Override
+    public long getWallClockMillis() {
+        return System.currentTimeMillis();
+    }
+
+    @Override
+    public RandomGenerator getRandom() {
+        return ThreadLocalRandom.current();
+    }
+
+    /** Tasks are dropped once the loop has closed. */
+    @Override
+    public void execute(Runnable task) {
+        try {
+            nettyLoop.execute(() -> runTask(task));
+        } catch (RejectedExecutionException exception) {
+            if (!nettyLoop.isShutdown()) {
+                throw exception;
+            }
+        }
+    }
+
+    @Override
+    public Timer schedule(long delayNanos, Runnable task) {
+        Future<?> future = nettyLoop.schedule(() -> runTask(task), delayNanos, TimeUnit.NANOSECONDS);
+        return () -> future.cancel(false);
+    }
+
+    /** Closes the loop's sockets, and waits for it and for running background tasks. Call it from another thread. */
+    @Override
+    public void close() {
+        group.shutdownGracefully(0, 2, TimeUnit.SECONDS).awaitUninterruptibly();
+        threadPools.forEach(ExecutorService::shutdown);
+        try {
+            for (ExecutorService threadPool : threadPools) {
+                threadPool.awaitTermination(10, TimeUnit.SECONDS);
+            }
+        } catch (InterruptedException exception) {
+            Thread.currentThread().interrupt();
+        }
+    }
+
+    private static void runTask(Runnable task) {
+        try {
+            task.run();
+        } catch (RuntimeException | Error failure) {
+            reportUncaughtException(failure);
+        }
+    }
+}

@@ -1,0 +1,175 @@
+package dev.lattice.runtime.netty;
+
+import dev.lattice.protocol.codec.ByteReader;
+import dev.lattice.protocol.codec.ByteWriter;
+import dev.lattice.protocol.codec.Encodable;
+import dev.lattice.protocol.codec.MalformedDataException;
+import dev.lattice.runtime.Link;
+import dev.lattice.runtime.LinkListener;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.WriteBufferWaterMark;
+import java.io.IOException;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A {@link Link} over one channel. Frames are length-delimited, and are decoded in place from one heap buffer. */
+final class NettyLink extends ChannelInboundHandlerAdapter implements Link {
+    private static final Logger LOGGER = LoggerFactory.getLogger(NettyLink.class);
+    private static final int HIGH_WATER_BYTES = 2 << 20;
+
+    /** A sender that ignores {@link #isWritable} loses the link at this backlog. */
+    private static final long MAX_BACKLOG_BYTES = 2L * MAX_FRAME_BYTES;
+
+    private final NettyEventLoop loop;
+    private final FrameAccumulator input = new FrameAccumulator();
+    private final Runnable flushTask = this::flushFrames;
+    private LinkListener listener;
+    private int maxFrameBytes;
+    private ByteWriter output = new ByteWriter();
+    private @Nullable Channel channel;
+    private boolean flushScheduled;
+    private boolean wasFull;
+    private boolean closed;
+
+    NettyLink(NettyEventLoop loop, LinkListener listener, int maxFrameBytes) {
+        this.loop = loop;
+        this.listener = listener;
+        this.maxFrameBytes = maxFrameBytes;
+    }
+
+    @Override
+    public void send(Encodable frame) {
+        if (closed) {
+            return;
+        }
+        output.writeDelimited(frame);
+        wasFull |= output.size() >= HIGH_WATER_BYTES;
+        if (!flushScheduled) {
+            flushScheduled = true;
+            loop.execute(flushTask);
+        }
+    }
+
+    @Override
+    public boolean isWritable() {
+        return !closed && channel != null && channel.isWritable() && output.size() < HIGH_WATER_BYTES;
+    }
+
+    @Override
+    public void close() {
+        closed = true;
+        if (channel != null) {
+            channel.close();
+        }
+    }
+
+    /** Hands an accepted link to its service. */
+    void acceptLink(LinkListener serviceListener) {
+        listener = serviceListener;
+        maxFrameBytes = MAX_FRAME_BYTES;
+        if (!closed) {
+            listener.onOpen(this);
+        }
+    }
+
+    /** Closes the link and tells the listener, from a task of its own. */
+    void failLink(Throwable cause) {
+        LOGGER.debug("Link failed: channel={}", channel, cause);
+        loop.execute(this::notifyClose);
+    }
+
+    @Override
+    public void channelActive(ChannelHandlerContext context) {
+        channel = context.channel();
+        if (closed) {
+            context.close();
+            return;
+        }
+        channel.config().setWriteBufferWaterMark(new WriteBufferWaterMark(HIGH_WATER_BYTES / 2, HIGH_WATER_BYTES));
+        flushFrames();
+        listener.onOpen(this);
+    }
+
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object message) {
+        ByteBuf bytes = (ByteBuf) message;
+        try {
+            input.appendBytes(bytes);
+        } finally {
+            bytes.release();
+        }
+        try {
+            ByteReader frame;
+            while (!closed && (frame = input.pollFrame(maxFrameBytes)) != null) {
+                listener.onFrame(this, frame);
+            }
+        } catch (MalformedDataException exception) {
+            LOGGER.warn("Closing the link to {}: {}", context.channel().remoteAddress(), exception.getMessage());
+            notifyClose();
+        }
+    }
+
+    @Override
+    public void channelWritabilityChanged(ChannelHandlerContext context) {
+        if (context.channel().isWritable()) {
+            loop.execute(this::notifyWritable);
+        } else {
+            wasFull = true;
+        }
+    }
+
+    @Override
+    public void channelInactive(ChannelHandlerContext context) {
+        notifyClose();
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+        if (cause instanceof io.netty.handler.codec.DecoderException) {
+            LOGGER.warn("TLS failed with {}: {}", context.channel().remoteAddress(), cause.getMessage());
+        } else if (!(cause instanceof IOException)) {
+            NettyEventLoop.reportUncaughtException(cause);
+        }
+        context.close();
+    }
+
+    private void flushFrames() {
+        flushScheduled = false;
+        if (closed || channel == null || output.size() == 0) {
+            return;
+        }
+        if (channel.bytesBeforeWritable() > MAX_BACKLOG_BYTES) {
+            LOGGER.warn(
+                    "Closing the link to {}: its backlog exceeds {} bytes", channel.remoteAddress(), MAX_BACKLOG_BYTES);
+            notifyClose();
+            return;
+        }
+        ByteBuf bytes = channel.alloc().directBuffer(output.size()).writeBytes(output.getBuffer(), 0, output.size());
+        if (output.getBuffer().length > HIGH_WATER_BYTES) {
+            output = new ByteWriter();
+        }
+        output.clear();
+        channel.writeAndFlush(bytes, channel.voidPromise());
+        if (wasFull) {
+            loop.execute(this::notifyWritable);
+        }
+    }
+
+    private void notifyWritable() {
+        if (wasFull && isWritable()) {
+            wasFull = false;
+            listener.onWritable(this);
+        }
+    }
+
+    private void notifyClose() {
+        if (!closed) {
+            close();
+            listener.onClose(this);
+        }
+    }
+}

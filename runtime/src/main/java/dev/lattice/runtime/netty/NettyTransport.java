@@ -1,0 +1,33 @@
+package dev.lattice.runtime.netty;
+
+import io.netty.channel.IoHandlerFactory;
+import io.netty.channel.epoll.Epoll;
+import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.channel.epoll.EpollServerSocketChannel;
+import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.ServerSocketChannel;
+import io.netty.channel.socket.SocketChannel;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.channel.socket.nio.NioSocketChannel;
+
+/** The socket implementation: epoll on Linux, NIO elsewhere. */
+public final class NettyTransport {
+    private NettyTransport() {}
+
+    public static boolean isEpoll() {
+        return Epoll.isAvailable();
+    }
+
+    public static Class<? extends SocketChannel> getSocketChannelClass() {
+        return isEpoll() ? EpollSocketChannel.class : NioSocketChannel.class;
+    }
+
+    public static Class<? extends ServerSocketChannel> getServerChannelClass() {
+        return isEpoll() ? EpollServerSocketChannel.class : NioServerSocketChannel.class;
+    }
+
+    static IoHandlerFactory createIoHandlerFactory() {
+        return isEpoll() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();
+    }
+}

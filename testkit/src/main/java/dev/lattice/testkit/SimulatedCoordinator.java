@@ -1,0 +1,157 @@
+package dev.lattice.testkit;
+
+import dev.lattice.protocol.cluster.MetadataTable;
+import dev.lattice.runtime.MetadataStore;
+import dev.lattice.runtime.MetadataStore.Outcome;
+import dev.lattice.runtime.MetadataStore.Versioned;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
+/**
+ * A linearizable {@link MetadataStore} on the host {@link #HOST}. Requests and answers are lost while it is unavailable
+ * or partitioned from the caller, and watches lag.
+ */
+public final class SimulatedCoordinator {
+    public static final String HOST = "coordinator";
+
+    private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
+    private static final long WATCH_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+
+    private final Simulation simulation;
+    private final SimulatedNetwork network;
+    private final Map<MetadataTable<?>, Table<?>> tables = new HashMap<>();
+    private boolean available = true;
+
+    public SimulatedCoordinator(Simulation simulation, SimulatedNetwork network) {
+        this.simulation = simulation;
+        this.network = network;
+    }
+
+    public void setAvailable(boolean available) {
+        this.available = available;
+    }
+
+    /** Returns the current records at once, for assertions. */
+    public <T> Map<String, Versioned<T>> getRecords(MetadataTable<T> table) {
+        return new TreeMap<>(getTable(table).records);
+    }
+
+    /** Writes a record at once and unconditionally, for test setup. */
+    public <T> void putRecord(MetadataTable<T> table, String key, T value) {
+        Table<T> state = getTable(table);
+        state.records.put(key, new Versioned<>(value, state.getVersion(key) + 1));
+        state.watches.removeIf(watch -> !watch.process.isAlive());
+        state.watches.forEach(watch -> watch.scheduleReport(key, sampleDelayNanos()));
+    }
+
+    /** Returns the store as {@code process} sees it. */
+    public MetadataStore attachProcess(SimulatedProcess process) {
+        return new MetadataStore() {
+            @Override
+            public <T> void readTable(MetadataTable<T> table, Consumer<Optional<Map<String, Versioned<T>>>> callback) {
+                sendRequest(process, () -> Optional.of(getRecords(table)), Optional.empty(), callback);
+            }
+
+            @Override
+            public <T> void compareAndSet(
+                    MetadataTable<T> table, String key, int expectedVersion, T value, Consumer<Outcome> callback) {
+                sendRequest(
+                        process,
+                        () -> applyCompareAndSet(table, key, expectedVersion, value),
+                        Outcome.UNKNOWN,
+                        callback);
+            }
+
+            @Override
+            public <T> void watchTable(MetadataTable<T> table, BiConsumer<String, Versioned<T>> listener) {
+                Table<T> state = getTable(table);
+                var watch = new Watch<>(process, state, listener);
+                state.watches.add(watch);
+                state.records.keySet().forEach(key -> watch.scheduleReport(key, sampleDelayNanos()));
+            }
+        };
+    }
+
+    private <T> Outcome applyCompareAndSet(MetadataTable<T> table, String key, int expectedVersion, T value) {
+        if (getTable(table).getVersion(key) != expectedVersion) {
+            return Outcome.CONFLICT;
+        }
+        putRecord(table, key, value);
+        return Outcome.APPLIED;
+    }
+
+    private <R> void sendRequest(
+            SimulatedProcess process, Supplier<R> operation, R timeoutResult, Consumer<R> callback) {
+        simulation.schedule(sampleDelayNanos(), () -> {
+            boolean received = available && !network.isBlocked(process.getHost(), HOST);
+            R result = received ? operation.get() : timeoutResult;
+            simulation.schedule(sampleDelayNanos(), () -> {
+                if (received && canReach(process)) {
+                    process.runTask(() -> callback.accept(result));
+                } else {
+                    process.schedule(TIMEOUT_NANOS, () -> callback.accept(timeoutResult));
+                }
+            });
+        });
+    }
+
+    private boolean canReach(SimulatedProcess process) {
+        return available && !network.isBlocked(HOST, process.getHost());
+    }
+
+    private long sampleDelayNanos() {
+        return network.sampleDelayNanos() + simulation.getRandom().nextLong(TimeUnit.MILLISECONDS.toNanos(5));
+    }
+
+    @SuppressWarnings("unchecked") // Each table is stored under the key that carries its record type.
+    private <T> Table<T> getTable(MetadataTable<T> table) {
+        return (Table<T>) tables.computeIfAbsent(table, unused -> new Table<>());
+    }
+
+    private static final class Table<T> {
+        final TreeMap<String, Versioned<T>> records = new TreeMap<>();
+        final List<Watch<T>> watches = new ArrayList<>();
+
+        int getVersion(String key) {
+            Versioned<T> record = records.get(key);
+            return record == null ? MetadataStore.ABSENT : record.version();
+        }
+    }
+
+    private final class Watch<T> {
+        private final SimulatedProcess process;
+        private final Table<T> table;
+        private final BiConsumer<String, Versioned<T>> listener;
+        private final Map<String, Integer> reportedVersions = new HashMap<>();
+
+        Watch(SimulatedProcess process, Table<T> table, BiConsumer<String, Versioned<T>> listener) {
+            this.process = process;
+            this.table = table;
+            this.listener = listener;
+        }
+
+        void scheduleReport(String key, long delayNanos) {
+            process.schedule(delayNanos, () -> {
+                Versioned<T> record = Objects.requireNonNull(table.records.get(key));
+                if (record.version() == reportedVersions.getOrDefault(key, MetadataStore.ABSENT)) {
+                    return;
+                }
+                if (canReach(process)) {
+                    reportedVersions.put(key, record.version());
+                    listener.accept(key, record);
+                } else {
+                    scheduleReport(key, WATCH_RETRY_NANOS);
+                }
+            });
+        }
+    }
+}

@@ -1,0 +1,145 @@
+package dev.lattice.testkit;
+
+import dev.lattice.protocol.codec.ByteReader;
+import dev.lattice.protocol.codec.Encodable;
+import dev.lattice.runtime.Link;
+import dev.lattice.runtime.LinkListener;
+import java.util.ArrayDeque;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** One end of a simulated connection, with the frames that it has sent and its peer has not yet received. */
+final class SimulatedLink implements Link {
+    private static final byte[] END_OF_STREAM = new byte[0];
+
+    private final SimulatedNetwork network;
+    private final SimulatedProcess process;
+    private final String peerHost;
+    private final ArrayDeque<byte[]> framesInTransit = new ArrayDeque<>();
+    private @Nullable LinkListener listener;
+    private @Nullable SimulatedLink peer;
+    private long unreadBytes;
+    private boolean open;
+    private boolean closed;
+    private boolean reset;
+    private boolean deliveryScheduled;
+
+    SimulatedLink(SimulatedNetwork network, SimulatedProcess process, String peerHost) {
+        this.network = network;
+        this.process = process;
+        this.peerHost = peerHost;
+    }
+
+    @Override
+    public void send(Encodable frame) {
+        if (!closed && !reset) {
+            byte[] bytes = frame.toBytes();
+            framesInTransit.add(bytes);
+            unreadBytes += bytes.length;
+            scheduleDelivery();
+        }
+    }
+
+    @Override
+    public boolean isWritable() {
+        return open && !closed && unreadBytes < network.getSendBufferBytes();
+    }
+
+    @Override
+    public void close() {
+        if (closed) {
+            return;
+        }
+        closed = true;
+        int lostFrameCount = network.getSimulation().getRandom().nextInt(framesInTransit.size() + 1);
+        for (int index = 0; index < lostFrameCount; index++) {
+            framesInTransit.removeLast();
+        }
+        framesInTransit.add(END_OF_STREAM);
+        scheduleDelivery();
+    }
+
+    SimulatedProcess getProcess() {
+        return process;
+    }
+
+    boolean isClosed() {
+        return closed;
+    }
+
+    void setListener(LinkListener listener) {
+        this.listener = listener;
+    }
+
+    void pairWith(SimulatedLink acceptedLink) {
+        peer = acceptedLink;
+        acceptedLink.peer = this;
+        scheduleDelivery();
+    }
+
+    void notifyOpen() {
+        open = true;
+        notifyListener(target -> target.onOpen(this));
+    }
+
+    /** Loses the frames in transit. This end notices at once, and the peer when the route lets it. */
+    void resetConnection() {
+        reset = true;
+        framesInTransit.clear();
+        process.execute(this::notifyClose);
+        if (peer == null) {
+            network.removeLink(this);
+        } else if (closed) {
+            framesInTransit.add(END_OF_STREAM);
+        }
+    }
+
+    void scheduleDelivery() {
+        SimulatedLink receiver = peer;
+        if (receiver != null && !deliveryScheduled && !framesInTransit.isEmpty()) {
+            deliveryScheduled = true;
+            network.getSimulation().schedule(network.sampleDelayNanos(), () -> deliverFrames(receiver));
+        }
+    }
+
+    private void deliverFrames(SimulatedLink receiver) {
+        deliveryScheduled = false;
+        if (network.isBlocked(process.getHost(), peerHost)) {
+            return;
+        }
+        for (int count = framesInTransit.size(); count > 0 && !framesInTransit.isEmpty(); count--) {
+            byte[] frame = framesInTransit.remove();
+            if (frame == END_OF_STREAM) {
+                network.removeLink(this);
+                receiver.process.runTask(receiver::notifyClose);
+            } else {
+                receiver.process.runTask(() -> {
+                    releaseBytes(frame.length);
+                    receiver.notifyListener(target -> target.onFrame(receiver, new ByteReader(frame)));
+                });
+            }
+        }
+    }
+
+    private void releaseBytes(int byteCount) {
+        boolean wasFull = unreadBytes >= network.getSendBufferBytes();
+        unreadBytes -= byteCount;
+        if (wasFull && isWritable()) {
+            process.execute(() -> notifyListener(target -> target.onWritable(this)));
+        }
+    }
+
+    private void notifyClose() {
+        notifyListener(target -> {
+            close();
+            target.onClose(this);
+        });
+    }
+
+    private void notifyListener(Consumer<LinkListener> notification) {
+        if (!closed) {
+            notification.accept(Objects.requireNonNull(listener));
+        }
+    }
+}

@@ -1,0 +1,150 @@
+package dev.lattice.testkit;
+
+import dev.lattice.runtime.Link;
+import dev.lattice.runtime.LinkListener;
+import dev.lattice.runtime.Network;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+
+/**
+ * TCP between simulated hosts: ordered delivery with random delays, bounded send buffers, one-way partitions that hold
+ * frames until they heal, and connection resets that lose the frames in transit.
+ */
+public final class SimulatedNetwork {
+    private static final long CONNECT_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(1500);
+
+    private record Listener(SimulatedProcess process, Function<Link, LinkListener> acceptor) {}
+
+    private record Route(String sourceHost, String targetHost) {}
+
+    private final Simulation simulation;
+    private final Map<String, Listener> listeners = new HashMap<>();
+    private final Set<Route> blockedRoutes = new HashSet<>();
+    private final Set<SimulatedLink> links = new LinkedHashSet<>();
+    private long minDelayNanos = 50_000;
+    private long maxDelayNanos = 500_000;
+    private int sendBufferBytes = 1 << 20;
+
+    public SimulatedNetwork(Simulation simulation) {
+        this.simulation = simulation;
+    }
+
+    /** Returns the network as {@code process} sees it. Its address is its host name. */
+    public Network attachProcess(SimulatedProcess process) {
+        process.addExitListener(() -> closeLinks(process));
+        return new Network() {
+            @Override
+            public Link connect(String address, Service service, LinkListener listener) {
+                return connectLink(process, address, service.name(), listener);
+            }
+
+            @Override
+            public void listen(Service service, Function<Link, LinkListener> acceptor) {
+                acceptLinks(process, service.name(), acceptor);
+            }
+        };
+    }
+
+    /** Listens on any named port of an attached process, for example for client connections. */
+    public void acceptLinks(SimulatedProcess process, String port, Function<Link, LinkListener> acceptor) {
+        listeners.put(process.getHost() + "/" + port, new Listener(process, acceptor));
+    }
+
+    /** Connects an attached process to any named port. */
+    public Link connectLink(SimulatedProcess process, String host, String port, LinkListener listener) {
+        var link = new SimulatedLink(this, process, host);
+        link.setListener(listener);
+        links.add(link);
+        simulation.schedule(sampleDelayNanos(), () -> completeConnection(link, host, port));
+        return link;
+    }
+
+    public void setDelayRange(Duration minDelay, Duration maxDelay) {
+        minDelayNanos = minDelay.toNanos();
+        maxDelayNanos = maxDelay.toNanos();
+    }
+
+    /** Sets how many sent bytes the peer may leave unread before a link is unwritable. */
+    public void setSendBufferBytes(int sendBufferBytes) {
+        this.sendBufferBytes = sendBufferBytes;
+    }
+
+    /** Holds what {@code sourceHost} sends to {@code targetHost}, and fails new connections between them. */
+    public void blockRoute(String sourceHost, String targetHost) {
+        blockedRoutes.add(new Route(sourceHost, targetHost));
+    }
+
+    public void partitionHosts(String firstHost, String secondHost) {
+        blockRoute(firstHost, secondHost);
+        blockRoute(secondHost, firstHost);
+    }
+
+    public void healPartitions() {
+        blockedRoutes.clear();
+        List.copyOf(links).forEach(SimulatedLink::scheduleDelivery);
+    }
+
+    /** Resets each connection of {@code host} with the given probability. */
+    public void resetConnections(String host, double probability) {
+        for (SimulatedLink link : List.copyOf(links)) {
+            if (link.getProcess().getHost().equals(host)
+                    && simulation.getRandom().nextDouble() < probability) {
+                link.resetConnection();
+            }
+        }
+    }
+
+    public boolean isBlocked(String sourceHost, String targetHost) {
+        return !blockedRoutes.isEmpty() && blockedRoutes.contains(new Route(sourceHost, targetHost));
+    }
+
+    long sampleDelayNanos() {
+        return simulation.getRandom().nextLong(minDelayNanos, maxDelayNanos + 1);
+    }
+
+    int getSendBufferBytes() {
+        return sendBufferBytes;
+    }
+
+    Simulation getSimulation() {
+        return simulation;
+    }
+
+    void removeLink(SimulatedLink link) {
+        links.remove(link);
+    }
+
+    private void completeConnection(SimulatedLink link, String host, String port) {
+        String sourceHost = link.getProcess().getHost();
+        Listener listener = listeners.get(host + "/" + port);
+        if (isBlocked(sourceHost, host) || isBlocked(host, sourceHost)) {
+            simulation.schedule(CONNECT_TIMEOUT_NANOS, link::resetConnection);
+        } else if (listener == null || !listener.process().isAlive() || link.isClosed()) {
+            link.resetConnection();
+        } else {
+            var acceptedLink = new SimulatedLink(this, listener.process(), sourceHost);
+            links.add(acceptedLink);
+            link.pairWith(acceptedLink);
+            listener.process().runTask(() -> {
+                acceptedLink.setListener(listener.acceptor().apply(acceptedLink));
+                acceptedLink.notifyOpen();
+            });
+            link.getProcess().runTask(link::notifyOpen);
+        }
+    }
+
+    private void closeLinks(SimulatedProcess process) {
+        for (SimulatedLink link : List.copyOf(links)) {
+            if (link.getProcess() == process) {
+                link.close();
+            }
+        }
+    }
+}

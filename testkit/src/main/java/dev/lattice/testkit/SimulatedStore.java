@@ -1,0 +1,93 @@
+package dev.lattice.testkit;
+
+import dev.lattice.runtime.storage.KeyValueStore;
+import dev.lattice.runtime.storage.WriteBatch;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/** A store in memory that can undo its unsynced batches. Snapshots share its map until the next write. */
+final class SimulatedStore extends SortedMapSnapshot implements KeyValueStore {
+    private record PreviousValue(byte[] key, byte @Nullable [] value) {}
+
+    private final ArrayDeque<ArrayDeque<PreviousValue>> unsyncedBatches = new ArrayDeque<>();
+    private final Set<Snapshot> sharingSnapshots = new HashSet<>();
+    private final Runnable requireFreeSpace;
+
+    SimulatedStore(Runnable requireFreeSpace) {
+        super(new TreeMap<>(Arrays::compareUnsigned));
+        this.requireFreeSpace = requireFreeSpace;
+    }
+
+    @Override
+    public Snapshot openSnapshot() {
+        var snapshot = new SortedMapSnapshot(values) {
+            @Override
+            public void close() {
+                sharingSnapshots.remove(this);
+            }
+        };
+        sharingSnapshots.add(snapshot);
+        return snapshot;
+    }
+
+    @Override
+    public void write(WriteBatch batch, boolean sync) {
+        requireFreeSpace.run();
+        var undoLog = new ArrayDeque<PreviousValue>();
+        for (WriteBatch.Mutation mutation : batch.getMutations()) {
+            if (mutation instanceof WriteBatch.Put put) {
+                undoLog.push(replaceValue(put.key().clone(), put.value().clone()));
+            } else if (mutation instanceof WriteBatch.Delete delete) {
+                undoLog.push(replaceValue(delete.key().clone(), null));
+            } else if (mutation instanceof WriteBatch.DeleteRange range) {
+                for (byte[] key : List.copyOf(
+                        values.subMap(range.startKey(), range.endKey()).keySet())) {
+                    undoLog.push(replaceValue(key, null));
+                }
+            }
+        }
+        unsyncedBatches.push(undoLog);
+        if (sync) {
+            unsyncedBatches.clear();
+        }
+    }
+
+    @Override
+    public void compactRange(byte[] startKey, byte[] endKey) {
+        requireFreeSpace.run();
+    }
+
+    void dropUnsyncedBatches(RandomGenerator random) {
+        for (int count = random.nextInt(unsyncedBatches.size() + 1); count > 0; count--) {
+            unsyncedBatches.pop().forEach(previous -> replaceValue(previous.key(), previous.value()));
+        }
+        unsyncedBatches.clear();
+    }
+
+    void corruptValue(RandomGenerator random) {
+        if (!values.isEmpty()) {
+            replaceValue(new ArrayList<>(values.keySet()).get(random.nextInt(values.size())), CORRUPT_VALUE);
+        }
+    }
+
+    void copyTo(SimulatedStore target) {
+        target.values = new TreeMap<>(values);
+        target.unsyncedBatches.clear();
+        target.sharingSnapshots.clear();
+    }
+
+    private PreviousValue replaceValue(byte[] key, byte @Nullable [] value) {
+        if (!sharingSnapshots.isEmpty()) {
+            values = new TreeMap<>(values);
+            sharingSnapshots.clear();
+        }
+        return new PreviousValue(key, value == null ? values.remove(key) : values.put(key, value));
+    }
+}
