@@ -1,0 +1,35 @@
+import type { Op } from "../delta/delta.js";
+
+/** What one open document has not saved, as one consistent state. It survives `structuredClone`. */
+export interface StoredEdits {
+  readonly formatVersion: 1;
+  readonly user: string;
+  readonly clientId: string;
+  readonly generation: number;
+  readonly resumeToken: Uint8Array;
+  /** The version that the first of `edits` applies to. */
+  readonly baseSeq: number;
+  readonly firstClientSeq: number;
+  readonly edits: readonly Op[][];
+  readonly rejections: readonly { code: string; message: string; edits: Op[][] }[];
+}
+
+/** Exclusive access to one stored record. It ends with `release`, or when the holder's process or tab dies. */
+export interface RecordLock {
+  /** Replaces the record atomically, or deletes it if `edits` is null. Resolves when that is durable. */
+  write(edits: StoredEdits | null): Promise<void>;
+  release(): void;
+}
+
+export interface AbandonedRecord {
+  readonly lock: RecordLock;
+  readonly edits: StoredEdits;
+}
+
+/** Durable storage for unsaved edits, shared by any number of tabs or processes. */
+export interface EditStore {
+  /** Locks a new, empty record. */
+  createRecord(user: string, documentId: string): Promise<RecordLock>;
+  /** Locks and returns every record of `user` and `documentId` that nobody holds. */
+  claimAbandonedRecords(user: string, documentId: string): Promise<AbandonedRecord[]>;
+}

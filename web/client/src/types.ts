@@ -1,0 +1,167 @@
+import type { Delta, DeltaLike } from "./delta/delta.js";
+import type { LatticeError } from "./errors.js";
+import type { EditStore } from "./storage/edit-store.js";
+
+export interface ClientOptions {
+  /** The `http:` or `https:` URLs of the gateways, or of one load balancer. */
+  urls: readonly string[];
+  /** A JWT, or a function that returns a current one. It is called for each connection, refresh and HTTP request. */
+  token: string | (() => Promise<string>);
+  /** Where unsaved edits survive a reload. Default: IndexedDB in browsers, none in Node.js. `null` selects none. */
+  store?: EditStore | null;
+  /** How long `openDocument` and HTTP requests keep retrying. Default: 30,000. */
+  timeoutMillis?: number;
+}
+
+export interface OpenOptions {
+  /** The number of undo steps to keep. Default: 100. */
+  undoDepth?: number;
+  /** Whether to track the other participants. Default: true. */
+  presence?: boolean;
+}
+
+export interface SubmitOptions {
+  /**
+   * "merge" (default) joins the current undo step if that began under a second ago, "step" starts a new step, and
+   * "none" excludes the edit from undo.
+   */
+  undo?: "merge" | "step" | "none";
+  /** Starts a new log entry, even if earlier edits are still waiting to be sent. */
+  startsEntry?: boolean;
+}
+
+export type DocumentStatus = "saved" | "saving" | "offline" | "error";
+export type Role = "viewer" | "editor" | "admin";
+
+/** A change to the local copy that the application did not make itself. */
+export interface Change {
+  /** "remote": another client's edit. "revert": rejected edits were removed. "snapshot": the content was reloaded. */
+  readonly source: "remote" | "revert" | "snapshot";
+  /** The change, transformed for this copy. It is built on first access. */
+  readonly delta: Delta;
+  readonly seq: number;
+  readonly user: string;
+  readonly clientId: string;
+  readonly insertedLength: number;
+  readonly deletedLength: number;
+  /** Maps an index from before the change to after it. The index stays before text that is inserted at it. */
+  transformPosition(index: number): number;
+}
+
+export interface Selection {
+  readonly anchor: number;
+  readonly head: number;
+}
+
+export interface Participant {
+  readonly user: string;
+  readonly clientId: string;
+  readonly name: string;
+  /** Indexes into the local copy, or null while unknown. */
+  readonly selection: Selection | null;
+}
+
+/** Edits that will never be saved. */
+export interface Rejection {
+  readonly code: string;
+  readonly message: string;
+  /** The edits in order. Each applies after the previous one. */
+  readonly deltas: readonly Delta[];
+  /** The text that the edits inserted, with a newline between separate passages. */
+  readonly text: string;
+}
+
+export interface DocumentEvents {
+  change: Change;
+  status: DocumentStatus;
+  /** Pending edits were refused. If they were in this copy, a "revert" change has already removed them. */
+  rejected: Rejection;
+  /** A participant joined, left or moved its selection other than by editing. Call `getParticipants`. */
+  presence: undefined;
+  role: Role;
+  /** The document stopped for good. The local copy and `getPendingEdits` stay readable. */
+  error: LatticeError;
+  /** The edit store failed. Editing continues, but unsaved edits may not survive a reload. */
+  storageError: LatticeError;
+}
+
+/** A live copy of one document. Indexes are UTF-16 code units, and the content always ends in a newline. */
+export interface LatticeDocument {
+  readonly id: string;
+  /** The number of the last log entry in this copy. */
+  readonly seq: number;
+  readonly status: DocumentStatus;
+  /** The reason for the status "error". */
+  readonly error: LatticeError | null;
+  readonly user: string;
+  readonly role: Role;
+  /** Changes after a rejection. */
+  readonly clientId: string;
+
+  getLength(): number;
+  getContents(start?: number, end?: number): Delta;
+  getText(start?: number, end?: number): string;
+
+  /**
+   * Applies `prepareEdit(delta)` to the local copy at once, and resolves with its log number when it is saved. If the
+   * edit is invalid, nothing changes and the promise rejects. No "change" event is emitted.
+   */
+  submit(delta: DeltaLike, options?: SubmitOptions): Promise<number>;
+  /**
+   * Returns the edit that `submit` would apply: canonical, and rewritten to leave the final newline in place.
+   *
+   * @throws LatticeError if `submit` would refuse the edit
+   */
+  prepareEdit(delta: DeltaLike): Delta;
+  /** Resolves when all edits made so far are saved. Rejects if one is refused, or if the document stops first. */
+  waitUntilSaved(): Promise<void>;
+  /** Returns the edits that are not known to be saved, in order. */
+  getPendingEdits(): Delta[];
+  /** Returns the rejections that have not been dismissed, including those from before a reload. */
+  getRejections(): readonly Rejection[];
+  dismissRejections(): void;
+
+  /** Reverts this copy's last undo step and returns the edit that it applied, or null. No "change" event is emitted. */
+  undo(): Delta | null;
+  redo(): Delta | null;
+  canUndo(): boolean;
+  canRedo(): boolean;
+
+  /** Publishes this user's selection, which then follows edits. Others list this client after its first call or edit. */
+  setSelection(anchor: number, head?: number): void;
+  /** Returns the other clients, with selections that are current for the local copy. */
+  getParticipants(): Participant[];
+
+  /** Adds a listener and returns a function that removes it. */
+  on<Name extends keyof DocumentEvents>(name: Name, listener: (event: DocumentEvents[Name]) => void): () => void;
+  off<Name extends keyof DocumentEvents>(name: Name, listener: (event: DocumentEvents[Name]) => void): void;
+
+  /** Drops the connection and stays offline until `reconnect`. Editing continues locally. */
+  disconnect(): void;
+  /** Connects at once if there is no connection. */
+  reconnect(): void;
+  /** Stops for good. Unsaved edits stay in the edit store, and the next `openDocument` saves them. */
+  close(): void;
+}
+
+export interface RequestOptions {
+  /** Default: "GET". */
+  method?: string;
+  /** Sent as JSON. */
+  body?: unknown;
+  signal?: AbortSignal;
+}
+
+/** The methods of `LatticeClient`. */
+export interface Client {
+  /** Resolves when the content is loaded. Each call opens its own connection and copy. */
+  openDocument(id: string, options?: OpenOptions): Promise<LatticeDocument>;
+  /** Rejects with the code `document_exists` if the document exists. */
+  createDocument(id: string, content?: string | DeltaLike): Promise<{ id: string; seq: number }>;
+  /** Sends an authenticated request for `path`, such as "/v1/documents/a". An error response rejects with its code. */
+  request(path: string, options?: RequestOptions): Promise<Response>;
+  /** Like `request`, and parses the response. */
+  requestJson<Body>(path: string, options?: RequestOptions): Promise<Body>;
+  /** Closes every document and aborts every request. */
+  close(): void;
+}
