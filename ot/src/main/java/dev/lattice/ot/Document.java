@@ -1,0 +1,202 @@
+package dev.lattice.ot;
+
+import dev.lattice.ot.InvalidDeltaException.Reason;
+import java.util.Objects;
+
+/**
+ * The content of a document, as a rope: each component of an edit costs O(log n) plus the length that it inserts or
+ * formats. A method that throws changes nothing.
+ *
+ * <p>An instance belongs to one thread. {@link #createSnapshot} returns an independent instance for another thread.
+ */
+public final class Document {
+    private RopeNode root;
+
+    private Document(RopeNode root) {
+        this.root = root;
+    }
+
+    /**
+     * Creates a document from initial content or from a stored snapshot.
+     *
+     * @throws InvalidDeltaException if {@code content} is not a valid document
+     */
+    public static Document fromContent(Delta content) {
+        Schema.validateContent(content);
+        return new Document(RopeBuilder.buildRope(content, 0, content.getComponentCount()));
+    }
+
+    /** Creates a document without attributes. {@code text} must end in a newline. */
+    public static Document fromText(String text) {
+        return fromContent(Delta.insertAt(0, text));
+    }
+
+    /**
+     * Applies a new edit, and enforces every rule and limit of the {@link Schema}.
+     *
+     * @throws InvalidDeltaException on a violation
+     */
+    public void apply(Delta edit) {
+        Schema.validateEdit(edit);
+        Schema.validateBounds(edit, root.length);
+        validateAgainstContent(edit);
+        // A client's copy can exceed a limit through concurrent edits, and must then still accept deletions.
+        if (edit.getLengthChange() > 0) {
+            long newLength = (long) root.length + edit.getLengthChange();
+            Schema.requireAtMost(Reason.DOCUMENT_TOO_LARGE, "documentLength", newLength, Schema.MAX_DOCUMENT_LENGTH);
+        }
+        RopeNode newRoot = computeNewRoot(edit);
+        if (newRoot.formatBytes > root.formatBytes) {
+            Schema.requireAtMost(
+                    Reason.DOCUMENT_TOO_LARGE, "formatBytes", newRoot.formatBytes, Schema.MAX_FORMAT_BYTES);
+        }
+        root = newRoot;
+    }
+
+    /**
+     * Applies an edit that was already accepted, such as a log entry or an inverse, and checks only its bounds.
+     *
+     * @throws InvalidDeltaException if the edit does not fit this document
+     */
+    public void applyAccepted(Delta edit) {
+        Schema.validateBounds(edit, root.length);
+        root = computeNewRoot(edit);
+    }
+
+    /** Returns the delta that undoes {@code edit}. Call it before applying {@code edit}. */
+    public Delta invert(Delta edit) {
+        Schema.validateBounds(edit, root.length);
+        var inverse = new DeltaBuilder();
+        int index = 0;
+        for (Component component : edit.getComponents()) {
+            if (component.isInsert()) {
+                inverse.delete(component.length());
+                continue;
+            }
+            int endIndex = index + component.length();
+            if (component.isDelete()) {
+                appendSlice(inverse, index, endIndex);
+            } else if (component.isPlainRetain()) {
+                inverse.retain(component.length());
+            } else {
+                root.visitRuns(
+                        index,
+                        endIndex,
+                        (text, start, end, attributes) -> inverse.retain(
+                                end - start, component.attributes().invert(attributes)));
+            }
+            index = endIndex;
+        }
+        return inverse.build();
+    }
+
+    /** Returns a copy in O(1). Edits of either instance do not affect the other. */
+    public Document createSnapshot() {
+        return new Document(root);
+    }
+
+    /** Returns the length in UTF-16 code units, with the final newline. */
+    public int getLength() {
+        return root.length;
+    }
+
+    /** Returns what the content counts toward {@link Schema#MAX_FORMAT_BYTES}. */
+    public long getFormatBytes() {
+        return root.formatBytes;
+    }
+
+    /** Returns the checksum of docs/protocol.md. Only the nodes that changed since the last call are hashed. */
+    public int getChecksum() {
+        return root.getChecksum();
+    }
+
+    public char getCharAt(int index) {
+        return root.getCharAt(Objects.checkIndex(index, root.length));
+    }
+
+    public String getText() {
+        return getText(0, root.length);
+    }
+
+    public String getText(int startIndex, int endIndex) {
+        Objects.checkFromToIndex(startIndex, endIndex, root.length);
+        var result = new StringBuilder(endIndex - startIndex);
+        root.visitRuns(startIndex, endIndex, (text, start, end, attributes) -> {
+            String part = text.substring(start, end);
+            result.append(part);
+        });
+        return result.toString();
+    }
+
+    public Delta toDelta() {
+        return getSlice(0, root.length);
+    }
+
+    /** Returns the range as inserts. */
+    public Delta getSlice(int startIndex, int endIndex) {
+        Objects.checkFromToIndex(startIndex, endIndex, root.length);
+        var slice = new DeltaBuilder();
+        appendSlice(slice, startIndex, endIndex);
+        return slice.build();
+    }
+
+    int getHeight() {
+        return root.height;
+    }
+
+    private void appendSlice(DeltaBuilder builder, int startIndex, int endIndex) {
+        root.visitRuns(
+                startIndex,
+                endIndex,
+                (text, start, end, attributes) -> builder.insert(text.substring(start, end), attributes));
+    }
+
+    private void validateAgainstContent(Delta edit) {
+        int index = 0;
+        for (int componentIndex = 0; componentIndex < edit.getComponentCount(); componentIndex++) {
+            Component component = edit.getComponent(componentIndex);
+            if (component.isInsert()) {
+                continue;
+            }
+            Attributes change = component.attributes();
+            if (!change.isEmpty()) {
+                root.visitRuns(
+                        index,
+                        index + component.length(),
+                        (text, start, end, attributes) -> Schema.validateScope(text, start, end, change));
+            }
+            index += component.length();
+            if (index < root.length && Character.isLowSurrogate(root.getCharAt(index))) {
+                throw InvalidDeltaException.createInvalidDelta("The edit splits a surrogate pair at index=" + index);
+            }
+        }
+    }
+
+    private RopeNode computeNewRoot(Delta edit) {
+        RopeNode result = root;
+        int index = 0;
+        int componentIndex = 0;
+        int componentCount = edit.getComponentCount();
+        while (componentIndex < componentCount) {
+            Component component = edit.getComponent(componentIndex++);
+            if (component.isDelete()) {
+                result = result.replaceRange(index, index + component.length(), RopeLeaf.EMPTY);
+            } else if (component.isInsert()) {
+                int firstInsertIndex = componentIndex - 1;
+                while (componentIndex < componentCount
+                        && edit.getComponent(componentIndex).isInsert()) {
+                    componentIndex++;
+                }
+                RopeNode inserted = RopeBuilder.buildRope(edit, firstInsertIndex, componentIndex);
+                result = result.replaceRange(index, index, inserted);
+                index += inserted.length;
+            } else {
+                if (!component.isPlainRetain()) {
+                    result = result.formatRange(index, index + component.length(), component.attributes());
+                }
+                index += component.length();
+            }
+        }
+        return result;
+    }
+}

@@ -1,0 +1,50 @@
+package dev.lattice.ot;
+
+/** A node of an immutable AVL tree of formatted text. Edits copy the path to the root and share the rest. */
+abstract sealed class RopeNode permits RopeLeaf, RopeBranch {
+    /** Receives a range of {@code text} that has one set of attributes. */
+    interface RunVisitor {
+        void visitRun(String text, int start, int end, Attributes attributes);
+    }
+
+    final int length;
+    final int height;
+
+    /** Counts each maximal run once, so it does not depend on the shape of the tree. */
+    final long formatBytes;
+
+    final Attributes firstAttributes;
+    final Attributes lastAttributes;
+
+    // 0 until computed. Unsynchronized, like String.hash: every thread computes the same value.
+    private int checksum;
+
+    RopeNode(int length, int height, long formatBytes, Attributes firstAttributes, Attributes lastAttributes) {
+        this.length = length;
+        this.height = height;
+        this.formatBytes = formatBytes;
+        this.firstAttributes = firstAttributes;
+        this.lastAttributes = lastAttributes;
+    }
+
+    final int getChecksum() {
+        int result = checksum;
+        if (result == 0) {
+            result = computeChecksum();
+            checksum = result;
+        }
+        return result;
+    }
+
+    abstract int computeChecksum();
+
+    abstract char getCharAt(int index);
+
+    /** Visits the non-empty range in order. A run that spans leaves is visited once for each leaf. */
+    abstract void visitRuns(int start, int end, RunVisitor visitor);
+
+    abstract RopeNode replaceRange(int start, int end, RopeNode replacement);
+
+    /** Composes {@code change} onto the attributes of the non-empty range. */
+    abstract RopeNode formatRange(int start, int end, Attributes change);
+}

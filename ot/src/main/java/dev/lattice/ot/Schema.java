@@ -1,0 +1,158 @@
+package dev.lattice.ot;
+
+import static dev.lattice.ot.InvalidDeltaException.createInvalidDelta;
+import static dev.lattice.ot.InvalidDeltaException.createSchemaViolation;
+
+import dev.lattice.ot.InvalidDeltaException.Reason;
+import java.util.List;
+
+/**
+ * The rules and limits of documents. Each rule concerns one character or one attribute, so two valid edits never merge
+ * into an invalid document. {@link Attributes} enforces the allowlist, and {@link Document} the rules that depend on
+ * existing content.
+ */
+public final class Schema {
+    public static final int VERSION = 1;
+
+    /** In UTF-16 code units, as are all lengths. */
+    public static final int MAX_DOCUMENT_LENGTH = 16_000_000;
+
+    public static final int MAX_EDIT_INSERTED_LENGTH = 4_000_000;
+    public static final int MAX_EDIT_COMPONENT_COUNT = 200_000;
+    public static final int MAX_LINK_LENGTH = 2048;
+
+    /**
+     * Bounds the memory and the encoded size of formatting, in a document and in an edit. Each run of equal attributes
+     * counts {@link #FORMAT_BYTES_PER_RUN} plus the UTF-8 bytes of {@code key=value;} for each attribute.
+     */
+    public static final int MAX_FORMAT_BYTES = 8_000_000;
+
+    public static final int FORMAT_BYTES_PER_RUN = 8;
+
+    /** No valid edit or content has more components. Decoders check it before they allocate. */
+    public static final int MAX_COMPONENT_COUNT = MAX_FORMAT_BYTES / FORMAT_BYTES_PER_RUN;
+
+    private Schema() {}
+
+    /**
+     * Checks the rules and limits of an edit that do not depend on the document.
+     *
+     * @throws InvalidDeltaException on a violation
+     */
+    public static void validateEdit(Delta edit) {
+        requireAtMost(Reason.EDIT_TOO_LARGE, "insertedLength", edit.getInsertedLength(), MAX_EDIT_INSERTED_LENGTH);
+        requireAtMost(Reason.EDIT_TOO_LARGE, "componentCount", edit.getComponentCount(), MAX_EDIT_COMPONENT_COUNT);
+        requireAtMost(Reason.EDIT_TOO_LARGE, "formatBytes", edit.getFormatBytes(), MAX_FORMAT_BYTES);
+        for (int index = 0; index < edit.getComponentCount(); index++) {
+            Component component = edit.getComponent(index);
+            if (component.isInsert()) {
+                validateInsert(component);
+            }
+        }
+    }
+
+    /**
+     * Checks that an edit stays within a document of {@code documentLength} and keeps its final newline.
+     *
+     * @throws InvalidDeltaException on a violation
+     */
+    public static void validateBounds(Delta edit, int documentLength) {
+        int baseLength = edit.getBaseLength();
+        if (baseLength > documentLength) {
+            throw createInvalidDelta(
+                    "The edit reaches index=" + baseLength + ", which exceeds documentLength=" + documentLength);
+        }
+        // In canonical form, only the last component can delete the last character or insert after it.
+        if (baseLength == documentLength
+                && !edit.isEmpty()
+                && !edit.getComponent(edit.getComponentCount() - 1).isRetain()) {
+            throw createSchemaViolation(
+                    "The edit deletes or inserts after the final newline at index=" + (documentLength - 1));
+        }
+    }
+
+    /**
+     * Checks that {@code content} is a whole document.
+     *
+     * @throws InvalidDeltaException on a violation
+     */
+    public static void validateContent(Delta content) {
+        if (content.getBaseLength() != 0) {
+            throw createInvalidDelta("Content must have only inserts, but has baseLength=" + content.getBaseLength());
+        }
+        requireAtMost(Reason.DOCUMENT_TOO_LARGE, "documentLength", content.getInsertedLength(), MAX_DOCUMENT_LENGTH);
+        requireAtMost(Reason.DOCUMENT_TOO_LARGE, "formatBytes", content.getFormatBytes(), MAX_FORMAT_BYTES);
+        List<Component> components = content.getComponents();
+        components.forEach(Schema::validateInsert);
+        if (components.isEmpty()
+                || !components.get(components.size() - 1).text().endsWith("\n")) {
+            throw createSchemaViolation("Content must end in a newline");
+        }
+    }
+
+    static void requireAtMost(Reason reason, String name, long value, int limit) {
+        if (value > limit) {
+            throw new InvalidDeltaException(reason, name + "=" + value + " exceeds the limit of " + limit);
+        }
+    }
+
+    /** Checks that {@code attributes} may be set on the range of {@code text}. Removing a key is valid anywhere. */
+    static void validateScope(String text, int start, int end, Attributes attributes) {
+        if (attributes.setsInlineAttribute()) {
+            int newlineIndex = text.indexOf('\n', start);
+            if (newlineIndex >= 0 && newlineIndex < end) {
+                throw createSchemaViolation("An inline attribute of keys=%s applies to a newline"
+                        .formatted(attributes.toMap().keySet()));
+            }
+        }
+        if (attributes.setsLineAttribute()) {
+            for (int index = start; index < end; index++) {
+                if (text.charAt(index) != '\n') {
+                    throw createSchemaViolation("A line attribute of keys=%s applies to text other than a newline"
+                            .formatted(attributes.toMap().keySet()));
+                }
+            }
+        }
+    }
+
+    static String validateLink(Object value) {
+        if (!(value instanceof String link)
+                || !(link.startsWith("https:") || link.startsWith("http:") || link.startsWith("mailto:"))) {
+            throw createSchemaViolation("Attribute key=link must be a URL that starts with http:, https: or mailto:");
+        }
+        requireAtMost(Reason.SCHEMA_VIOLATION, "linkLength", link.length(), MAX_LINK_LENGTH);
+        if (link.chars().anyMatch(unit -> unit < ' ')) {
+            throw createSchemaViolation("Attribute key=link contains a control character");
+        }
+        requireWellFormed(link);
+        return link;
+    }
+
+    /** Rejects a lone surrogate, which UTF-8 cannot represent. */
+    static void requireWellFormed(String text) {
+        int index = 0;
+        while (index < text.length()) {
+            int codePoint = text.codePointAt(index);
+            if (codePoint >= Character.MIN_SURROGATE && codePoint <= Character.MAX_SURROGATE) {
+                throw createInvalidDelta("Text has the lone surrogate U+%04X at offset=%d".formatted(codePoint, index));
+            }
+            index += Character.charCount(codePoint);
+        }
+    }
+
+    private static void validateInsert(Component insert) {
+        String text = insert.text();
+        requireWellFormed(text);
+        for (int index = 0; index < text.length(); index++) {
+            char unit = text.charAt(index);
+            if (unit < ' ' && unit != '\n' && unit != '\t') {
+                throw createSchemaViolation(
+                        "Text has the control character U+%04X at offset=%d".formatted((int) unit, index));
+            }
+        }
+        if (insert.attributes().hasNullValue()) {
+            throw createSchemaViolation("A null attribute value is valid only on a retain, not on an insert");
+        }
+        validateScope(text, 0, text.length(), insert.attributes());
+    }
+}

@@ -1,0 +1,189 @@
+package dev.lattice.protocol.codec;
+
+import dev.lattice.ot.Attributes;
+import dev.lattice.ot.Component;
+import dev.lattice.ot.Delta;
+import dev.lattice.ot.InvalidDeltaException;
+import dev.lattice.ot.InvalidDeltaException.Reason;
+import dev.lattice.ot.Schema;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The binary form of a delta. See docs/protocol.md.
+ *
+ * <p>Reading throws only {@link InvalidDeltaException}, for malformed bytes too. It checks canonical form and the
+ * attribute allowlist; {@link Document#apply} checks the rest.
+ */
+public final class DeltaCodec {
+    private static final int KIND_RETAIN = 0;
+    private static final int KIND_INSERT = 1;
+    private static final int KIND_DELETE = 2;
+    private static final int KIND_MASK = 3;
+    private static final int HAS_ATTRIBUTES = 4;
+    private static final int LENGTH_SHIFT = 3;
+
+    private static final int TAG_NULL = 0;
+    private static final int TAG_TRUE = 1;
+    private static final int TAG_STRING = 2;
+    private static final int TAG_INTEGER = 3;
+
+    /** Most inserts are one ASCII character, and sharing these strings saves two allocations for each. */
+    private static final String[] ASCII_STRINGS =
+            IntStream.range(0, 128).mapToObj(Character::toString).toArray(String[]::new);
+
+    private DeltaCodec() {}
+
+    public static byte[] encode(Delta delta) {
+        var writer = new ByteWriter(32 + delta.getInsertedLength());
+        writeDelta(writer, delta);
+        return writer.toByteArray();
+    }
+
+    public static Delta decode(byte[] bytes) {
+        return decode(new ByteReader(bytes));
+    }
+
+    /** Reads a delta that occupies all remaining bytes of {@code reader}. */
+    public static Delta decode(ByteReader reader) {
+        Delta delta = readDelta(reader);
+        if (reader.hasRemaining()) {
+            throw InvalidDeltaException.createInvalidDelta(
+                    "The delta is followed by remainingBytes=" + reader.getRemainingBytes());
+        }
+        return delta;
+    }
+
+    /** The text of {@code delta} must be well-formed UTF-16, as that of every validated delta is. */
+    public static void writeDelta(ByteWriter writer, Delta delta) {
+        writer.writeVarint(delta.getComponentCount());
+        for (int index = 0; index < delta.getComponentCount(); index++) {
+            Component component = delta.getComponent(index);
+            int flags = component.attributes().isEmpty() ? 0 : HAS_ATTRIBUTES;
+            if (component.isInsert()) {
+                byte[] text = component.text().getBytes(StandardCharsets.UTF_8);
+                writer.writeVarint(((long) text.length << LENGTH_SHIFT) | flags | KIND_INSERT)
+                        .writeRaw(text);
+            } else {
+                int kind = component.isRetain() ? KIND_RETAIN : KIND_DELETE;
+                writer.writeVarint(((long) component.length() << LENGTH_SHIFT) | flags | kind);
+            }
+            if (flags != 0) {
+                writer.writeList(component.attributes().toMap().entrySet(), DeltaCodec::writeAttribute);
+            }
+        }
+    }
+
+    public static Delta readDelta(ByteReader reader) {
+        try {
+            long componentCount = reader.readVarint();
+            requireComponentCount(componentCount);
+            return readComponents(reader, (int) componentCount);
+        } catch (MalformedDataException exception) {
+            throw InvalidDeltaException.createInvalidDelta("Malformed delta: " + exception.getMessage());
+        }
+    }
+
+    static void requireComponentCount(long componentCount) {
+        if (componentCount > Schema.MAX_COMPONENT_COUNT) {
+            throw new InvalidDeltaException(
+                    Reason.EDIT_TOO_LARGE,
+                    "componentCount=" + componentCount + " exceeds the limit of " + Schema.MAX_COMPONENT_COUNT);
+        }
+    }
+
+    private static Delta readComponents(ByteReader reader, int componentCount) {
+        if (componentCount == 0) {
+            return Delta.EMPTY;
+        }
+        Component first = readComponent(reader);
+        if (componentCount == 1) {
+            return Delta.fromCanonical(List.of(first));
+        }
+        Component second = readComponent(reader);
+        // A keystroke needs no list, and is canonical by its shape.
+        if (componentCount == 2 && first.isRetain() && first.attributes().isEmpty() && !second.isRetain()) {
+            return second.isInsert()
+                    ? Delta.insertAt(first.length(), second.text(), second.attributes())
+                    : Delta.deleteAt(first.length(), second.length());
+        }
+        var components = new ArrayList<>(List.of(first, second));
+        while (components.size() < componentCount) {
+            components.add(readComponent(reader));
+        }
+        return Delta.fromCanonical(components);
+    }
+
+    private static Component readComponent(ByteReader reader) {
+        long header = reader.readVarint();
+        if (header >>> LENGTH_SHIFT > Integer.MAX_VALUE) {
+            throw new MalformedDataException("Component length=" + (header >>> LENGTH_SHIFT) + " exceeds 31 bits");
+        }
+        int length = (int) (header >>> LENGTH_SHIFT);
+        Component.Kind kind = switch ((int) (header & KIND_MASK)) {
+            case KIND_RETAIN -> Component.Kind.RETAIN;
+            case KIND_INSERT -> Component.Kind.INSERT;
+            case KIND_DELETE -> Component.Kind.DELETE;
+            default -> throw new MalformedDataException("Unknown component kind=" + (header & KIND_MASK));
+        };
+        String text = "";
+        if (kind == Component.Kind.INSERT) {
+            text = readText(reader, length);
+            length = text.length();
+        }
+        Attributes attributes = (header & HAS_ATTRIBUTES) == 0 ? Attributes.NONE : readAttributes(reader);
+        return new Component(kind, length, text, attributes);
+    }
+
+    private static String readText(ByteReader reader, int byteCount) {
+        if (byteCount == 1 && reader.hasRemaining() && reader.getBuffer()[reader.getPosition()] >= 0) {
+            return ASCII_STRINGS[reader.readByte()];
+        }
+        return reader.readUtf8(byteCount);
+    }
+
+    private static Attributes readAttributes(ByteReader reader) {
+        int count = reader.readVarint32();
+        if (count == 0) {
+            throw new MalformedDataException("An attribute list must not be empty");
+        }
+        Attributes attributes = Attributes.NONE;
+        String previousKey = "";
+        for (int index = 0; index < count; index++) {
+            String key = reader.readString();
+            attributes = attributes.with(key, readAttributeValue(reader));
+            if (key.compareTo(previousKey) <= 0) {
+                throw new MalformedDataException("Attribute key=" + key + " must sort after key=" + previousKey);
+            }
+            previousKey = key;
+        }
+        return attributes;
+    }
+
+    private static @Nullable Object readAttributeValue(ByteReader reader) {
+        int tag = reader.readByte();
+        return switch (tag) {
+            case TAG_NULL -> null;
+            case TAG_TRUE -> true;
+            case TAG_STRING -> reader.readString();
+            case TAG_INTEGER -> reader.readVarint32();
+            default -> throw new MalformedDataException("Unknown attribute value tag=" + tag);
+        };
+    }
+
+    private static void writeAttribute(ByteWriter writer, Map.Entry<String, @Nullable Object> attribute) {
+        writer.writeString(attribute.getKey());
+        Object value = attribute.getValue();
+        if (value instanceof String text) {
+            writer.writeByte(TAG_STRING).writeString(text);
+        } else if (value instanceof Integer number) {
+            writer.writeByte(TAG_INTEGER).writeVarint(number);
+        } else {
+            writer.writeByte(value == null ? TAG_NULL : TAG_TRUE);
+        }
+    }
+}

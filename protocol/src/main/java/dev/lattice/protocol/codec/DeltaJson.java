@@ -1,0 +1,194 @@
+package dev.lattice.protocol.codec;
+
+import static dev.lattice.ot.InvalidDeltaException.createInvalidDelta;
+import static dev.lattice.ot.InvalidDeltaException.createSchemaViolation;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.lattice.ot.Attributes;
+import dev.lattice.ot.Component;
+import dev.lattice.ot.Delta;
+import dev.lattice.ot.InvalidDeltaException;
+import dev.lattice.ot.Schema;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.HashSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Quill's JSON form of a delta, {@code {"ops": [...]}}. Reading throws {@link InvalidDeltaException} for anything but
+ * a canonical delta with attributes of the schema.
+ */
+public final class DeltaJson {
+    private static final JsonNodeFactory NODES = JsonNodeFactory.instance;
+
+    private DeltaJson() {}
+
+    public static ObjectNode toJson(Delta delta) {
+        ObjectNode json = NODES.objectNode();
+        ArrayNode operations = json.putArray("ops");
+        delta.getComponents().forEach(component -> operations.add(toJson(component)));
+        return json;
+    }
+
+    public static Delta fromJson(JsonNode json) {
+        try (JsonParser parser = json.traverse()) {
+            parser.nextToken();
+            return readDelta(parser);
+        } catch (IOException exception) {
+            throw new UncheckedIOException(exception);
+        }
+    }
+
+    /** Writes a delta without building its whole tree. {@code generator} must come from an {@code ObjectMapper}. */
+    public static void writeDelta(JsonGenerator generator, Delta delta) throws IOException {
+        generator.writeStartObject();
+        generator.writeArrayFieldStart("ops");
+        for (Component component : delta.getComponents()) {
+            generator.writeTree(toJson(component));
+        }
+        generator.writeEndArray();
+        generator.writeEndObject();
+    }
+
+    /** Reads the delta that starts at the current token, and leaves {@code parser} at its last token. */
+    public static Delta readDelta(JsonParser parser) throws IOException {
+        if (!parser.isExpectedStartObjectToken()
+                || !"ops".equals(parser.nextFieldName())
+                || parser.nextToken() != JsonToken.START_ARRAY) {
+            throw createInvalidDelta("A delta must be an object whose only field is the array \"ops\"");
+        }
+        var components = new ArrayList<Component>();
+        while (parser.nextToken() != JsonToken.END_ARRAY) {
+            DeltaCodec.requireComponentCount(components.size() + 1L);
+            try {
+                components.add(readComponent(parser));
+            } catch (InvalidDeltaException exception) {
+                throw new InvalidDeltaException(
+                        exception.getReason(), "ops[" + components.size() + "]: " + exception.getMessage());
+            }
+        }
+        if (parser.nextToken() != JsonToken.END_OBJECT) {
+            throw createInvalidDelta("A delta must have no field other than \"ops\"");
+        }
+        return Delta.fromCanonical(components);
+    }
+
+    private static Component readComponent(JsonParser parser) throws IOException {
+        if (!parser.isExpectedStartObjectToken()) {
+            throw createInvalidDelta("A component must be an object");
+        }
+        Component component = null;
+        Attributes attributes = Attributes.NONE;
+        for (String field = parser.nextFieldName(); field != null; field = parser.nextFieldName()) {
+            parser.nextToken();
+            if (field.equals("attributes") && attributes.isEmpty()) {
+                attributes = readAttributes(parser);
+            } else if (component == null) {
+                component = readOperation(field, parser);
+            } else {
+                throw createFieldException();
+            }
+        }
+        if (component == null) {
+            throw createFieldException();
+        }
+        return new Component(component.kind(), component.length(), component.text(), attributes);
+    }
+
+    private static Component readOperation(String field, JsonParser parser) throws IOException {
+        return switch (field) {
+            case "retain" -> Component.retain(readLength(field, parser), Attributes.NONE);
+            case "delete" -> Component.delete(readLength(field, parser));
+            case "insert" -> Component.insert(readText(parser), Attributes.NONE);
+            default -> throw createFieldException();
+        };
+    }
+
+    private static int readLength(String field, JsonParser parser) throws IOException {
+        if (!isInt(parser)) {
+            throw createInvalidDelta("Field \"" + field + "\" must be a positive integer below 2^31");
+        }
+        return parser.getIntValue();
+    }
+
+    private static String readText(JsonParser parser) throws IOException {
+        if (parser.hasToken(JsonToken.START_OBJECT)) {
+            throw createSchemaViolation("Schema version " + Schema.VERSION + " has no embeds");
+        }
+        if (!parser.hasToken(JsonToken.VALUE_STRING)) {
+            throw createInvalidDelta("Field \"insert\" must be a string");
+        }
+        return parser.getText();
+    }
+
+    private static Attributes readAttributes(JsonParser parser) throws IOException {
+        Attributes attributes = Attributes.NONE;
+        if (parser.isExpectedStartObjectToken()) {
+            var keys = new HashSet<String>();
+            for (String key = parser.nextFieldName(); key != null; key = parser.nextFieldName()) {
+                attributes = attributes.with(key, readAttributeValue(parser));
+                if (!keys.add(key)) {
+                    throw createInvalidDelta("Attribute key=" + key + " appears twice");
+                }
+            }
+        }
+        if (attributes.isEmpty()) {
+            throw createInvalidDelta("Field \"attributes\" must be a non-empty object");
+        }
+        return attributes;
+    }
+
+    /** For a JSON type that no attribute has, returns the token, which {@link Attributes#with} then rejects. */
+    private static @Nullable Object readAttributeValue(JsonParser parser) throws IOException {
+        JsonToken token = parser.nextToken();
+        if (isInt(parser)) {
+            return parser.getIntValue();
+        }
+        return switch (token) {
+            case VALUE_NULL -> null;
+            case VALUE_TRUE -> true;
+            case VALUE_STRING -> parser.getText();
+            default -> token;
+        };
+    }
+
+    private static boolean isInt(JsonParser parser) throws IOException {
+        return parser.hasToken(JsonToken.VALUE_NUMBER_INT) && parser.getNumberType() == JsonParser.NumberType.INT;
+    }
+
+    private static InvalidDeltaException createFieldException() {
+        return createInvalidDelta("A component must have exactly one of the fields \"retain\", \"insert\" and"
+                + " \"delete\", optionally \"attributes\", and no other field");
+    }
+
+    private static ObjectNode toJson(Component component) {
+        ObjectNode json = NODES.objectNode();
+        switch (component.kind()) {
+            case RETAIN -> json.put("retain", component.length());
+            case INSERT -> json.put("insert", component.text());
+            case DELETE -> json.put("delete", component.length());
+        }
+        if (!component.attributes().isEmpty()) {
+            ObjectNode attributes = json.putObject("attributes");
+            component.attributes().toMap().forEach((key, value) -> attributes.set(key, toJsonValue(value)));
+        }
+        return json;
+    }
+
+    private static JsonNode toJsonValue(@Nullable Object value) {
+        if (value instanceof String text) {
+            return NODES.textNode(text);
+        }
+        if (value instanceof Integer number) {
+            return NODES.numberNode(number);
+        }
+        return value == null ? NODES.nullNode() : NODES.booleanNode(true);
+    }
+}
