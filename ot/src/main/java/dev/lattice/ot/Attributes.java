@@ -174,7 +174,7 @@ public final class Attributes {
 
     @Override
     public int hashCode() {
-        return checksum;
+        return computeHash(codes, link);
     }
 
     @Override
@@ -200,13 +200,17 @@ public final class Attributes {
             return NONE;
         }
         String link = getCode(codes, AttributeKey.LINK) == CODE_FIRST_VALUE ? candidateLink : null;
-        int index = (int) ((codes + Objects.hashCode(link)) * 0x9E3779B97F4A7C15L >>> (Long.SIZE - CACHE_INDEX_BITS));
+        int index = computeHash(codes, link) >>> (Integer.SIZE - CACHE_INDEX_BITS);
         Attributes attributes = CACHE[index];
         if (attributes == null || !attributes.matches(codes, link)) {
             attributes = new Attributes(codes, link);
             CACHE[index] = attributes;
         }
         return attributes;
+    }
+
+    private static int computeHash(long codes, @Nullable String link) {
+        return (int) (((codes + Objects.hashCode(link)) * 0x9E3779B97F4A7C15L) >>> Integer.SIZE);
     }
 
     private static int getCode(long codes, AttributeKey key) {
