@@ -1,0 +1,135 @@
+package dev.lattice.log.rocksdb;
+
+import dev.lattice.runtime.storage.KeyValueStore;
+import dev.lattice.runtime.storage.StorageException;
+import dev.lattice.runtime.storage.WriteBatch;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Objects;
+import org.rocksdb.BlockBasedTableConfig;
+import org.rocksdb.BloomFilter;
+import org.rocksdb.CompressionType;
+import org.rocksdb.InfoLogLevel;
+import org.rocksdb.LRUCache;
+import org.rocksdb.NativeLibraryLoader;
+import org.rocksdb.Options;
+import org.rocksdb.ReadOptions;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.WALRecoveryMode;
+import org.rocksdb.WriteOptions;
+
+/** A {@link KeyValueStore} in one RocksDB directory. */
+public final class RocksDbStore extends RocksDbReader implements KeyValueStore, AutoCloseable {
+    private static final long BLOCK_CACHE_BYTES = 128 << 20;
+    private static final long MEMTABLE_BYTES = 32 << 20;
+
+    private final Options options;
+    private final WriteOptions syncedWrite = new WriteOptions().setSync(true);
+    private final WriteOptions unsyncedWrite = new WriteOptions();
+
+    private RocksDbStore(RocksDB database, Options options) {
+        super(database, new ReadOptions());
+        this.options = options;
+    }
+
+    /** Opens the store in {@code directory}, creating it if there is none. */
+    public static RocksDbStore open(Path directory) {
+        try {
+            Files.createDirectories(directory);
+            // The default is a new temporary file for each start, which every SIGKILL would leak.
+            NativeLibraryLoader.getInstance()
+                    .loadLibrary(
+                            Objects.requireNonNull(directory.toAbsolutePath().getParent())
+                                    .toString());
+            Options options = createOptions();
+            return new RocksDbStore(RocksDB.open(options, directory.toString()), options);
+        } catch (RocksDBException exception) {
+            throw translateException("open of " + directory, exception);
+        } catch (IOException exception) {
+            throw new StorageException("Cannot create directory=" + directory + ": " + exception, false, exception);
+        }
+    }
+
+    private static Options createOptions() {
+        return new Options()
+                .setCreateIfMissing(true)
+                // The default mode silently drops everything after a damaged record, synced writes included.
+                .setWalRecoveryMode(WALRecoveryMode.TolerateCorruptedTailRecords)
+                .setWriteBufferSize(MEMTABLE_BYTES)
+                .setMaxWriteBufferNumber(4)
+                .setCompressionType(CompressionType.LZ4_COMPRESSION)
+                .setBottommostCompressionType(CompressionType.ZSTD_COMPRESSION)
+                .setMaxBackgroundJobs(3)
+                // Writing files out gradually keeps a compaction from delaying the journal's fsync.
+                .setBytesPerSync(1 << 20)
+                .setAllowFAllocate(false)
+                .setMaxOpenFiles(2048)
+                .setInfoLogLevel(InfoLogLevel.WARN_LEVEL)
+                .setKeepLogFileNum(3)
+                .setTableFormatConfig(new BlockBasedTableConfig()
+                        .setBlockSize(16 << 10)
+                        .setFilterPolicy(new BloomFilter(10))
+                        .setBlockCache(new LRUCache(BLOCK_CACHE_BYTES)));
+    }
+
+    @Override
+    public Snapshot openSnapshot() {
+        return new RocksDbSnapshot(database, database.getSnapshot());
+    }
+
+    @Override
+    public void write(WriteBatch batch, boolean sync) {
+        try (var nativeBatch = new org.rocksdb.WriteBatch()) {
+            for (WriteBatch.Mutation mutation : batch.getMutations()) {
+                if (mutation instanceof WriteBatch.Put put) {
+                    nativeBatch.put(put.key(), put.value());
+                } else if (mutation instanceof WriteBatch.Delete delete) {
+                    nativeBatch.delete(delete.key());
+                } else if (mutation instanceof WriteBatch.DeleteRange range) {
+                    nativeBatch.deleteRange(range.startKey(), range.endKey());
+                }
+            }
+            database.write(sync ? syncedWrite : unsyncedWrite, nativeBatch);
+        } catch (RocksDBException exception) {
+            throw translateException("write", exception);
+        }
+    }
+
+    @Override
+    public void compactRange(byte[] startKey, byte[] endKey) {
+        try {
+            database.compactRange(startKey, endKey);
+        } catch (RocksDBException exception) {
+            throw translateException("compaction", exception);
+        }
+    }
+
+    /** Closes the database. No other thread may be using it. */
+    @Override
+    public void close() {
+        database.close();
+        readOptions.close();
+        syncedWrite.close();
+        unsyncedWrite.close();
+        options.close();
+    }
+
+    private static final class RocksDbSnapshot extends RocksDbReader implements Snapshot {
+        private final org.rocksdb.Snapshot snapshot;
+
+        RocksDbSnapshot(RocksDB database, org.rocksdb.Snapshot snapshot) {
+            super(database, new ReadOptions().setSnapshot(snapshot));
+            this.snapshot = snapshot;
+        }
+
+        @Override
+        public void close() {
+            if (readOptions.isOwningHandle()) {
+                readOptions.close();
+                database.releaseSnapshot(snapshot);
+            }
+        }
+    }
+}

@@ -1,0 +1,91 @@
+package dev.lattice.log.rocksdb;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.lattice.runtime.storage.KeyValueReader;
+import dev.lattice.runtime.storage.KeyValueReader.KeyValue;
+import dev.lattice.runtime.storage.StorageException;
+import dev.lattice.runtime.storage.WriteBatch;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class RocksDbStoreTest {
+    @TempDir
+    private Path directory;
+
+    @Test
+    void readsRangesInUnsignedOrderWithinBounds() {
+        try (var store = openStore()) {
+            store.write(
+                    new WriteBatch()
+                            .put(toBytes(1), toBytes(10))
+                            .put(toBytes(200), toBytes(20))
+                            .put(toBytes(250), toBytes(30)),
+                    false);
+
+            assertThat(scanValues(store, 1, 250)).containsExactly(10, 20);
+            assertThat(store.findLast(toBytes(0), toBytes(250)))
+                    .extracting(KeyValue::value)
+                    .isEqualTo(toBytes(20));
+            assertThat(store.findLast(toBytes(2), toBytes(200))).isNull();
+        }
+    }
+
+    @Test
+    void snapshotIgnoresLaterWrites() {
+        try (var store = openStore()) {
+            store.write(new WriteBatch().put(toBytes(1), toBytes(10)), false);
+            try (var snapshot = store.openSnapshot()) {
+                store.write(new WriteBatch().deleteRange(toBytes(0), toBytes(9)).put(toBytes(2), toBytes(20)), false);
+
+                assertThat(scanValues(snapshot, 0, 9)).containsExactly(10);
+                assertThat(scanValues(store, 0, 9)).containsExactly(20);
+            }
+        }
+    }
+
+    @Test
+    void reportsDamagedBlockAsCorruptionInsteadOfEmptyRange() throws IOException {
+        var value = new byte[100_000];
+        new SplittableRandom(1).nextBytes(value);
+        try (var store = openStore()) {
+            store.write(new WriteBatch().put(toBytes(1), value), true);
+            store.compactRange(toBytes(0), toBytes(9));
+        }
+        try (var tables = Files.newDirectoryStream(directory.resolve("store"), "*.sst");
+                var channel = FileChannel.open(tables.iterator().next(), StandardOpenOption.WRITE)) {
+            channel.write(ByteBuffer.allocate(16), 50_000);
+        }
+
+        try (var store = openStore()) {
+            assertThatThrownBy(() -> scanValues(store, 0, 9))
+                    .isInstanceOfSatisfying(
+                            StorageException.class,
+                            exception -> assertThat(exception.isCorruption()).isTrue());
+        }
+    }
+
+    private RocksDbStore openStore() {
+        return RocksDbStore.open(directory.resolve("store"));
+    }
+
+    private static List<Integer> scanValues(KeyValueReader reader, int startKey, int endKey) {
+        var values = new ArrayList<Integer>();
+        reader.scanRange(toBytes(startKey), toBytes(endKey), entry -> values.add((int) entry.value()[0]));
+        return values;
+    }
+
+    private static byte[] toBytes(int value) {
+        return new byte[] {(byte) value};
+    }
+}

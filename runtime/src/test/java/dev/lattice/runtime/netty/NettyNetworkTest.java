@@ -1,0 +1,79 @@
+package dev.lattice.runtime.netty;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.lattice.protocol.codec.ByteReader;
+import dev.lattice.runtime.Link;
+import dev.lattice.runtime.LinkListener;
+import dev.lattice.runtime.Network.Service;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+class NettyNetworkTest {
+    private final NettyEventLoop loop = new NettyEventLoop("test");
+    private final NettyNetwork network = new NettyNetwork(loop, null);
+    private final BlockingQueue<Object> events = new LinkedBlockingQueue<>();
+    private final LinkListener recordingListener = new LinkListener() {
+        @Override
+        public void onFrame(Link link, ByteReader frame) {
+            events.add(frame.readRaw(frame.getRemainingBytes()));
+        }
+
+        @Override
+        public void onClose(Link link) {
+            events.add("closed");
+        }
+    };
+
+    @AfterEach
+    void closeLoop() {
+        loop.close();
+    }
+
+    @Test
+    void deliversFramesOfAnySizeInOrderIncludingThoseSentWhileConnecting() throws InterruptedException {
+        var random = new SplittableRandom(1);
+        List<byte[]> frames = IntStream.of(0, 1, 127, 128, 70_000, 9_000_000, 3, 16_384)
+                .mapToObj(byte[]::new)
+                .toList();
+        frames.forEach(random::nextBytes);
+        String address = "127.0.0.1:" + network.bind("127.0.0.1", 0);
+
+        loop.execute(() -> {
+            network.listen(Service.LIVE, link -> recordingListener);
+            Link link = network.connect(address, Service.LIVE, recordingListener);
+            frames.forEach(frame -> link.send(writer -> writer.writeRaw(frame)));
+        });
+
+        for (byte[] expectedFrame : frames) {
+            assertThat(events.poll(20, TimeUnit.SECONDS)).isEqualTo(expectedFrame);
+        }
+    }
+
+    @Test
+    void closesLinkToServiceThatNobodyListensFor() throws InterruptedException {
+        String address = "127.0.0.1:" + network.bind("127.0.0.1", 0);
+
+        loop.execute(() -> network.connect(address, Service.REQUEST, recordingListener));
+
+        assertThat(events.poll(20, TimeUnit.SECONDS)).isEqualTo("closed");
+    }
+
+    @Test
+    void closesConnectionThatSpeaksAnotherProtocol() throws IOException {
+        try (var socket = new java.net.Socket("127.0.0.1", network.bind("127.0.0.1", 0))) {
+            socket.setSoTimeout(20_000);
+            socket.getOutputStream().write("GET / HTTP/1.1\r\n\r\n".getBytes(StandardCharsets.US_ASCII));
+
+            assertThat(socket.getInputStream().read()).isEqualTo(-1);
+        }
+    }
+}

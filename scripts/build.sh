@@ -1,0 +1,46 @@
+#!/usr/bin/env bash
+# Builds the web parts and lib/lattice.jar if a source file is newer than they are. Silent when they are current.
+set -euo pipefail
+cd "$(dirname "${BASH_SOURCE[0]}")/.."
+
+require_command() {
+  if ! command -v "$1" >/dev/null; then
+    echo "lattice: cannot find $1. Install $2." >&2
+    exit 1
+  fi
+}
+
+# Succeeds if output $1 is missing, or older than a source file or directory under the remaining arguments.
+is_outdated() {
+  [[ ! -e $1 || -n $(find "${@:2}" -newer "$1" -print -quit) ]]
+}
+
+run_build_step() {
+  local output
+  if ! output=$("$@" 2>&1 </dev/null); then
+    echo "$output" >&2
+    exit 1
+  fi
+}
+
+shopt -s nullglob
+if is_outdated web/editor/dist/index.html web/*.json web/*/src web/*/*.{json,html,ts}; then
+  require_command node "Node.js 20 or newer"
+  require_command npm "Node.js 20 or newer"
+  echo "Building the SDK and the editor..."
+  if is_outdated web/node_modules/.package-lock.json web/package-lock.json; then
+    run_build_step npm --prefix web ci
+  fi
+  run_build_step npm --prefix web run build
+  rm -rf cli/target/classes/editor
+fi
+
+if is_outdated lib/lattice.jar pom.xml ./*/pom.xml ./*/src/main web/editor/dist; then
+  require_command mvn "Apache Maven 3.8 or newer"
+  require_command "${JAVA_HOME:+$JAVA_HOME/bin/}javac" "JDK 17 or newer"
+  echo "Building lattice.jar..."
+  run_build_step mvn -B -q -T 1C -Dmaven.test.skip -pl cli -am package
+  # A rename leaves the previous jar intact for the nodes that are running from it.
+  mkdir -p lib
+  mv cli/target/lattice.jar lib/lattice.jar
+fi
