@@ -1,0 +1,13 @@
+# Build from the repository root: docker build -f deploy/Dockerfile -t lattice:0.1.0 .
+FROM node:22-bookworm AS build
+RUN apt-get update && apt-get install -y --no-install-recommends maven openjdk-17-jdk-headless
+WORKDIR /source
+COPY . .
+RUN scripts/build.sh
+
+FROM eclipse-temurin:25-jre
+COPY --from=build /source/lattice /opt/lattice/
+COPY --from=build /source/conf /opt/lattice/conf
+COPY --from=build /source/lib /opt/lattice/lib
+USER 10001:10001
+ENTRYPOINT ["/opt/lattice/lattice"]

@@ -1,0 +1,205 @@
+# Before applying:
+#   lattice credentials credentials && kubectl create secret generic lattice-credentials --from-file=credentials
+# After applying, once:
+#   kubectl exec lattice-sequencer-0 -- /opt/lattice/lattice admin init
+apiVersion: v1
+kind: ConfigMap
+metadata:
+  name: lattice
+data:
+  LATTICE_BIND: 0.0.0.0
+  LATTICE_CREDENTIALS: /credentials
+  LATTICE_COORDINATORS: lattice-coordinator-0.lattice-coordinator:7200,lattice-coordinator-1.lattice-coordinator:7200,lattice-coordinator-2.lattice-coordinator:7200
+  LATTICE_JWKS_URL: https://login.example.com/.well-known/jwks.json
+  LATTICE_JWT_ISSUER: https://login.example.com
+  LATTICE_GATEWAY_URLS: https://lattice.example.com
+---
+apiVersion: v1
+kind: Service
+metadata:
+  name: lattice-coordinator
+spec:
+  clusterIP: None
+  # Nodes must find each other in order to become ready.
+  publishNotReadyAddresses: true
+  selector: {app: lattice-coordinator}
+  ports: [{port: 7200}]
+---
+apiVersion: policy/v1
+kind: PodDisruptionBudget
+metadata:
+  name: lattice-coordinator
+spec:
+  maxUnavailable: 1
+  selector:
+    matchLabels: {app: lattice-coordinator}
+---
+apiVersion: apps/v1
+kind: StatefulSet
+metadata:
+  name: lattice-coordinator
+spec:
+  replicas: 3
+  serviceName: lattice-coordinator
+  podManagementPolicy: Parallel
+  selector:
+    matchLabels: {app: lattice-coordinator}
+  template:
+    metadata:
+      labels: {app: lattice-coordinator}
+    spec:
+      # Service variables would start with LATTICE_, which the program reads as options.
+      enableServiceLinks: false
+      securityContext: {runAsNonRoot: true, fsGroup: 10001}
+      topologySpreadConstraints:
+        - maxSkew: 1
+          topologyKey: kubernetes.io/hostname
+          whenUnsatisfiable: DoNotSchedule
+          labelSelector:
+            matchLabels: {app: lattice-coordinator}
+      containers:
+        - name: coordinator
+          image: lattice:0.1.0
+          args: [coordinator, --data-dir=/data, "--address=$(POD_NAME).lattice-coordinator:7200"]
+          envFrom: [{configMapRef: {name: lattice}}]
+          env:
+            - {name: POD_NAME, valueFrom: {fieldRef: {fieldPath: metadata.name}}}
+          readinessProbe: {httpGet: {path: /readyz, port: 9090}, periodSeconds: 2}
+          livenessProbe: {httpGet: {path: /healthz, port: 9090}, initialDelaySeconds: 30}
+          resources:
+            requests: {cpu: 250m, memory: 1Gi}
+            limits: {memory: 1Gi}
+          volumeMounts:
+            - {name: credentials, mountPath: /credentials, readOnly: true}
+            - {name: data, mountPath: /data}
+      volumes:
+        - {name: credentials, secret: {secretName: lattice-credentials}}
+  volumeClaimTemplates:
+    - metadata: {name: data}
+      spec:
+        accessModes: [ReadWriteOnce]
+        resources:
+          requests: {storage: 2Gi}
+---
+apiVersion: v1
+kind: Service
+metadata:
+  name: lattice-sequencer
+spec:
+  clusterIP: None
+  # Nodes must find each other in order to become ready.
+  publishNotReadyAddresses: true
+  selector: {app: lattice-sequencer}
+  ports: [{port: 7100}]
+---
+apiVersion: policy/v1
+kind: PodDisruptionBudget
+metadata:
+  name: lattice-sequencer
+spec:
+  maxUnavailable: 1
+  selector:
+    matchLabels: {app: lattice-sequencer}
+---
+apiVersion: apps/v1
+kind: StatefulSet
+metadata:
+  name: lattice-sequencer
+spec:
+  replicas: 3
+  serviceName: lattice-sequencer
+  podManagementPolicy: Parallel
+  selector:
+    matchLabels: {app: lattice-sequencer}
+  template:
+    metadata:
+      labels: {app: lattice-sequencer}
+    spec:
+      # Service variables would start with LATTICE_, which the program reads as options.
+      enableServiceLinks: false
+      securityContext: {runAsNonRoot: true, fsGroup: 10001}
+      topologySpreadConstraints:
+        - maxSkew: 1
+          topologyKey: kubernetes.io/hostname
+          whenUnsatisfiable: DoNotSchedule
+          labelSelector:
+            matchLabels: {app: lattice-sequencer}
+      containers:
+        - name: sequencer
+          image: lattice:0.1.0
+          args: [sequencer, --data-dir=/data, "--id=$(POD_NAME)", "--advertise=$(POD_NAME).lattice-sequencer", "--zone=$(HOST_NAME)"]
+          envFrom: [{configMapRef: {name: lattice}}]
+          env:
+            - {name: POD_NAME, valueFrom: {fieldRef: {fieldPath: metadata.name}}}
+            - {name: HOST_NAME, valueFrom: {fieldRef: {fieldPath: spec.nodeName}}}
+          readinessProbe: {httpGet: {path: /readyz, port: 9090}, periodSeconds: 2}
+          livenessProbe: {httpGet: {path: /healthz, port: 9090}, initialDelaySeconds: 30}
+          resources:
+            requests: {cpu: "2", memory: 8Gi}
+            limits: {memory: 8Gi}
+          volumeMounts:
+            - {name: credentials, mountPath: /credentials, readOnly: true}
+            - {name: data, mountPath: /data}
+      volumes:
+        - {name: credentials, secret: {secretName: lattice-credentials}}
+  volumeClaimTemplates:
+    - metadata: {name: data}
+      spec:
+        accessModes: [ReadWriteOnce]
+        resources:
+          requests: {storage: 200Gi}
+---
+apiVersion: v1
+kind: Service
+metadata:
+  name: lattice-gateway
+spec:
+  selector: {app: lattice-gateway}
+  ports: [{port: 8080}]
+---
+apiVersion: policy/v1
+kind: PodDisruptionBudget
+metadata:
+  name: lattice-gateway
+spec:
+  maxUnavailable: 1
+  selector:
+    matchLabels: {app: lattice-gateway}
+---
+apiVersion: apps/v1
+kind: Deployment
+metadata:
+  name: lattice-gateway
+spec:
+  replicas: 3
+  selector:
+    matchLabels: {app: lattice-gateway}
+  template:
+    metadata:
+      labels: {app: lattice-gateway}
+    spec:
+      # Service variables would start with LATTICE_, which the program reads as options.
+      enableServiceLinks: false
+      securityContext: {runAsNonRoot: true, fsGroup: 10001}
+      topologySpreadConstraints:
+        - maxSkew: 1
+          topologyKey: kubernetes.io/hostname
+          whenUnsatisfiable: DoNotSchedule
+          labelSelector:
+            matchLabels: {app: lattice-gateway}
+      containers:
+        - name: gateway
+          image: lattice:0.1.0
+          args: [gateway, "--id=$(POD_NAME)", "--sequencers=lattice-sequencer-0.lattice-sequencer:7100,lattice-sequencer-1.lattice-sequencer:7100,lattice-sequencer-2.lattice-sequencer:7100"]
+          envFrom: [{configMapRef: {name: lattice}}]
+          env:
+            - {name: POD_NAME, valueFrom: {fieldRef: {fieldPath: metadata.name}}}
+          readinessProbe: {httpGet: {path: /readyz, port: 9090}, periodSeconds: 2}
+          livenessProbe: {httpGet: {path: /healthz, port: 9090}, initialDelaySeconds: 30}
+          resources:
+            requests: {cpu: "1", memory: 2Gi}
+            limits: {memory: 2Gi}
+          volumeMounts:
+            - {name: credentials, mountPath: /credentials, readOnly: true}
+      volumes:
+        - {name: credentials, secret: {secretName: lattice-credentials}}

@@ -1,0 +1,15 @@
+#!/usr/bin/env bash
+# Writes the release archive and the SDK's npm tarball to the directory $1 (default: dist).
+set -euo pipefail
+mkdir -p "${1:-dist}"
+output_directory=$(realpath "${1:-dist}")
+cd "$(dirname "${BASH_SOURCE[0]}")/.."
+
+release_name=$(./lattice --version | tr ' ' -)
+staging_directory=$(mktemp -d)
+trap 'rm -rf "$staging_directory"' EXIT
+mkdir "$staging_directory/$release_name"
+cp -R lattice conf lib deploy docs README.md CHANGELOG.md "$staging_directory/$release_name"
+tar -czf "$output_directory/$release_name.tar.gz" -C "$staging_directory" "$release_name"
+npm --prefix web pack --silent --workspace client --pack-destination "$output_directory" >/dev/null
+ls "$output_directory"/*gz
