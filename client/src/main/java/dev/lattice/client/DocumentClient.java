@@ -1,0 +1,451 @@
+package dev.lattice.client;
+
+import dev.lattice.ot.Delta;
+import dev.lattice.ot.InvalidDeltaException;
+import dev.lattice.ot.Schema;
+import dev.lattice.protocol.ErrorCode;
+import dev.lattice.protocol.Limits;
+import dev.lattice.protocol.client.ClientMessage;
+import dev.lattice.protocol.client.ServerMessage;
+import dev.lattice.protocol.codec.ByteReader;
+import dev.lattice.protocol.codec.MalformedDataException;
+import java.net.URI;
+import java.util.Base64;
+import java.util.List;
+import java.util.Objects;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One client's copy of one document: the client side of docs/protocol.md, without I/O. Call it only on its event loop.
+ *
+ * <p>This class applies the stream. {@link GatewayConnector} keeps it connected, and {@link EditSender} decides when
+ * pending edits are sent.
+ */
+public final class DocumentClient {
+    private static final String VIEWER_ROLE = "viewer";
+    private static final long NOT_CATCHING_UP = Long.MAX_VALUE;
+    private static final byte[] NO_BYTES = {};
+
+    private final ClientEnvironment environment;
+    private final DocumentCopy copy;
+    private final DocumentListener listener;
+    private final PendingEdits pendingEdits = new PendingEdits();
+    private final EditSender sender;
+    private final GatewayConnector connector;
+    private final Presence presence;
+
+    private ClientStatus status = ClientStatus.OFFLINE;
+    private String clientId = "";
+    private String user = "";
+    private String role = "";
+    private byte[] encodedAuthor = NO_BYTES;
+    private byte[] resumeToken = NO_BYTES;
+    private long generation;
+    private long seq;
+    private long catchUpSeq = NOT_CATCHING_UP;
+    private @Nullable SnapshotAssembler snapshotAssembler;
+
+    /** A rejection that takes effect once its {@code lastSeq} is applied. It outlives the connection. */
+    private ServerMessage.@Nullable Rejected rejected;
+
+    public DocumentClient(
+            ClientEnvironment environment,
+            String documentId,
+            TokenProvider tokenProvider,
+            DocumentCopy copy,
+            DocumentListener listener) {
+        if (!Limits.isValidDocumentId(documentId)) {
+            throw new IllegalArgumentException("documentId=" + documentId + " is not a valid document ID");
+        }
+        this.environment = environment;
+        this.copy = copy;
+        this.listener = listener;
+        this.sender = new EditSender(environment.loop(), environment.settings().windowSize(), pendingEdits);
+        this.connector = new GatewayConnector(environment, documentId, tokenProvider, new StreamHandler());
+        this.presence = new Presence(environment, copy, pendingEdits, this::sendSelection);
+    }
+
+    /** Connects to a random gateway, under a random client ID. */
+    public void open() {
+        int gatewayCount = environment.settings().gatewayUrls().size();
+        open(generateClientId(), environment.loop().getRandom().nextInt(gatewayCount));
+    }
+
+    /** Connects. This user must never have edited this document as {@code newClientId}. */
+    public void open(String newClientId, int firstGatewayIndex) {
+        if (!Limits.isValidClientId(newClientId)) {
+            throw new IllegalArgumentException("clientId=" + newClientId + " is not a valid client ID");
+        }
+        if (!clientId.isEmpty() || isStopped()) {
+            throw new IllegalStateException("The client was already opened or closed: status=" + status);
+        }
+        clientId = newClientId;
+        connector.start(firstGatewayIndex);
+    }
+
+    /**
+     * Applies {@code edit} to the local copy at once, and sends it when the rules allow. It also works offline.
+     *
+     * @return the {@code clientSeq} whose entry will acknowledge the edit; edits that are composed share one
+     * @throws InvalidDeltaException if the edit is invalid; nothing changes
+     * @throws IllegalStateException unless {@link #canSubmit}, or if too many maximal edits are pending
+     */
+    public long submit(Delta edit) {
+        if (!canSubmit()) {
+            throw new IllegalStateException(
+                    "Cannot submit an edit: status=%s, role=%s, seq=%d".formatted(status, role, seq));
+        }
+        pendingEdits.requireCapacity(edit);
+        copy.applyLocalEdit(edit);
+        long clientSeq = pendingEdits.add(edit);
+        presence.handleLocalChange(edit);
+        sender.sendDueEdits();
+        updateStatus();
+        return clientSeq;
+    }
+
+    /** Returns whether the content is loaded, the role may edit, and the client has not stopped. */
+    public boolean canSubmit() {
+        return generation != 0 && !role.equals(VIEWER_ROLE) && !isStopped();
+    }
+
+    /** Stops or continues reading from the socket. The gateway then holds the entries back. */
+    public void setReadingPaused(boolean paused) {
+        connector.setReadingPaused(paused);
+    }
+
+    /** Drops the connection and resumes on a new one, as after a network change. */
+    public void reconnect() {
+        if (!clientId.isEmpty() && !isStopped()) {
+            connector.reconnect();
+        }
+    }
+
+    /** Disconnects for good. Pending edits may or may not be saved. */
+    public void close() {
+        stop(ClientStatus.CLOSED);
+    }
+
+    public ClientStatus getStatus() {
+        return status;
+    }
+
+    /** Returns the last applied entry, or 0 before the content is loaded. */
+    public long getSeq() {
+        return seq;
+    }
+
+    public String getClientId() {
+        return clientId;
+    }
+
+    public String getRole() {
+        return role;
+    }
+
+    /** Returns the length of the local copy. */
+    public int getLength() {
+        return copy.getLength();
+    }
+
+    public int getPendingEditCount() {
+        return pendingEdits.size();
+    }
+
+    /** Returns the unacknowledged edits, which apply in this order to version {@link #getSeq}. */
+    public List<Delta> getPendingEdits() {
+        return pendingEdits.getDeltas();
+    }
+
+    public Presence getPresence() {
+        return presence;
+    }
+
+    /** Returns the gateway of the open connection, or null. */
+    public @Nullable URI getGatewayUrl() {
+        GatewayConnection connection = connector.getActiveConnection();
+        return connection == null ? null : connection.getGatewayUrl();
+    }
+
+    private void handleOpened(GatewayConnection connection, ServerMessage.Opened opened) {
+        if (generation != 0
+                && (opened.generation() != generation || !opened.user().equals(user))) {
+            ErrorCode code = opened.user().equals(user) ? ErrorCode.GENERATION_MISMATCH : ErrorCode.INVALID_TOKEN;
+            fail(code.getWireName(), "The generation or the user changed while resuming generation=" + generation);
+            return;
+        }
+        if (generation == 0 && !opened.sendsSnapshot()) {
+            throw new MalformedDataException("The first OPENED announces no snapshot");
+        }
+        user = opened.user();
+        role = opened.role();
+        encodedAuthor = ReceivedEntry.encodeAuthor(user, clientId);
+        sender.stop();
+        catchUpSeq = NOT_CATCHING_UP;
+        snapshotAssembler = opened.sendsSnapshot() ? new SnapshotAssembler(opened) : null;
+        if (!opened.sendsSnapshot()) {
+            startStream(connection, opened);
+            finishInput();
+        }
+    }
+
+    private void startStream(GatewayConnection connection, ServerMessage.Opened opened) {
+        generation = opened.generation();
+        resumeToken = opened.resumeToken();
+        catchUpSeq = opened.headSeq();
+        if (rejected == null) {
+            sender.start(connection, opened.headSeq());
+        }
+        presence.announceSelection();
+    }
+
+    private void handleSnapshotPart(ServerMessage.Snapshot part) {
+        SnapshotAssembler assembler = snapshotAssembler;
+        if (assembler == null) {
+            throw new MalformedDataException("OPENED did not announce the SNAPSHOT at seq=" + part.seq());
+        }
+        if (!pendingEdits.isEmpty()) {
+            // Edits typed since OPEN cannot be rebased onto a snapshot. The next resume asks for the entries.
+            connector.reconnect();
+            return;
+        }
+        Delta content;
+        try {
+            content = assembler.addPart(part);
+            if (content == null) {
+                return;
+            }
+            copy.loadContent(content);
+        } catch (InvalidDeltaException exception) {
+            throw new MalformedDataException("Invalid snapshot: " + exception.getMessage());
+        }
+        snapshotAssembler = null;
+        setSeq(part.seq());
+        if (verifyChecksum(part.checksum())) {
+            presence.handleSnapshot(seq);
+            startStream(Objects.requireNonNull(connector.getActiveConnection()), assembler.getOpened());
+            listener.onSnapshot(seq, content);
+        }
+    }
+
+    private void handleEntries(GatewayConnection connection, long firstSeq, int entryCount, ByteReader entries) {
+        if (snapshotAssembler != null || firstSeq > seq + 1) {
+            connector.onFailure(connection, "Entries from firstSeq=" + firstSeq + " do not follow seq=" + seq);
+            return;
+        }
+        var entry = new ReceivedEntry();
+        for (int index = 0; index < entryCount && !connection.isClosed(); index++) {
+            ByteReader encodedEntry = entries.readDelimited();
+            // After a move, the new connection repeats what the old one delivered since OPEN.
+            if (firstSeq + index > seq && applyEntry(entry, encodedEntry)) {
+                listener.onEntry(entry);
+            }
+        }
+        finishInput();
+    }
+
+    /** Returns false if the client failed instead. */
+    private boolean applyEntry(ReceivedEntry entry, ByteReader encodedEntry) {
+        try {
+            entry.readFrom(seq + 1, encodedEntry, encodedAuthor);
+            if (!entry.isOwn()) {
+                entry.setChange(pendingEdits.transformEntry(entry.getDelta()));
+            } else if (matchesOldestEdit(entry)) {
+                sender.handleAcknowledgement(pendingEdits.removeOldest());
+            } else {
+                fail(
+                        ClientException.DIVERGED,
+                        "Own entry seq=%d with clientSeq=%d is not the oldest pending edit"
+                                .formatted(entry.getSeq(), entry.getClientSeq()));
+                return false;
+            }
+            copy.applyEntry(entry.getDelta(), entry.getChange(), !pendingEdits.isEmpty());
+        } catch (InvalidDeltaException exception) {
+            fail(ClientException.DIVERGED, "Cannot apply entry seq=" + (seq + 1) + ": " + exception.getMessage());
+            return false;
+        }
+        setSeq(entry.getSeq());
+        presence.handleEntry(entry);
+        return true;
+    }
+
+    /** The owner and the client transform an edit through the same entries, so they must get the same delta. */
+    private boolean matchesOldestEdit(ReceivedEntry entry) {
+        return pendingEdits.hasSentEdit()
+                && pendingEdits.get(0).clientSeq == entry.getClientSeq()
+                && pendingEdits.get(0).delta.equals(entry.getDelta());
+    }
+
+    private void handleMessage(ServerMessage message) {
+        if (message instanceof ServerMessage.Heartbeat heartbeat) {
+            if (heartbeat.hasChecksum() && heartbeat.seq() == seq && snapshotAssembler == null) {
+                verifyChecksum(heartbeat.checksum());
+            }
+        } else if (message instanceof ServerMessage.Snapshot part) {
+            handleSnapshotPart(part);
+        } else if (message instanceof ServerMessage.Resend resend) {
+            sender.handleResend(resend);
+        } else if (message instanceof ServerMessage.Reset reset) {
+            sender.handleReset(reset.headSeq());
+        } else if (message instanceof ServerMessage.Rejected rejection
+                && rejection.clientId().equals(clientId)) {
+            rejected = rejection;
+            sender.stop();
+        } else if (message instanceof ServerMessage.TokenAccepted accepted) {
+            role = accepted.role();
+        } else if (message instanceof ServerMessage.Presence update && presence.handleMessage(update, user, clientId)) {
+            listener.onPresenceChange();
+        }
+        finishInput();
+    }
+
+    /** Runs once after a message, so that edits are sent with the newest base that the message gave. */
+    private void finishInput() {
+        if (rejected != null && seq >= rejected.lastSeq() && !isStopped()) {
+            revertRejectedEdits(rejected);
+        }
+        sender.sendDueEdits();
+        updateStatus();
+        if (seq >= catchUpSeq) {
+            catchUpSeq = NOT_CATCHING_UP;
+            listener.onCurrent();
+        }
+    }
+
+    private void revertRejectedEdits(ServerMessage.Rejected rejection) {
+        if (!pendingEdits.isEmpty() && pendingEdits.get(0).clientSeq <= rejection.lastClientSeq()) {
+            fail(
+                    ClientException.DIVERGED,
+                    "The stream through lastSeq=%d did not acknowledge lastClientSeq=%d"
+                            .formatted(rejection.lastSeq(), rejection.lastClientSeq()));
+            return;
+        }
+        List<Delta> edits = pendingEdits.getDeltas();
+        Delta revertChange = copy.revertEdits(edits);
+        presence.handleLocalChange(revertChange);
+        pendingEdits.reset();
+        rejected = null;
+        clientId = generateClientId();
+        // The listener must learn of the revert before a status change can lead it to submit.
+        listener.onRejection(new Rejection(
+                rejection.code(),
+                rejection.message(),
+                rejection.clientId(),
+                rejection.lastClientSeq(),
+                edits,
+                revertChange));
+        reconnect();
+    }
+
+    private boolean verifyChecksum(int checksum) {
+        if (copy.contradictsChecksum(checksum)) {
+            fail(ClientException.DIVERGED, "The copy at seq=%d does not have checksum=%08x".formatted(seq, checksum));
+            return false;
+        }
+        return true;
+    }
+
+    private void sendSelection(int anchor, int head) {
+        GatewayConnection connection = connector.getActiveConnection();
+        if (connection != null && snapshotAssembler == null) {
+            connection.send(new ClientMessage.SetPresence(seq, anchor, head));
+        }
+    }
+
+    private void setSeq(long newSeq) {
+        seq = newSeq;
+        sender.setSeq(newSeq);
+    }
+
+    private void updateStatus() {
+        if (isStopped()) {
+            return;
+        }
+        if (connector.getActiveConnection() == null || generation == 0) {
+            setStatus(ClientStatus.OFFLINE);
+        } else {
+            setStatus(pendingEdits.isEmpty() ? ClientStatus.SAVED : ClientStatus.SAVING);
+        }
+    }
+
+    private void setStatus(ClientStatus newStatus) {
+        if (newStatus != status) {
+            status = newStatus;
+            listener.onStatusChange(newStatus);
+        }
+    }
+
+    private boolean isStopped() {
+        return status == ClientStatus.ERROR || status == ClientStatus.CLOSED;
+    }
+
+    private void fail(String code, String message) {
+        fail(new ClientException(code, message));
+    }
+
+    private void fail(ClientException error) {
+        if (!isStopped()) {
+            stop(ClientStatus.ERROR);
+            listener.onError(error);
+        }
+    }
+
+    private void stop(ClientStatus finalStatus) {
+        connector.close();
+        sender.stop();
+        presence.close();
+        catchUpSeq = NOT_CATCHING_UP;
+        setStatus(finalStatus);
+    }
+
+    private String generateClientId() {
+        RandomGenerator random = environment.loop().getRandom();
+        byte[] bytes = new byte[9];
+        random.nextBytes(bytes);
+        return Base64.getUrlEncoder().encodeToString(bytes);
+    }
+
+    private final class StreamHandler implements GatewayConnector.Handler {
+        @Override
+        public ClientMessage.Open createOpenMessage(String token) {
+            // During a move the old connection still advances the copy, which a snapshot could then rewind.
+            boolean acceptsSnapshot = pendingEdits.isEmpty() && connector.getActiveConnection() == null;
+            return new ClientMessage.Open(
+                    Schema.VERSION, token, clientId, generation, seq, resumeToken, acceptsSnapshot);
+        }
+
+        @Override
+        public void onOpened(GatewayConnection connection, ServerMessage.Opened opened) {
+            handleOpened(connection, opened);
+        }
+
+        @Override
+        public void onMessage(ServerMessage message) {
+            handleMessage(message);
+        }
+
+        @Override
+        public void onEntries(GatewayConnection connection, long firstSeq, int entryCount, ByteReader entries) {
+            handleEntries(connection, firstSeq, entryCount, entries);
+        }
+
+        @Override
+        public void onDisconnected() {
+            sender.stop();
+            snapshotAssembler = null;
+            catchUpSeq = NOT_CATCHING_UP;
+            updateStatus();
+        }
+
+        @Override
+        public void onConnectionFailure(String cause) {
+            listener.onConnectionFailure(cause);
+        }
+
+        @Override
+        public void onError(ClientException error) {
+            fail(error);
+        }
+    }
+}

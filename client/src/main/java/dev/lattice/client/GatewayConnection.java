@@ -1,0 +1,172 @@
+package dev.lattice.client;
+
+import dev.lattice.protocol.ErrorCode;
+import dev.lattice.protocol.client.ClientMessage;
+import dev.lattice.protocol.client.ServerMessage;
+import dev.lattice.protocol.codec.ByteReader;
+import dev.lattice.protocol.codec.MalformedDataException;
+import dev.lattice.runtime.EventLoop;
+import java.net.URI;
+import java.util.concurrent.TimeUnit;
+
+/** One connection to a gateway: splits its messages, detects silence, and keeps it alive. */
+final class GatewayConnection implements ClientTransport.Listener {
+    /** Receives the events of a connection until it is closed. */
+    interface Handler {
+        void onUpgraded(GatewayConnection connection);
+
+        void onMessage(GatewayConnection connection, ServerMessage message);
+
+        /** {@code entries} holds {@code entryCount} length-delimited entries, which are not copied or decoded. */
+        void onEntries(GatewayConnection connection, long firstSeq, int entryCount, ByteReader entries);
+
+        void onFailure(GatewayConnection connection, String cause);
+
+        void onError(ClientException error);
+    }
+
+    private static final long UPGRADE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
+    private static final long IDLE_HEARTBEAT_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(4);
+    private static final long ACTIVE_HEARTBEAT_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+    private static final long SILENCE_MARGIN_NANOS = TimeUnit.MILLISECONDS.toNanos(1500);
+    private static final long PING_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(25);
+
+    private final EventLoop loop;
+    private final Handler handler;
+    private final URI gatewayUrl;
+    private final DeadlineTimer timer;
+    private final ClientTransport.Socket socket;
+    private long allowedSilenceNanos = UPGRADE_TIMEOUT_NANOS;
+    private long lastReceivedNanos;
+    private long lastSentNanos;
+    private boolean readingPaused;
+    private boolean closed;
+
+    GatewayConnection(ClientEnvironment environment, URI gatewayUrl, String documentId, Handler handler) {
+        this.loop = environment.loop();
+        this.handler = handler;
+        this.gatewayUrl = gatewayUrl;
+        this.timer = new DeadlineTimer(loop, this::checkDeadlines);
+        lastReceivedNanos = loop.getNanoTime();
+        lastSentNanos = lastReceivedNanos;
+        this.socket = environment.transport().connect(gatewayUrl, documentId, this);
+        scheduleCheck();
+    }
+
+    URI getGatewayUrl() {
+        return gatewayUrl;
+    }
+
+    boolean isClosed() {
+        return closed;
+    }
+
+    boolean isWritable() {
+        return socket.isWritable();
+    }
+
+    void send(ClientMessage message) {
+        lastSentNanos = loop.getNanoTime();
+        socket.send(message.toBytes());
+    }
+
+    /** Silence is not detected while reading is paused. */
+    void setReadingPaused(boolean paused) {
+        if (paused != readingPaused) {
+            readingPaused = paused;
+            lastReceivedNanos = loop.getNanoTime();
+            socket.setReadingPaused(paused);
+            scheduleCheck();
+        }
+    }
+
+    void close() {
+        if (!closed) {
+            closed = true;
+            timer.cancel();
+            socket.close();
+        }
+    }
+
+    @Override
+    public void onOpen() {
+        if (!closed) {
+            onReadProgress();
+            setHeartbeatInterval(IDLE_HEARTBEAT_INTERVAL_NANOS);
+            handler.onUpgraded(this);
+        }
+    }
+
+    @Override
+    public void onMessage(ByteReader reader) {
+        onReadProgress();
+        try {
+            while (!closed && reader.hasRemaining()) {
+                readMessage(reader);
+            }
+        } catch (MalformedDataException exception) {
+            handler.onError(new ClientException(
+                    ClientException.PROTOCOL_ERROR,
+                    "Malformed message from " + gatewayUrl + ": " + exception.getMessage()));
+        }
+    }
+
+    @Override
+    public void onReadProgress() {
+        lastReceivedNanos = loop.getNanoTime();
+    }
+
+    @Override
+    public void onUpgradeRejected(String cause) {
+        if (!closed) {
+            handler.onError(new ClientException(ErrorCode.UNSUPPORTED_PROTOCOL.getWireName(), cause));
+        }
+    }
+
+    @Override
+    public void onClose(String cause) {
+        if (!closed) {
+            handler.onFailure(this, cause);
+        }
+    }
+
+    private void readMessage(ByteReader reader) {
+        if (reader.getBuffer()[reader.getPosition()] == ServerMessage.Edits.TYPE) {
+            reader.skipBytes(1);
+            ByteReader fields = reader.readDelimited();
+            setHeartbeatInterval(ACTIVE_HEARTBEAT_INTERVAL_NANOS);
+            handler.onEntries(this, fields.readVarint(), fields.readVarint32(), fields);
+            return;
+        }
+        ServerMessage message = ServerMessage.readFrom(reader);
+        if (message instanceof ServerMessage.Heartbeat heartbeat) {
+            setHeartbeatInterval(TimeUnit.MILLISECONDS.toNanos(heartbeat.intervalMillis()));
+        }
+        if (message != null) {
+            handler.onMessage(this, message);
+        }
+    }
+
+    private void setHeartbeatInterval(long intervalNanos) {
+        allowedSilenceNanos = intervalNanos + SILENCE_MARGIN_NANOS;
+        scheduleCheck();
+    }
+
+    private void checkDeadlines() {
+        long nowNanos = loop.getNanoTime();
+        if (!readingPaused && nowNanos - lastReceivedNanos >= allowedSilenceNanos) {
+            handler.onFailure(
+                    this, "Nothing received for " + TimeUnit.NANOSECONDS.toMillis(allowedSilenceNanos) + " ms");
+            return;
+        }
+        if (nowNanos - lastSentNanos >= PING_INTERVAL_NANOS) {
+            send(new ClientMessage.Ping());
+        }
+        scheduleCheck();
+    }
+
+    private void scheduleCheck() {
+        long pingNanos = lastSentNanos + PING_INTERVAL_NANOS;
+        timer.scheduleBy(readingPaused ? pingNanos : Math.min(pingNanos, lastReceivedNanos + allowedSilenceNanos));
+    }
+}

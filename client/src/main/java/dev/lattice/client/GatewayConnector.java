@@ -1,0 +1,261 @@
+package dev.lattice.client;
+
+import dev.lattice.protocol.ErrorCode;
+import dev.lattice.protocol.client.ClientMessage;
+import dev.lattice.protocol.client.ServerMessage;
+import dev.lattice.protocol.codec.ByteReader;
+import dev.lattice.protocol.codec.MalformedDataException;
+import dev.lattice.runtime.EventLoop;
+import java.net.URI;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps a client connected: chooses gateways, backs off, authenticates, and moves without a gap.
+ *
+ * <p>A connection is the <em>candidate</em> until it receives {@code OPENED}, and then the <em>active</em> one. After
+ * {@code MOVE} both exist, and the active one works until its successor has opened.
+ */
+final class GatewayConnector implements GatewayConnection.Handler {
+    /** Receives the messages of the active connection. */
+    interface Handler {
+        ClientMessage.Open createOpenMessage(String token);
+
+        void onOpened(GatewayConnection connection, ServerMessage.Opened opened);
+
+        void onMessage(ServerMessage message);
+
+        void onEntries(GatewayConnection connection, long firstSeq, int entryCount, ByteReader entries);
+
+        /** The active connection ended without a successor. */
+        void onDisconnected();
+
+        void onConnectionFailure(String cause);
+
+        void onError(ClientException error);
+    }
+
+    private static final long INITIAL_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+    private static final int MAX_BACKOFF_EXPONENT = 5;
+
+    /** A connection that ends sooner counts as a failed attempt, so a gateway that opens and closes is backed off. */
+    private static final long STABLE_CONNECTION_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+    private final ClientEnvironment environment;
+    private final EventLoop loop;
+    private final String documentId;
+    private final Handler handler;
+    private final TokenCache tokenCache;
+    private final DeadlineTimer reconnectTimer;
+    private @Nullable GatewayConnection active;
+    private @Nullable GatewayConnection candidate;
+    private boolean connecting;
+    private boolean tokenRefreshedSinceOpen;
+    private int gatewayIndex;
+    private int failureCount;
+    private long openedNanos;
+    private boolean readingPaused;
+    private boolean closed;
+
+    GatewayConnector(ClientEnvironment environment, String documentId, TokenProvider tokenProvider, Handler handler) {
+        this.environment = environment;
+        this.loop = environment.loop();
+        this.documentId = documentId;
+        this.handler = handler;
+        this.tokenCache = new TokenCache(loop, tokenProvider, this::sendRefreshedToken);
+        this.reconnectTimer = new DeadlineTimer(loop, this::connectCandidate);
+    }
+
+    void start(int firstGatewayIndex) {
+        gatewayIndex = Objects.checkIndex(firstGatewayIndex, getGatewayUrls().size());
+        connectCandidate();
+    }
+
+    @Nullable
+    GatewayConnection getActiveConnection() {
+        return active;
+    }
+
+    /** Replaces all connections, because their {@code OPEN} no longer holds or their stream is unusable. */
+    void reconnect() {
+        resetBackoffIfStable();
+        closeConnections();
+        scheduleConnect(0);
+        handler.onDisconnected();
+    }
+
+    void setReadingPaused(boolean paused) {
+        readingPaused = paused;
+        if (active != null) {
+            active.setReadingPaused(paused);
+        }
+    }
+
+    void close() {
+        closed = true;
+        closeConnections();
+        tokenCache.close();
+    }
+
+    @Override
+    public void onUpgraded(GatewayConnection connection) {
+        tokenCache.requestToken(token -> {
+            if (connection.isClosed()) {
+                return;
+            }
+            if (token == null) {
+                onFailure(connection, "The token provider returned no token");
+            } else {
+                tokenRefreshedSinceOpen = false;
+                connection.send(handler.createOpenMessage(token));
+            }
+        });
+    }
+
+    @Override
+    public void onMessage(GatewayConnection connection, ServerMessage message) {
+        if (message instanceof ServerMessage.Failure failure) {
+            handleErrorMessage(connection, failure);
+        } else if (connection != active) {
+            if (message instanceof ServerMessage.Opened opened) {
+                activateCandidate(connection, opened);
+            } else if (message instanceof ServerMessage.Move) {
+                onFailure(connection, "The gateway is stopping or cut off");
+            }
+        } else if (message instanceof ServerMessage.Move) {
+            resetBackoffIfStable();
+            scheduleConnectElsewhere(0);
+        } else {
+            if (message instanceof ServerMessage.TokenAccepted accepted) {
+                tokenCache.setRemainingLifetime(accepted.expiresInMillis());
+            }
+            handler.onMessage(message);
+        }
+    }
+
+    @Override
+    public void onEntries(GatewayConnection connection, long firstSeq, int entryCount, ByteReader entries) {
+        if (connection != active) {
+            throw new MalformedDataException("EDITS precedes OPENED");
+        }
+        handler.onEntries(connection, firstSeq, entryCount, entries);
+    }
+
+    @Override
+    public void onFailure(GatewayConnection connection, String cause) {
+        handleFailure(connection, cause, 0);
+    }
+
+    @Override
+    public void onError(ClientException error) {
+        handler.onError(error);
+    }
+
+    private void handleErrorMessage(GatewayConnection connection, ServerMessage.Failure failure) {
+        if (!failure.retryable()) {
+            handler.onError(new ClientException(failure.code(), failure.message()));
+            return;
+        }
+        if (failure.code().equals(ErrorCode.TOKEN_EXPIRED.getWireName())) {
+            tokenCache.invalidateToken();
+        }
+        handleFailure(
+                connection,
+                failure.code() + ": " + failure.message(),
+                TimeUnit.MILLISECONDS.toNanos(failure.retryAfterMillis()));
+    }
+
+    private void handleFailure(GatewayConnection connection, String cause, long minDelayNanos) {
+        connection.close();
+        boolean wasActive = connection == active;
+        if (wasActive) {
+            resetBackoffIfStable();
+            active = null;
+        } else {
+            candidate = null;
+            connecting = false;
+        }
+        scheduleConnectElsewhere(minDelayNanos);
+        if (wasActive) {
+            handler.onDisconnected();
+        }
+        handler.onConnectionFailure(connection.getGatewayUrl() + ": " + cause);
+    }
+
+    private void activateCandidate(GatewayConnection connection, ServerMessage.Opened opened) {
+        if (active != null) {
+            active.close();
+        }
+        active = connection;
+        candidate = null;
+        connecting = false;
+        openedNanos = loop.getNanoTime();
+        connection.setReadingPaused(readingPaused);
+        tokenCache.setRemainingLifetime(opened.expiresInMillis());
+        if (tokenRefreshedSinceOpen) {
+            tokenCache.requestToken(this::sendRefreshedToken);
+        }
+        handler.onOpened(connection, opened);
+    }
+
+    private void sendRefreshedToken(@Nullable String token) {
+        tokenRefreshedSinceOpen = true;
+        if (active != null && token != null) {
+            active.send(new ClientMessage.RefreshToken(token));
+        }
+    }
+
+    private void resetBackoffIfStable() {
+        if (active != null && !connecting && loop.getNanoTime() - openedNanos >= STABLE_CONNECTION_NANOS) {
+            failureCount = 0;
+        }
+    }
+
+    private void scheduleConnectElsewhere(long minDelayNanos) {
+        if (connecting) {
+            return;
+        }
+        List<URI> urls = getGatewayUrls();
+        if (urls.size() > 1) {
+            // The first step is random, to spread a failed gateway's clients. Later steps reach every gateway.
+            int step = failureCount == 0 ? loop.getRandom().nextInt(1, urls.size()) : 1;
+            gatewayIndex = (gatewayIndex + step) % urls.size();
+            if (active != null && urls.get(gatewayIndex).equals(active.getGatewayUrl())) {
+                gatewayIndex = (gatewayIndex + 1) % urls.size();
+            }
+        }
+        scheduleConnect(minDelayNanos);
+    }
+
+    private void scheduleConnect(long minDelayNanos) {
+        if (!closed) {
+            long jitterNanos = loop.getRandom().nextLong(INITIAL_BACKOFF_NANOS << failureCount);
+            failureCount = Math.min(failureCount + 1, MAX_BACKOFF_EXPONENT);
+            connecting = true;
+            reconnectTimer.scheduleBy(loop.getNanoTime() + minDelayNanos + jitterNanos);
+        }
+    }
+
+    private void connectCandidate() {
+        connecting = true;
+        candidate = new GatewayConnection(environment, getGatewayUrls().get(gatewayIndex), documentId, this);
+    }
+
+    private void closeConnections() {
+        reconnectTimer.cancel();
+        if (active != null) {
+            active.close();
+        }
+        if (candidate != null) {
+            candidate.close();
+        }
+        active = null;
+        candidate = null;
+    }
+
+    private List<URI> getGatewayUrls() {
+        return environment.settings().gatewayUrls();
+    }
+}

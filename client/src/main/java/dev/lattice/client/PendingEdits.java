@@ -1,0 +1,119 @@
+package dev.lattice.client;
+
+import dev.lattice.ot.Delta;
+import dev.lattice.ot.InvalidDeltaException;
+import dev.lattice.ot.Schema;
+import dev.lattice.protocol.Limits;
+import dev.lattice.protocol.codec.DeltaCodec;
+import java.util.ArrayList;
+import java.util.List;
+
+/** The unacknowledged edits of one client ID, oldest first. The sent ones are a prefix. */
+final class PendingEdits {
+    /** More than the window is needed only when composed edits reach the size limits. */
+    private static final int MAX_EDIT_COUNT = 64;
+
+    private static final int MAX_UTF8_BYTES_PER_UNIT = 3;
+
+    /** One edit, kept transformed against every entry received. */
+    static final class Edit {
+        final long clientSeq;
+        Delta delta;
+        long lastSentNanos;
+        int sendCount;
+
+        Edit(long clientSeq, Delta delta) {
+            this.clientSeq = clientSeq;
+            this.delta = delta;
+        }
+    }
+
+    private final List<Edit> edits = new ArrayList<>(0);
+    private long lastClientSeq;
+
+    boolean isEmpty() {
+        return edits.isEmpty();
+    }
+
+    int size() {
+        return edits.size();
+    }
+
+    Edit get(int index) {
+        return edits.get(index);
+    }
+
+    boolean hasSentEdit() {
+        return !edits.isEmpty() && edits.get(0).sendCount > 0;
+    }
+
+    List<Delta> getDeltas() {
+        return edits.stream().map(edit -> edit.delta).toList();
+    }
+
+    /** Throws if {@link #add} must not be called with {@code delta}. */
+    void requireCapacity(Delta delta) {
+        if (edits.size() >= MAX_EDIT_COUNT) {
+            throw new IllegalStateException("pendingEditCount=" + edits.size() + " has reached its limit");
+        }
+        if (getMaxEncodedBytes(delta) > Limits.MAX_EDIT_BYTES) {
+            Schema.validateEdit(delta);
+            int encodedBytes = DeltaCodec.encode(delta).length;
+            if (encodedBytes > Limits.MAX_EDIT_BYTES) {
+                throw new InvalidDeltaException(
+                        InvalidDeltaException.Reason.EDIT_TOO_LARGE,
+                        "encodedBytes=" + encodedBytes + " exceeds the limit of " + Limits.MAX_EDIT_BYTES);
+            }
+        }
+    }
+
+    /**
+     * Adds {@code delta} and returns its {@code clientSeq}. It is composed only into an edit that was never sent: the
+     * server may already hold a sent one, and would drop the addition as a duplicate.
+     */
+    long add(Delta delta) {
+        Edit last = edits.isEmpty() ? null : edits.get(edits.size() - 1);
+        if (last != null && last.sendCount == 0) {
+            Delta composed = last.delta.compose(delta);
+            if (isWellWithinLimits(composed)) {
+                last.delta = composed;
+                return last.clientSeq;
+            }
+        }
+        edits.add(new Edit(++lastClientSeq, delta));
+        return lastClientSeq;
+    }
+
+    /** Transforms another client's entry and each pending edit against each other, and returns the entry's result. */
+    Delta transformEntry(Delta entry) {
+        Delta change = entry;
+        for (int index = 0; index < edits.size(); index++) {
+            Edit edit = edits.get(index);
+            Delta original = edit.delta;
+            edit.delta = change.transform(original, true);
+            change = original.transform(change, false);
+        }
+        return change;
+    }
+
+    Edit removeOldest() {
+        return edits.remove(0);
+    }
+
+    /** Removes all edits, and starts the numbering of a new client ID. */
+    void reset() {
+        edits.clear();
+        lastClientSeq = 0;
+    }
+
+    /** Leaves half of each limit, because transformation can split components. */
+    private static boolean isWellWithinLimits(Delta delta) {
+        return delta.getInsertedLength() <= Schema.MAX_EDIT_INSERTED_LENGTH / 2
+                && delta.getComponentCount() <= Schema.MAX_EDIT_COMPONENT_COUNT / 2
+                && delta.getFormatBytes() <= Schema.MAX_FORMAT_BYTES / 2;
+    }
+
+    private static long getMaxEncodedBytes(Delta delta) {
+        return (long) MAX_UTF8_BYTES_PER_UNIT * delta.getInsertedLength() + delta.getFormatBytes();
+    }
+}

@@ -1,0 +1,81 @@
+package dev.lattice.client;
+
+import dev.lattice.ot.Component;
+import dev.lattice.ot.Delta;
+import dev.lattice.runtime.EventLoop;
+import java.util.concurrent.TimeUnit;
+
+/** Follows the client's own selection through edits, and announces it at the rate that the protocol allows. */
+final class SelectionPublisher {
+    /** Sends a selection in the coordinates of the last applied entry. */
+    interface Sender {
+        void sendSelection(int anchor, int head);
+    }
+
+    private static final long MIN_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+    private static final long MAX_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(20);
+
+    private final EventLoop loop;
+    private final PendingEdits pendingEdits;
+    private final Sender sender;
+    private final DeadlineTimer timer;
+    private long earliestSendNanos;
+    private int anchor;
+    private int head;
+
+    SelectionPublisher(EventLoop loop, PendingEdits pendingEdits, Sender sender) {
+        this.loop = loop;
+        this.pendingEdits = pendingEdits;
+        this.sender = sender;
+        this.timer = new DeadlineTimer(loop, this::publishSelection);
+    }
+
+    void setSelection(int newAnchor, int newHead) {
+        anchor = newAnchor;
+        head = newHead;
+        schedulePublication();
+    }
+
+    /** The selection moves after the client's own insert, and stays before a remote one. */
+    void transformSelection(Delta change, boolean isRemote) {
+        anchor = change.transformPosition(anchor, isRemote);
+        head = change.transformPosition(head, isRemote);
+    }
+
+    void schedulePublication() {
+        timer.scheduleBy(earliestSendNanos);
+    }
+
+    void close() {
+        timer.cancel();
+    }
+
+    private void publishSelection() {
+        long nowNanos = loop.getNanoTime();
+        earliestSendNanos = nowNanos + MIN_INTERVAL_NANOS;
+        timer.scheduleBy(nowNanos + MAX_INTERVAL_NANOS);
+        sender.sendSelection(getConfirmedIndex(anchor), getConfirmedIndex(head));
+    }
+
+    private int getConfirmedIndex(int localIndex) {
+        int index = localIndex;
+        for (int editIndex = pendingEdits.size() - 1; editIndex >= 0; editIndex--) {
+            index = getIndexBeforeEdit(index, pendingEdits.get(editIndex).delta);
+        }
+        return index;
+    }
+
+    private static int getIndexBeforeEdit(int index, Delta edit) {
+        int baseIndex = 0;
+        int remainingLength = index;
+        for (Component component : edit.getComponents()) {
+            if (remainingLength == 0) {
+                break;
+            }
+            int length = component.isDelete() ? component.length() : Math.min(component.length(), remainingLength);
+            baseIndex += component.isInsert() ? 0 : length;
+            remainingLength -= component.isDelete() ? 0 : length;
+        }
+        return baseIndex + remainingLength;
+    }
+}
