@@ -1,0 +1,35 @@
+package dev.lattice.coordination;
+
+import dev.lattice.protocol.cluster.ShardPlan;
+import dev.lattice.protocol.cluster.ShardRecord;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * A shard as an observer of the coordinators sees it.
+ *
+ * @param served whether a live node reports that it serves the shard
+ * @param healthyReplicas the members of {@code record.replicas()} that are working and verified
+ * @param editsPerSecond the load in its owner's latest status
+ */
+public record ShardView(
+        ShardRecord record, ShardPlan plan, boolean served, List<String> healthyReplicas, int editsPerSecond) {
+    public int getShard() {
+        return record.shard();
+    }
+
+    public boolean isUnderReplicated() {
+        return healthyReplicas.size() < record.replicas().size();
+    }
+
+    /** Returns whether its replicas differ from the planned ones, or are changing. */
+    public boolean isMoving() {
+        return !record.nextReplicas().isEmpty()
+                || !Set.copyOf(record.replicas()).equals(Set.copyOf(plan.targetReplicas()));
+    }
+
+    /** Returns whether a takeover of this shard may need {@code nodeId}. */
+    public boolean hasMember(String nodeId) {
+        return record.replicas().contains(nodeId) || record.nextReplicas().contains(nodeId);
+    }
+}

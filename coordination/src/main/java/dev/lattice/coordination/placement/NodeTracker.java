@@ -1,0 +1,112 @@
+package dev.lattice.coordination.placement;
+
+import dev.lattice.coordination.NodeView;
+import dev.lattice.coordination.NodeView.Liveness;
+import dev.lattice.protocol.cluster.MetadataTable;
+import dev.lattice.protocol.cluster.NodeIntent;
+import dev.lattice.protocol.cluster.NodeRecord;
+import dev.lattice.protocol.cluster.NodeStatus;
+import dev.lattice.runtime.EventLoop;
+import dev.lattice.runtime.MetadataStore;
+import dev.lattice.runtime.MetadataStore.Versioned;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** Judges each sequencer's liveness by when its status changes, on the observer's monotonic clock. */
+final class NodeTracker {
+    private static final long SILENCE_TIMEOUT_NANOS = NodeView.SILENCE_TIMEOUT.toNanos();
+
+    private static final class Node {
+        @Nullable
+        NodeRecord record;
+
+        @Nullable
+        Versioned<NodeStatus> status;
+
+        @Nullable
+        Versioned<NodeIntent> intent;
+
+        long lastReportNanos;
+        long lastHealthyNanos;
+        long recoveryEndNanos;
+    }
+
+    private final EventLoop loop;
+    private final PlacementSettings settings;
+    private final Map<String, Node> nodes = new TreeMap<>();
+
+    NodeTracker(EventLoop loop, PlacementSettings settings) {
+        this.loop = loop;
+        this.settings = settings;
+    }
+
+    void watchNodes(MetadataStore store) {
+        store.watchTable(MetadataTable.NODES, (nodeId, record) -> handleRecord(getNode(nodeId), record.value()));
+        store.watchTable(MetadataTable.STATUSES, (nodeId, status) -> handleStatus(getNode(nodeId), status));
+        store.watchTable(MetadataTable.INTENTS, (nodeId, intent) -> getNode(nodeId).intent = intent);
+    }
+
+    /**
+     * Returns the registered nodes.
+     *
+     * @param contactStartNanos since when the coordinators have been reachable; earlier silence may be theirs
+     */
+    List<NodeView> getViews(long contactStartNanos) {
+        var views = new ArrayList<NodeView>();
+        for (Node node : nodes.values()) {
+            if (node.record != null) {
+                views.add(NodeView.fromRecords(
+                        node.record, node.status, node.intent, getLiveness(node, contactStartNanos)));
+            }
+        }
+        return views;
+    }
+
+    private Liveness getLiveness(Node node, long contactStartNanos) {
+        long nowNanos = loop.getNanoTime();
+        if (nowNanos - Math.max(node.lastHealthyNanos, contactStartNanos)
+                > settings.replaceAfter().toNanos()) {
+            return Liveness.GONE;
+        }
+        if (node.status == null || nowNanos - node.lastReportNanos > SILENCE_TIMEOUT_NANOS) {
+            return Liveness.SILENT;
+        }
+        return nowNanos < node.recoveryEndNanos ? Liveness.RECOVERING : Liveness.STABLE;
+    }
+
+    private void handleRecord(Node node, NodeRecord record) {
+        // A record changes only when its node starts or stops.
+        if (node.record != null) {
+            startRecovery(node);
+        }
+        node.record = record;
+    }
+
+    private void handleStatus(Node node, Versioned<NodeStatus> status) {
+        long nowNanos = loop.getNanoTime();
+        boolean wasSilent = node.status != null && nowNanos - node.lastReportNanos > SILENCE_TIMEOUT_NANOS;
+        if (wasSilent || !status.value().diskHealthy()) {
+            startRecovery(node);
+        }
+        if (status.value().diskHealthy()) {
+            node.lastHealthyNanos = nowNanos;
+        }
+        node.lastReportNanos = nowNanos;
+        node.status = status;
+    }
+
+    private void startRecovery(Node node) {
+        node.recoveryEndNanos = loop.getNanoTime() + settings.recoveryPeriod().toNanos();
+    }
+
+    private Node getNode(String nodeId) {
+        return nodes.computeIfAbsent(nodeId, unused -> {
+            var node = new Node();
+            node.lastHealthyNanos = loop.getNanoTime();
+            return node;
+        });
+    }
+}

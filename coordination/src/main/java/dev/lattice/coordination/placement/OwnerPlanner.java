@@ -1,0 +1,166 @@
+package dev.lattice.coordination.placement;
+
+import dev.lattice.coordination.ClusterView;
+import dev.lattice.coordination.ShardView;
+import dev.lattice.protocol.cluster.NodeIntent.Action;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
+/**
+ * One round of decisions about preferred owners. Hot shards move only to even out load, and the others only to even out
+ * counts, so the two goals never undo each other's moves (journal/placement.md).
+ */
+final class OwnerPlanner {
+    private static final double HOT_SHARD_EDITS_PER_SECOND = 100;
+    /** A node with less load than this has nothing to gain from a move. */
+    private static final double BUSY_NODE_EDITS_PER_SECOND = 500;
+    /** A move must leave the destination under this fraction of the source's present load. */
+    private static final double MAX_LOAD_RATIO = 0.85;
+
+    private record Handover(ShardView shard, String source, String destination) {}
+
+    private final ClusterView cluster;
+    private final Map<Integer, List<String>> targets;
+    private final ShardLoads loads;
+    private final Map<Integer, String> owners = new HashMap<>();
+    private final Map<String, Integer> shardCounts = new HashMap<>();
+    private final Map<String, Double> nodeLoads = new HashMap<>();
+    private int remainingHandovers;
+
+    private OwnerPlanner(ClusterView cluster, Map<Integer, List<String>> targets, ShardLoads loads, int maxHandovers) {
+        this.cluster = cluster;
+        this.targets = targets;
+        this.loads = loads;
+        this.remainingHandovers = maxHandovers;
+    }
+
+    /** Returns the preferred owner of every shard, which is one of its {@code targets}. */
+    static Map<Integer, String> planOwners(
+            ClusterView cluster, Map<Integer, List<String>> targets, ShardLoads loads, int maxHandovers) {
+        var planner = new OwnerPlanner(cluster, targets, loads, maxHandovers);
+        cluster.shards()
+                .forEach(shard -> planner.assignOwner(shard, shard.plan().preferredOwner()));
+        cluster.shards().forEach(planner::replaceUnsuitableOwner);
+        planner.balanceLoad();
+        planner.balanceCounts();
+        return planner.owners;
+    }
+
+    private void replaceUnsuitableOwner(ShardView shard) {
+        List<String> candidates = findCandidates(shard);
+        String preferredOwner = getOwner(shard);
+        if (candidates.contains(preferredOwner)) {
+            return;
+        }
+        if (candidates.contains(shard.record().owner())) {
+            // Accept the failover. Otherwise all of a node's shards would return to it the moment that it restarts.
+            assignOwner(shard, shard.record().owner());
+            return;
+        }
+        Optional<String> successor = candidates.stream().min(Comparator.comparingInt(this::getShardCount));
+        if (!getTarget(shard).contains(preferredOwner)) {
+            assignOwner(shard, successor.orElse(getTarget(shard).get(0)));
+        } else if (cluster.getNode(preferredOwner).action() != Action.ACTIVE
+                && successor.isPresent()
+                && remainingHandovers > 0) {
+            executeHandover(new Handover(shard, preferredOwner, successor.get()));
+        }
+    }
+
+    /** Starts at most one move, because loads are measured with a delay. It picks the largest drop in a node's load. */
+    private void balanceLoad() {
+        findHandovers(shard -> isHot(shard) && !loads.isCoolingDown(shard))
+                .filter(handover -> getNodeLoad(handover.source()) >= BUSY_NODE_EDITS_PER_SECOND)
+                .filter(handover -> getDestinationLoad(handover) < MAX_LOAD_RATIO * getNodeLoad(handover.source()))
+                .max(Comparator.comparingDouble(handover -> Math.min(
+                        loads.getEditsPerSecond(handover.shard()),
+                        getNodeLoad(handover.source()) - getDestinationLoad(handover))))
+                .ifPresent(handover -> {
+                    loads.startCooldown(handover.shard());
+                    executeHandover(handover);
+                });
+    }
+
+    private void balanceCounts() {
+        while (true) {
+            Optional<Handover> handover = findHandovers(shard -> !isHot(shard) && !loads.isCoolingDown(shard))
+                    .filter(candidate -> getCountDifference(candidate) > 1)
+                    .max(Comparator.comparingInt(this::getCountDifference)
+                            .thenComparingDouble(candidate -> -loads.getEditsPerSecond(candidate.shard())));
+            if (handover.isEmpty()) {
+                return;
+            }
+            executeHandover(handover.get());
+        }
+    }
+
+    /** Returns the possible handovers of shards that are at rest with their preferred owner, while any are allowed. */
+    private Stream<Handover> findHandovers(Predicate<ShardView> condition) {
+        if (remainingHandovers == 0) {
+            return Stream.empty();
+        }
+        return cluster.shards().stream()
+                .filter(shard -> shard.served() && !shard.isMoving())
+                .filter(shard -> getOwner(shard).equals(shard.record().owner()))
+                .filter(condition)
+                .flatMap(shard -> findCandidates(shard).stream()
+                        .map(destination -> new Handover(shard, getOwner(shard), destination)));
+    }
+
+    private List<String> findCandidates(ShardView shard) {
+        return shard.healthyReplicas().stream()
+                .filter(nodeId -> getTarget(shard).contains(nodeId)
+                        && cluster.getNode(nodeId).acceptsShards())
+                .toList();
+    }
+
+    private void executeHandover(Handover handover) {
+        remainingHandovers--;
+        assignOwner(handover.shard(), handover.destination());
+    }
+
+    private void assignOwner(ShardView shard, String nodeId) {
+        double load = loads.getEditsPerSecond(shard);
+        String previousOwner = owners.put(shard.getShard(), nodeId);
+        if (previousOwner != null) {
+            shardCounts.merge(previousOwner, -1, Integer::sum);
+            nodeLoads.merge(previousOwner, -load, Double::sum);
+        }
+        shardCounts.merge(nodeId, 1, Integer::sum);
+        nodeLoads.merge(nodeId, load, Double::sum);
+    }
+
+    private boolean isHot(ShardView shard) {
+        return loads.getEditsPerSecond(shard) >= HOT_SHARD_EDITS_PER_SECOND;
+    }
+
+    private double getDestinationLoad(Handover handover) {
+        return getNodeLoad(handover.destination()) + loads.getEditsPerSecond(handover.shard());
+    }
+
+    private int getCountDifference(Handover handover) {
+        return getShardCount(handover.source()) - getShardCount(handover.destination());
+    }
+
+    private int getShardCount(String nodeId) {
+        return shardCounts.getOrDefault(nodeId, 0);
+    }
+
+    private double getNodeLoad(String nodeId) {
+        return nodeLoads.getOrDefault(nodeId, 0.0);
+    }
+
+    private String getOwner(ShardView shard) {
+        return Objects.requireNonNull(owners.get(shard.getShard()));
+    }
+
+    private List<String> getTarget(ShardView shard) {
+        return Objects.requireNonNull(targets.get(shard.getShard()));
+    }
+}

@@ -1,0 +1,134 @@
+package dev.lattice.coordination.placement;
+
+import dev.lattice.coordination.ClusterView;
+import dev.lattice.coordination.NodeView;
+import dev.lattice.coordination.ShardView;
+import dev.lattice.protocol.cluster.ClusterConfig;
+import dev.lattice.protocol.cluster.MetadataTable;
+import dev.lattice.protocol.cluster.ShardPlan;
+import dev.lattice.protocol.cluster.ShardRecord;
+import dev.lattice.runtime.EventLoop;
+import dev.lattice.runtime.MetadataStore;
+import dev.lattice.runtime.MetadataStore.Versioned;
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Decides once a second where shards should be, and writes that as {@link ShardPlan}s for their owners to execute. Plans
+ * are advisory and written by compare-and-set, so two instances that both believe they are elected do no harm.
+ */
+public final class Placement {
+    private static final Logger LOG = LoggerFactory.getLogger(Placement.class);
+    private static final long ROUND_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
+    private static final long NO_CONTACT = -1;
+
+    private final EventLoop loop;
+    private final MetadataStore store;
+    private final PlacementSettings settings;
+    private final BooleanSupplier isElected;
+    private final NodeTracker nodeTracker;
+    private final ClusterGauges gauges;
+    private final Counter planChanges;
+    private final ShardLoads loads = new ShardLoads();
+    private final Map<String, Versioned<ShardRecord>> shards = new TreeMap<>();
+    private @Nullable ClusterConfig config;
+    private long contactStartNanos = NO_CONTACT;
+
+    public Placement(
+            EventLoop loop,
+            MetadataStore store,
+            PlacementSettings settings,
+            MeterRegistry metrics,
+            BooleanSupplier isElected) {
+        this.loop = loop;
+        this.store = store;
+        this.settings = settings;
+        this.isElected = isElected;
+        nodeTracker = new NodeTracker(loop, settings);
+        gauges = new ClusterGauges(metrics);
+        planChanges = metrics.counter("lattice.coordination.plan.changes");
+    }
+
+    /** Call on the event loop. Placement runs for the life of the loop. */
+    public void start() {
+        nodeTracker.watchNodes(store);
+        store.watchTable(MetadataTable.CLUSTER, (key, record) -> config = record.value());
+        store.watchTable(MetadataTable.SHARDS, shards::put);
+        scheduleRound();
+    }
+
+    private void scheduleRound() {
+        loop.schedule(ROUND_INTERVAL_NANOS, this::startRound);
+    }
+
+    private void startRound() {
+        if (config == null || !isElected.getAsBoolean()) {
+            suspendPlanning();
+            scheduleRound();
+            return;
+        }
+        int shardCount = config.shardCount();
+        long startNanos = loop.getNanoTime();
+        store.readTable(MetadataTable.PLANS, plans -> {
+            // After a slow read this process may have been paused, and its watches may be behind.
+            if (plans.isPresent() && loop.getNanoTime() - startNanos < 2 * ROUND_INTERVAL_NANOS) {
+                runRound(plans.get(), shardCount);
+            } else {
+                suspendPlanning();
+            }
+            scheduleRound();
+        });
+    }
+
+    private void suspendPlanning() {
+        contactStartNanos = NO_CONTACT;
+        gauges.setView(null);
+    }
+
+    private void runRound(Map<String, Versioned<ShardPlan>> plans, int shardCount) {
+        if (contactStartNanos == NO_CONTACT) {
+            contactStartNanos = loop.getNanoTime();
+        }
+        ClusterView cluster = ClusterView.fromRecords(nodeTracker.getViews(contactStartNanos), shards, plans);
+        // Until every live node has had time to report, an outage of the coordinators looks like one of the sequencers.
+        if (loop.getNanoTime() - contactStartNanos < NodeView.SILENCE_TIMEOUT.toNanos()
+                || cluster.shards().size() < shardCount) {
+            return;
+        }
+        gauges.setView(cluster);
+        loads.recordRound(cluster);
+        Map<Integer, List<String>> targets = ReplicaPlanner.planReplicas(cluster, settings);
+        Map<Integer, String> owners =
+                OwnerPlanner.planOwners(cluster, targets, loads, settings.maxHandoversPerSecond());
+        for (ShardView shard : cluster.shards()) {
+            var plan = new ShardPlan(
+                    shard.getShard(),
+                    Objects.requireNonNull(owners.get(shard.getShard())),
+                    Objects.requireNonNull(targets.get(shard.getShard())));
+            if (!plan.equals(shard.plan())) {
+                writePlan(plan, plans);
+            }
+        }
+    }
+
+    /** A write that fails needs no retry: the next round reads the plans again. */
+    private void writePlan(ShardPlan plan, Map<String, Versioned<ShardPlan>> currentPlans) {
+        String key = Integer.toString(plan.shard());
+        Versioned<ShardPlan> current = Objects.requireNonNull(currentPlans.get(key));
+        store.compareAndSet(MetadataTable.PLANS, key, current.version(), plan, outcome -> {
+            if (outcome == MetadataStore.Outcome.APPLIED) {
+                planChanges.increment();
+                LOG.info("Changed {} to {}", current.value(), plan);
+            }
+        });
+    }
+}

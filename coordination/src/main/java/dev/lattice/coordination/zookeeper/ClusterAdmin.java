@@ -1,0 +1,117 @@
+package dev.lattice.coordination.zookeeper;
+
+import dev.lattice.coordination.ClusterCreator;
+import dev.lattice.coordination.ClusterView;
+import dev.lattice.coordination.NodeView;
+import dev.lattice.protocol.cluster.ClusterConfig;
+import dev.lattice.protocol.cluster.MetadataTable;
+import dev.lattice.protocol.cluster.NodeIntent;
+import dev.lattice.protocol.cluster.NodeIntent.Action;
+import dev.lattice.protocol.cluster.NodeRecord;
+import dev.lattice.protocol.cluster.NodeStatus;
+import dev.lattice.runtime.MetadataStore;
+import dev.lattice.runtime.MetadataStore.Outcome;
+import dev.lattice.runtime.MetadataStore.Versioned;
+import dev.lattice.runtime.netty.NettyEventLoop;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+
+/** An operator's blocking access to the cluster's records. Failures are {@link AdminException}s. */
+public final class ClusterAdmin implements AutoCloseable {
+    private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(10);
+
+    private final Ensemble ensemble;
+    private final NettyEventLoop loop = new NettyEventLoop("admin");
+    private final ZooKeeperMetadataStore store;
+    private final BlockingMetadataStore blockingStore;
+
+    public ClusterAdmin(Ensemble ensemble) {
+        this.ensemble = ensemble;
+        store = new ZooKeeperMetadataStore(ensemble, loop);
+        blockingStore = new BlockingMetadataStore(store, loop);
+    }
+
+    /**
+     * Creates the cluster once {@code sequencerCount} sequencers have registered. It may be repeated after a failure.
+     *
+     * @return false if the cluster already existed, in which case nothing changed
+     */
+    public boolean createCluster(int sequencerCount, int shardCount, Duration timeout) {
+        var creator = new ClusterCreator(loop, store, sequencerCount, shardCount);
+        var deadline = new Deadline(timeout);
+        try (var ensembleAdmin = new EnsembleAdmin(ensemble)) {
+            ensembleAdmin.initializeMembers(deadline);
+        }
+        ClusterCreator.Result result =
+                blockingStore.awaitCallback(callback -> creator.createCluster(deadline.getRemainingTime(), callback));
+        return switch (result.status()) {
+            case CREATED -> true;
+            case ALREADY_EXISTS -> false;
+            case FAILED -> throw new AdminException("Cannot create the cluster: " + result.detail());
+        };
+    }
+
+    /** Reads a whole table linearizably. */
+    public <T> Map<String, Versioned<T>> readTable(MetadataTable<T> table) {
+        var deadline = new Deadline(REQUEST_TIMEOUT);
+        while (true) {
+            Optional<Map<String, Versioned<T>>> records = blockingStore.readTable(table);
+            if (records.isPresent()) {
+                return records.get();
+            }
+            deadline.pauseOrFail("coordinators " + ensemble.members() + " have no quorum, or cannot be reached");
+        }
+    }
+
+    /** Returns the cluster's state. It waits for each sequencer's next status, which shows that the node is alive. */
+    public ClusterView observeCluster() {
+        Versioned<ClusterConfig> config = readTable(MetadataTable.CLUSTER).get(ClusterConfig.KEY);
+        if (config == null) {
+            throw new AdminException("The cluster does not exist; run 'lattice admin init'");
+        }
+        Map<String, Versioned<NodeIntent>> intents = readTable(MetadataTable.INTENTS);
+        Map<String, Versioned<NodeStatus>> initialStatuses = readTable(MetadataTable.STATUSES);
+        Map<String, Versioned<NodeRecord>> nodes = readTable(MetadataTable.NODES);
+        var deadline = new Deadline(NodeView.SILENCE_TIMEOUT);
+        while (true) {
+            deadline.pauseBriefly();
+            Map<String, Versioned<NodeStatus>> statuses = readTable(MetadataTable.STATUSES);
+            List<NodeView> views = nodes.values().stream()
+                    .map(Versioned::value)
+                    .map(node -> NodeView.fromRecords(
+                            node,
+                            statuses.get(node.nodeId()),
+                            intents.get(node.nodeId()),
+                            Objects.equals(statuses.get(node.nodeId()), initialStatuses.get(node.nodeId()))
+                                    ? NodeView.Liveness.SILENT
+                                    : NodeView.Liveness.STABLE))
+                    .toList();
+            if (deadline.hasPassed()
+                    || views.stream().allMatch(node -> node.isLive() || node.action() == Action.REMOVE)) {
+                return ClusterView.fromRecords(views, readTable(MetadataTable.SHARDS), readTable(MetadataTable.PLANS));
+            }
+        }
+    }
+
+    /** Writes a record whatever its current value. */
+    public <T> void putRecord(MetadataTable<T> table, String key, T value) {
+        var deadline = new Deadline(REQUEST_TIMEOUT);
+        while (true) {
+            Versioned<T> current = readTable(table).get(key);
+            int expectedVersion = current == null ? MetadataStore.ABSENT : current.version();
+            if (blockingStore.compareAndSet(table, key, expectedVersion, value) == Outcome.APPLIED) {
+                return;
+            }
+            deadline.pauseOrFail("cannot write key=" + key + " of table=" + table.name());
+        }
+    }
+
+    @Override
+    public void close() {
+        store.close();
+        loop.close();
+    }
+}

@@ -1,0 +1,75 @@
+package dev.lattice.coordination.zookeeper;
+
+import dev.lattice.coordination.placement.Placement;
+import dev.lattice.coordination.zookeeper.MemberReport.State;
+import dev.lattice.runtime.EventLoop;
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+
+/** A coordinator: a ZooKeeper member, its control endpoint, and placement while it is ZooKeeper's leader. */
+public final class CoordinatorNode implements AutoCloseable {
+    private final MemberDisk disk;
+    private final MemberSupervisor supervisor;
+    private final ControlServer controlServer;
+    private final ZooKeeperMetadataStore store;
+
+    private CoordinatorNode(CoordinatorSettings settings, MemberDisk disk, EventLoop loop) throws IOException {
+        MemberAddress self = settings.ensemble().getMember(settings.address());
+        this.disk = disk;
+        supervisor = new MemberSupervisor(settings.ensemble(), self, disk, loop);
+        controlServer = new ControlServer(settings.ensemble(), self, supervisor);
+        store = new ZooKeeperMetadataStore(settings.ensemble(), loop);
+    }
+
+    /** Returns without waiting for a quorum. Close the node before {@code loop}. */
+    public static CoordinatorNode start(CoordinatorSettings settings, EventLoop loop, MeterRegistry metrics) {
+        CoordinatorNode node;
+        try {
+            node = openNode(settings, loop);
+        } catch (IOException exception) {
+            throw new UncheckedIOException(
+                    "Cannot start coordinator address=%s with dataDirectory=%s: %s"
+                            .formatted(settings.address(), settings.dataDirectory(), exception.getMessage()),
+                    exception);
+        }
+        node.supervisor.start();
+        Gauge.builder("lattice.coordination.zookeeper.leader", () -> node.isLeader() ? 1 : 0)
+                .register(metrics);
+        Gauge.builder("lattice.coordination.zookeeper.serving", () -> node.isReady() ? 1 : 0)
+                .register(metrics);
+        loop.execute(() -> new Placement(loop, node.store, settings.placement(), metrics, node::isLeader).start());
+        return node;
+    }
+
+    /** Returns whether this member is synchronized with a quorum, so that another one may be stopped. */
+    public boolean isReady() {
+        return supervisor.getReport().state().isServing();
+    }
+
+    public boolean isLeader() {
+        return supervisor.getReport().state() == State.LEADING;
+    }
+
+    @Override
+    public void close() {
+        controlServer.close();
+        store.close();
+        try (disk) {
+            supervisor.close();
+        } catch (IOException exception) {
+            throw new UncheckedIOException(exception);
+        }
+    }
+
+    private static CoordinatorNode openNode(CoordinatorSettings settings, EventLoop loop) throws IOException {
+        var disk = new MemberDisk(settings.dataDirectory());
+        try {
+            return new CoordinatorNode(settings, disk, loop);
+        } catch (IOException | RuntimeException exception) {
+            disk.close();
+            throw exception;
+        }
+    }
+}

@@ -1,0 +1,103 @@
+package dev.lattice.coordination.zookeeper;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.HashMap;
+import org.apache.zookeeper.server.NettyServerCnxnFactory;
+import org.apache.zookeeper.server.ServerCnxnFactory;
+import org.apache.zookeeper.server.ZooKeeperServer;
+import org.apache.zookeeper.server.quorum.QuorumPeer;
+import org.apache.zookeeper.server.quorum.QuorumPeer.QuorumServer;
+
+/** One run of a ZooKeeper server in this process. */
+final class EmbeddedZooKeeper {
+    private static final int TICK_MILLIS = 200;
+    /** Followers replace a silent leader after 1.4 s. */
+    private static final int SYNC_LIMIT_TICKS = 7;
+    /** A follower has 4 s to copy the leader's database, which is under 1 MB at 256 shards. */
+    private static final int INIT_LIMIT_TICKS = 20;
+
+    private static final int FAST_LEADER_ELECTION = 3;
+    private static final int MAX_CONNECTIONS_PER_HOST = 2_000;
+
+    private final QuorumPeer peer;
+
+    EmbeddedZooKeeper(Ensemble ensemble, MemberAddress self, Path databaseDirectory) throws IOException {
+        configureProcess();
+        boolean secure = ensemble.credentials() != null;
+        if (ensemble.credentials() != null) {
+            ZooKeeperTls.configureServer(ensemble.credentials());
+        }
+        var servers = new HashMap<Long, QuorumServer>();
+        for (MemberAddress member : ensemble.members()) {
+            long serverId = getServerId(ensemble, member);
+            servers.put(
+                    serverId,
+                    new QuorumServer(serverId, member.resolveQuorumAddress(), member.resolveElectionAddress()));
+        }
+        ServerCnxnFactory connections = ServerCnxnFactory.createFactory();
+        connections.configure(self.resolveClientAddress(), MAX_CONNECTIONS_PER_HOST, -1, secure);
+        peer = new QuorumPeer(
+                servers,
+                databaseDirectory.toFile(),
+                databaseDirectory.toFile(),
+                FAST_LEADER_ELECTION,
+                getServerId(ensemble, self),
+                TICK_MILLIS,
+                INIT_LIMIT_TICKS,
+                SYNC_LIMIT_TICKS,
+                SYNC_LIMIT_TICKS,
+                connections);
+        peer.setSslQuorum(secure);
+        peer.setMultiAddressEnabled(false);
+        peer.setMultiAddressReachabilityCheckEnabled(false);
+        peer.setMaxSessionTimeout(ZooKeeperSession.TIMEOUT_MILLIS);
+        peer.initConfigInZKDatabase();
+        peer.initialize();
+        peer.start();
+    }
+
+    /** Sets the options that ZooKeeper reads only from system properties. */
+    static void configureProcess() {
+        // By default a server with an empty database votes, and can elect a leader that lacks acknowledged writes.
+        System.setProperty("zookeeper.db.autocreate", "false");
+        System.setProperty("zookeeper.admin.enableServer", "false");
+        System.setProperty("zookeeper.4lw.commands.whitelist", "");
+        System.setProperty(ServerCnxnFactory.ZOOKEEPER_SERVER_CNXN_FACTORY, NettyServerCnxnFactory.class.getName());
+        System.setProperty("zookeeper.maxCnxns", "0");
+        System.setProperty("zookeeper.commitProcessor.numWorkerThreads", "1");
+        // The default backoff between election messages grows to 60 s.
+        System.setProperty("zookeeper.fastleader.maxNotificationInterval", "800");
+        // Bounds the transactions that a start replays, and the size of each log file.
+        System.setProperty("zookeeper.snapCount", "20000");
+        System.setProperty("zookeeper.preAllocSize", "4096");
+    }
+
+    boolean isRunning() {
+        return peer.isAlive();
+    }
+
+    boolean isSearchingForLeader() {
+        return peer.getPeerState() == QuorumPeer.ServerState.LOOKING;
+    }
+
+    boolean isLeader() {
+        return peer.getPeerState() == QuorumPeer.ServerState.LEADING;
+    }
+
+    /** Returns whether the server is synchronized with a quorum and accepts clients. */
+    boolean isServing() {
+        ZooKeeperServer server = peer.getActiveServer();
+        return peer.getZabState() == QuorumPeer.ZabState.BROADCAST && server != null && server.isRunning();
+    }
+
+    /** Returns once the server has stopped using its database directory. */
+    void stop() throws InterruptedException {
+        peer.shutdown();
+        peer.join();
+    }
+
+    private static long getServerId(Ensemble ensemble, MemberAddress member) {
+        return ensemble.members().indexOf(member) + 1L;
+    }
+}

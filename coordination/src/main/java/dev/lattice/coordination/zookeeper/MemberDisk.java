@@ -1,0 +1,163 @@
+package dev.lattice.coordination.zookeeper;
+
+import dev.lattice.coordination.zookeeper.MemberReport.Position;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.channels.FileLock;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.util.Comparator;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
+import org.apache.zookeeper.server.DataTree;
+import org.apache.zookeeper.server.PurgeTxnLog;
+import org.apache.zookeeper.server.ZKDatabase;
+import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
+import org.apache.zookeeper.server.quorum.QuorumPeer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A coordinator's data directory. {@code current} is ZooKeeper's database. {@code previous} is the database that was
+ * moved aside to copy a leader's, and exists until that copy is complete.
+ */
+final class MemberDisk implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(MemberDisk.class);
+    private static final int RETAINED_SNAPSHOT_COUNT = 3;
+
+    private final Path directory;
+    private final Path currentDirectory;
+    private final Path previousDirectory;
+    private final FileChannel lockFile;
+
+    MemberDisk(Path directory) throws IOException {
+        this.directory = Files.createDirectories(directory);
+        currentDirectory = directory.resolve("current");
+        previousDirectory = directory.resolve("previous");
+        lockFile = FileChannel.open(directory.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+        FileLock lock = lockFile.tryLock();
+        if (lock == null) {
+            lockFile.close();
+            throw new IOException("Another process is using dataDirectory=" + directory);
+        }
+    }
+
+    Path getDatabaseDirectory() {
+        return currentDirectory;
+    }
+
+    /**
+     * Returns the position of the database, or null if it is empty or unreadable. An unfinished copy is undone first:
+     * the member acknowledged nothing during it, so its previous database is as good as it was.
+     */
+    @Nullable
+    Position recoverDatabase() throws IOException {
+        if (Files.exists(previousDirectory)) {
+            if (readCurrentEpoch() >= 0) {
+                deletePreviousDatabase();
+            } else {
+                deleteRecursively(currentDirectory);
+                moveDurably(previousDirectory, currentDirectory);
+            }
+        }
+        try {
+            return readPosition();
+        } catch (IOException | RuntimeException exception) {
+            LOG.error("Cannot read the database in directory={}, so it counts as empty", currentDirectory, exception);
+            return null;
+        }
+    }
+
+    /** Writes a database without records, with which this member may vote. */
+    void initializeDatabase() throws IOException {
+        moveDatabaseAside();
+        var files = new FileTxnSnapLog(currentDirectory.toFile(), currentDirectory.toFile());
+        try {
+            files.save(new DataTree(), new ConcurrentHashMap<>(), /* syncSnap= */ true);
+        } finally {
+            files.close();
+        }
+        // The epoch file is written last, because it marks the database as complete.
+        Files.writeString(getEpochFile(), "0", StandardOpenOption.CREATE_NEW, StandardOpenOption.SYNC);
+        syncDirectory(getEpochFile().resolveSibling(""));
+        syncDirectory(currentDirectory);
+        syncDirectory(directory);
+    }
+
+    void moveDatabaseAside() throws IOException {
+        if (Files.exists(currentDirectory)) {
+            moveDurably(currentDirectory, previousDirectory);
+        }
+    }
+
+    void deletePreviousDatabase() throws IOException {
+        // ZooKeeper does not sync the directories that it creates.
+        syncDirectory(currentDirectory);
+        syncDirectory(directory);
+        deleteRecursively(previousDirectory);
+    }
+
+    void purgeOldSnapshots() throws IOException {
+        PurgeTxnLog.purge(currentDirectory.toFile(), currentDirectory.toFile(), RETAINED_SNAPSHOT_COUNT);
+    }
+
+    @Override
+    public void close() throws IOException {
+        lockFile.close();
+    }
+
+    private @Nullable Position readPosition() throws IOException {
+        long currentEpoch = readCurrentEpoch();
+        if (currentEpoch < 0) {
+            return null;
+        }
+        EmbeddedZooKeeper.configureProcess();
+        var database = new ZKDatabase(new FileTxnSnapLog(currentDirectory.toFile(), currentDirectory.toFile()));
+        try {
+            long lastZxid = database.loadDataBase();
+            return lastZxid < 0 ? null : new Position(currentEpoch, lastZxid);
+        } finally {
+            database.close();
+        }
+    }
+
+    /** Returns -1, as ZooKeeper writes for an empty database, until a copy or initialization has completed. */
+    private long readCurrentEpoch() throws IOException {
+        Path file = getEpochFile();
+        String text = Files.exists(file)
+                ? Files.readString(file, StandardCharsets.ISO_8859_1).strip()
+                : "";
+        return text.matches("[0-9]{1,18}") ? Long.parseLong(text) : -1;
+    }
+
+    private Path getEpochFile() {
+        return currentDirectory
+                .resolve(FileTxnSnapLog.version + FileTxnSnapLog.VERSION)
+                .resolve(QuorumPeer.CURRENT_EPOCH_FILENAME);
+    }
+
+    private void moveDurably(Path source, Path target) throws IOException {
+        Files.move(source, target, StandardCopyOption.ATOMIC_MOVE);
+        syncDirectory(directory);
+    }
+
+    private static void syncDirectory(Path path) throws IOException {
+        try (FileChannel channel = FileChannel.open(path)) {
+            channel.force(true);
+        }
+    }
+
+    private static void deleteRecursively(Path root) throws IOException {
+        if (Files.exists(root)) {
+            try (Stream<Path> paths = Files.walk(root)) {
+                for (Path path : paths.sorted(Comparator.reverseOrder()).toList()) {
+                    Files.delete(path);
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,182 @@
+package dev.lattice.coordination.zookeeper;
+
+import dev.lattice.coordination.zookeeper.MemberReport.Position;
+import dev.lattice.coordination.zookeeper.MemberReport.State;
+import dev.lattice.protocol.cluster.MetadataTable;
+import dev.lattice.runtime.EventLoop;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Starts a coordinator's ZooKeeper server only when that cannot lose a write. A disk may be old without any sign of it,
+ * so a member never votes with its disk on its own authority.
+ *
+ * <ul>
+ *   <li>WAITING to JOINING: a write succeeded through the other members, so they hold every acknowledged write.
+ *   <li>WAITING to ELECTING: no quorum is serving, and {@link ColdStartPolicy} selects this member.
+ *   <li>JOINING to WAITING: the leader was lost before the copy completed.
+ *   <li>JOINING or ELECTING to FOLLOWING or LEADING, and from those to ELECTING: decided by ZooKeeper.
+ * </ul>
+ */
+final class MemberSupervisor implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(MemberSupervisor.class);
+    private static final long STARTING_POLL_MILLIS = 50;
+    private static final long STEADY_POLL_MILLIS = 250;
+    private static final Duration STARTING_PERIOD = Duration.ofSeconds(10);
+    private static final Duration JOIN_TIMEOUT = Duration.ofSeconds(5);
+    private static final Duration PURGE_INTERVAL = Duration.ofMinutes(10);
+
+    private final Ensemble ensemble;
+    private final MemberAddress self;
+    private final MemberDisk disk;
+    private final ControlClient controlClient;
+    private final EventLoop loop;
+    private final Thread thread = new Thread(this::runUntilClosed, "coordinator-supervisor");
+    private final CountDownLatch closeSignal = new CountDownLatch(1);
+    private volatile MemberReport report;
+    private volatile Set<MemberAddress> lostMembers = Set.of();
+    private @Nullable EmbeddedZooKeeper server;
+    private long stateStartNanos = System.nanoTime();
+    private long lastPurgeNanos = System.nanoTime();
+
+    MemberSupervisor(Ensemble ensemble, MemberAddress self, MemberDisk disk, EventLoop loop) throws IOException {
+        this.ensemble = ensemble;
+        this.self = self;
+        this.disk = disk;
+        this.loop = loop;
+        controlClient = new ControlClient(ensemble);
+        report = new MemberReport(ensemble.members(), State.WAITING, disk.recoverDatabase(), "starting");
+    }
+
+    void start() {
+        thread.start();
+    }
+
+    MemberReport getReport() {
+        return report;
+    }
+
+    /** Gives an empty disk a database without records. Does nothing to any other disk. */
+    synchronized void initializeDisk() throws IOException {
+        if (report.hasEmptyDisk()) {
+            disk.initializeDatabase();
+            setReport(State.WAITING, disk.recoverDatabase(), "initialized");
+        }
+    }
+
+    /** Lets the next cold start proceed without answers from {@code members}. */
+    void setLostMembers(Set<MemberAddress> members) {
+        LOG.warn("An operator declared coordinators {} lost", members);
+        lostMembers = members;
+    }
+
+    @Override
+    public void close() throws IOException {
+        closeSignal.countDown();
+        try {
+            thread.join();
+            if (server != null) {
+                server.stop();
+            }
+        } catch (InterruptedException exception) {
+            Thread.currentThread().interrupt();
+        }
+        controlClient.close();
+    }
+
+    private void runUntilClosed() {
+        try {
+            do {
+                if (server == null) {
+                    startServerIfSafe();
+                } else {
+                    checkServer(server);
+                }
+            } while (!closeSignal.await(getPollIntervalMillis(), TimeUnit.MILLISECONDS));
+        } catch (IOException | InterruptedException exception) {
+            throw new IllegalStateException("Coordinator " + self + " cannot continue", exception);
+        }
+    }
+
+    private long getPollIntervalMillis() {
+        return report.state().isServing() || hasElapsed(stateStartNanos, STARTING_PERIOD)
+                ? STEADY_POLL_MILLIS
+                : STARTING_POLL_MILLIS;
+    }
+
+    private void startServerIfSafe() throws IOException {
+        Map<MemberAddress, MemberReport> reports = controlClient.fetchReports(ensemble.members().stream()
+                .filter(member -> !member.equals(self))
+                .toList());
+        boolean quorumConfirmed =
+                reports.values().stream().anyMatch(peer -> peer.state().isServing()) && writeThroughPeers();
+        synchronized (this) {
+            if (quorumConfirmed) {
+                setReport(State.JOINING, null, "copying the leader's database");
+                disk.moveDatabaseAside();
+            } else {
+                reports.put(self, report);
+                Optional<String> blocker = ColdStartPolicy.findBlocker(ensemble, self, reports, lostMembers);
+                if (blocker.isPresent()) {
+                    setReport(State.WAITING, report.position(), blocker.get());
+                    return;
+                }
+                setReport(State.ELECTING, null, "cold start from " + report.position());
+            }
+        }
+        server = new EmbeddedZooKeeper(ensemble, self, disk.getDatabaseDirectory());
+    }
+
+    /** This member's server is stopped, so the write that precedes a read needs a majority of the others. */
+    private boolean writeThroughPeers() {
+        try (var store = new ZooKeeperMetadataStore(ensemble, loop)) {
+            return new BlockingMetadataStore(store, loop)
+                    .readTable(MetadataTable.CLUSTER)
+                    .isPresent();
+        }
+    }
+
+    private void checkServer(EmbeddedZooKeeper runningServer) throws IOException, InterruptedException {
+        boolean joining = report.state() == State.JOINING;
+        if (runningServer.isServing()) {
+            if (joining) {
+                disk.deletePreviousDatabase();
+            }
+            lostMembers = Set.of();
+            setReport(runningServer.isLeader() ? State.LEADING : State.FOLLOWING, null, "");
+            if (hasElapsed(lastPurgeNanos, PURGE_INTERVAL)) {
+                lastPurgeNanos = System.nanoTime();
+                disk.purgeOldSnapshots();
+            }
+        } else if (!runningServer.isRunning()
+                || (joining && runningServer.isSearchingForLeader() && hasElapsed(stateStartNanos, JOIN_TIMEOUT))) {
+            runningServer.stop();
+            server = null;
+            setReport(State.WAITING, disk.recoverDatabase(), "its server stopped without a leader");
+        } else if (report.state().isServing()) {
+            setReport(State.ELECTING, null, "it lost its quorum");
+        }
+    }
+
+    private void setReport(State state, @Nullable Position position, String detail) {
+        if (state != report.state() || !detail.equals(report.detail())) {
+            LOG.info("Coordinator {} is {}{}", self, state, detail.isEmpty() ? "" : ": " + detail);
+        }
+        if (state != report.state()) {
+            stateStartNanos = System.nanoTime();
+        }
+        report = new MemberReport(ensemble.members(), state, position, detail);
+    }
+
+    private static boolean hasElapsed(long startNanos, Duration duration) {
+        return System.nanoTime() - startNanos >= duration.toNanos();
+    }
+}

@@ -1,0 +1,125 @@
+package dev.lattice.coordination.zookeeper;
+
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.ScheduledFuture;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.apache.zookeeper.client.ZKClientConfig;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps one working session. After any failure it opens a new session instead of resuming the old one: no record is
+ * ephemeral, and ZooKeeper's own reconnection sleeps for up to 2 s (journal/coordinator-client.md). Attempts overlap, so
+ * an unresponsive member delays nothing. Every method runs on {@code executor}.
+ */
+final class SessionConnector {
+    private static final Logger LOG = LoggerFactory.getLogger(SessionConnector.class);
+    private static final long MIN_ATTEMPT_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+    private static final long MAX_ATTEMPT_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+    /** The interval between attempts is the length of the outage so far, divided by this. */
+    private static final int BACKOFF_DIVISOR = 20;
+
+    private final List<MemberAddress> members;
+    private final ZKClientConfig config = new ZKClientConfig();
+    private final ScheduledExecutorService executor;
+    private final Consumer<ZooKeeperSession> sessionListener;
+    private final Map<MemberAddress, ZooKeeperSession> attempts = new HashMap<>();
+    private @Nullable ZooKeeperSession session;
+    private @Nullable ScheduledFuture<?> attemptTimer;
+    private int memberIndex;
+    private long outageStartNanos;
+
+    SessionConnector(Ensemble ensemble, ScheduledExecutorService executor, Consumer<ZooKeeperSession> sessionListener) {
+        this.members = ensemble.members();
+        this.executor = executor;
+        this.sessionListener = sessionListener;
+        memberIndex = ThreadLocalRandom.current().nextInt(members.size());
+        config.setProperty(ZKClientConfig.ENABLE_CLIENT_SASL_KEY, "false");
+        if (ensemble.credentials() != null) {
+            ZooKeeperTls.configureClient(ensemble.credentials(), config);
+        }
+    }
+
+    void startConnecting() {
+        outageStartNanos = System.nanoTime();
+        startAttempt();
+    }
+
+    @Nullable
+    ZooKeeperSession getSession() {
+        return session;
+    }
+
+    /** Replaces {@code failedSession}, unless that has already happened. */
+    void replaceSession(ZooKeeperSession failedSession, String reason) {
+        if (failedSession == session) {
+            LOG.warn("Lost the session with coordinator={}: {}", failedSession.getMember(), reason);
+            session = null;
+            failedSession.closeInBackground();
+            startConnecting();
+        }
+    }
+
+    void close() {
+        cancelAttempts();
+        if (session != null) {
+            session.closeInBackground();
+            session = null;
+        }
+    }
+
+    private void startAttempt() {
+        long intervalNanos = (System.nanoTime() - outageStartNanos) / BACKOFF_DIVISOR;
+        attemptTimer = executor.schedule(
+                this::startAttempt,
+                Math.max(MIN_ATTEMPT_INTERVAL_NANOS, Math.min(MAX_ATTEMPT_INTERVAL_NANOS, intervalNanos)),
+                TimeUnit.NANOSECONDS);
+        memberIndex = (memberIndex + 1) % members.size();
+        MemberAddress member = members.get(memberIndex);
+        if (attempts.containsKey(member)) {
+            return;
+        }
+        try {
+            var attempt = new ZooKeeperSession(member, config);
+            attempts.put(member, attempt);
+            attempt.writeBarrier()
+                    .whenCompleteAsync((unused, failure) -> finishAttempt(attempt, failure == null), executor);
+        } catch (IOException exception) {
+            LOG.warn("Cannot create a socket for coordinator={}", member, exception);
+        }
+    }
+
+    private void finishAttempt(ZooKeeperSession attempt, boolean succeeded) {
+        if (!attempts.remove(attempt.getMember(), attempt)) {
+            return;
+        }
+        if (!succeeded) {
+            attempt.closeInBackground();
+            return;
+        }
+        cancelAttempts();
+        LOG.info(
+                "Connected to coordinator={} after {} ms",
+                attempt.getMember(),
+                TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - outageStartNanos));
+        session = attempt;
+        memberIndex = members.indexOf(attempt.getMember());
+        attempt.getDisconnection().thenRunAsync(() -> replaceSession(attempt, "disconnected"), executor);
+        sessionListener.accept(attempt);
+    }
+
+    private void cancelAttempts() {
+        if (attemptTimer != null) {
+            attemptTimer.cancel(false);
+        }
+        attempts.values().forEach(ZooKeeperSession::closeInBackground);
+        attempts.clear();
+    }
+}

@@ -1,0 +1,192 @@
+package dev.lattice.coordination.zookeeper;
+
+import dev.lattice.runtime.MetadataStore;
+import dev.lattice.runtime.MetadataStore.Outcome;
+import dev.lattice.runtime.MetadataStore.Versioned;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.Consumer;
+import org.apache.zookeeper.AddWatchMode;
+import org.apache.zookeeper.CreateMode;
+import org.apache.zookeeper.KeeperException;
+import org.apache.zookeeper.KeeperException.Code;
+import org.apache.zookeeper.Op;
+import org.apache.zookeeper.OpResult;
+import org.apache.zookeeper.WatchedEvent;
+import org.apache.zookeeper.Watcher.Event.EventType;
+import org.apache.zookeeper.Watcher.Event.KeeperState;
+import org.apache.zookeeper.ZooDefs;
+import org.apache.zookeeper.ZooKeeper;
+import org.apache.zookeeper.client.ZKClientConfig;
+
+/**
+ * One session with one member, as operations on records stored at {@code /table/key}. No operation blocks or retries.
+ * A future fails when the connection does, and the session is then of no further use.
+ */
+final class ZooKeeperSession {
+    /** The client gives up on a silent member after two thirds of this. */
+    static final int TIMEOUT_MILLIS = 4_000;
+
+    /** Keeps a response under ZooKeeper's limit of 1 MB. */
+    private static final int RECORDS_PER_READ = 64;
+
+    private final MemberAddress member;
+    private final CompletableFuture<Void> disconnection = new CompletableFuture<>();
+    private final Set<String> createdTables = ConcurrentHashMap.newKeySet();
+    private final ZooKeeper client;
+
+    ZooKeeperSession(MemberAddress member, ZKClientConfig config) throws IOException {
+        this.member = member;
+        client = new ZooKeeper(member.toString(), TIMEOUT_MILLIS, this::handleStateEvent, config);
+    }
+
+    MemberAddress getMember() {
+        return member;
+    }
+
+    /** Returns a future that completes when an established connection is lost. */
+    CompletableFuture<Void> getDisconnection() {
+        return disconnection;
+    }
+
+    /**
+     * Commits an empty transaction. Later reads of this session see every write that was acknowledged before the call.
+     * ZooKeeper's {@code sync} does not guarantee that, because a deposed leader answers it without a quorum.
+     */
+    CompletableFuture<?> writeBarrier() {
+        return runMulti(List.of(Op.check("/", -1)));
+    }
+
+    CompletableFuture<Map<String, Versioned<byte[]>>> readRecords(String table) {
+        var keys = new CompletableFuture<List<String>>();
+        client.getChildren(
+                "/" + table,
+                false,
+                (code, path, context, children) -> {
+                    if (code == Code.NONODE.intValue()) {
+                        keys.complete(List.of());
+                    } else {
+                        completeFuture(keys, code, children);
+                    }
+                },
+                null);
+        return keys.thenCompose(existingKeys -> readRecords(table, existingKeys));
+    }
+
+    CompletableFuture<Map<String, Versioned<byte[]>>> readRecords(String table, List<String> keys) {
+        Map<String, Versioned<byte[]>> records = new ConcurrentSkipListMap<>();
+        var reads = new ArrayList<CompletableFuture<?>>();
+        for (int startIndex = 0; startIndex < keys.size(); startIndex += RECORDS_PER_READ) {
+            List<String> batch = keys.subList(startIndex, Math.min(keys.size(), startIndex + RECORDS_PER_READ));
+            List<Op> operations =
+                    batch.stream().map(key -> Op.getData(getPath(table, key))).toList();
+            reads.add(runMulti(operations).thenAccept(results -> {
+                for (int index = 0; index < batch.size(); index++) {
+                    var result = (OpResult.GetDataResult) results.get(index);
+                    records.put(
+                            batch.get(index),
+                            new Versioned<>(result.getData(), result.getStat().getVersion()));
+                }
+            }));
+        }
+        return CompletableFuture.allOf(reads.toArray(CompletableFuture[]::new)).thenApply(unused -> records);
+    }
+
+    CompletableFuture<Outcome> compareAndSet(String table, String key, int expectedVersion, byte[] value) {
+        var outcome = new CompletableFuture<Outcome>();
+        if (expectedVersion != MetadataStore.ABSENT) {
+            client.setData(
+                    getPath(table, key),
+                    value,
+                    expectedVersion,
+                    (code, path, context, stat) -> completeWrite(outcome, code),
+                    null);
+            return outcome;
+        }
+        if (createdTables.add(table)) {
+            // A session's requests apply in order, so the record's creation need not wait for this one.
+            createNode("/" + table, new byte[0], new CompletableFuture<>());
+        }
+        createNode(getPath(table, key), value, outcome);
+        return outcome;
+    }
+
+    /** Passes the key of each record that is created or changed from now on to {@code listener}. */
+    CompletableFuture<?> watchKeys(String table, Consumer<String> listener) {
+        String prefix = getPath(table, "");
+        var registration = new CompletableFuture<Boolean>();
+        client.addWatch(
+                "/" + table,
+                event -> {
+                    if (event.getType() != EventType.None && event.getPath().startsWith(prefix)) {
+                        listener.accept(event.getPath().substring(prefix.length()));
+                    }
+                },
+                AddWatchMode.PERSISTENT_RECURSIVE,
+                (code, path, context) -> completeFuture(registration, code, true),
+                null);
+        return registration;
+    }
+
+    /** Ends the session on a thread of its own, because closing waits for the member, which may be unresponsive. */
+    void closeInBackground() {
+        var thread = new Thread(
+                () -> {
+                    try {
+                        client.close();
+                    } catch (InterruptedException exception) {
+                        Thread.currentThread().interrupt();
+                    }
+                },
+                "metadata-close");
+        thread.setDaemon(true);
+        thread.start();
+    }
+
+    private void handleStateEvent(WatchedEvent event) {
+        if (event.getState() != KeeperState.SyncConnected) {
+            disconnection.complete(null);
+        }
+    }
+
+    private void createNode(String nodePath, byte[] value, CompletableFuture<Outcome> outcome) {
+        client.create(
+                nodePath,
+                value,
+                ZooDefs.Ids.OPEN_ACL_UNSAFE,
+                CreateMode.PERSISTENT,
+                (code, path, context, name) -> completeWrite(outcome, code),
+                null);
+    }
+
+    private CompletableFuture<List<OpResult>> runMulti(List<Op> operations) {
+        var future = new CompletableFuture<List<OpResult>>();
+        client.multi(operations, (code, path, context, results) -> completeFuture(future, code, results), null);
+        return future;
+    }
+
+    private static void completeWrite(CompletableFuture<Outcome> outcome, int code) {
+        switch (Code.get(code)) {
+            case BADVERSION, NODEEXISTS, NONODE -> outcome.complete(Outcome.CONFLICT);
+            default -> completeFuture(outcome, code, Outcome.APPLIED);
+        }
+    }
+
+    private static <T> void completeFuture(CompletableFuture<T> future, int code, T result) {
+        if (code == Code.OK.intValue()) {
+            future.complete(result);
+        } else {
+            future.completeExceptionally(KeeperException.create(Code.get(code)));
+        }
+    }
+
+    private static String getPath(String table, String key) {
+        return "/" + table + "/" + key;
+    }
+}

@@ -1,0 +1,161 @@
+package dev.lattice.coordination.zookeeper;
+
+import dev.lattice.coordination.placement.PlacementSettings;
+import dev.lattice.protocol.cluster.MetadataTable;
+import dev.lattice.protocol.cluster.NodeRecord;
+import dev.lattice.runtime.netty.ClusterCredentials;
+import dev.lattice.runtime.netty.NettyEventLoop;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Real coordinators on free loopback ports, all in the test's process. */
+final class TestEnsemble implements AutoCloseable {
+    static final Duration TIMEOUT = Duration.ofSeconds(60);
+
+    private final Path directory;
+    private final NettyEventLoop loop = new NettyEventLoop("test");
+    private final Map<Integer, CoordinatorNode> nodes = new TreeMap<>();
+    private final List<ZooKeeperMetadataStore> stores = new ArrayList<>();
+    private final List<MemberAddress> members = new ArrayList<>();
+    private final @Nullable ClusterCredentials credentials;
+
+    TestEnsemble(Path directory, int memberCount, @Nullable ClusterCredentials credentials) {
+        this.directory = directory;
+        this.credentials = credentials;
+        while (members.size() < memberCount) {
+            members.add(findFreeAddress());
+        }
+    }
+
+    static void waitUntil(BooleanSupplier condition, String description) {
+        var deadline = new Deadline(TIMEOUT);
+        while (!condition.getAsBoolean()) {
+            deadline.pauseOrFail(description);
+        }
+    }
+
+    Ensemble getEnsemble() {
+        return new Ensemble(members, credentials);
+    }
+
+    Path getDataDirectory(int index) {
+        return directory.resolve("coordinator-" + index);
+    }
+
+    /** Changes the member list that later starts and connections use. */
+    void assignNewAddress(int index) {
+        members.set(index, findFreeAddress());
+    }
+
+    void startAllMembers() {
+        startMembers(IntStream.range(0, members.size()).toArray());
+    }
+
+    /** Starts and initializes every member, and waits until all of them serve. */
+    TestEnsemble createQuorum() {
+        startAllMembers();
+        try (var admin = new EnsembleAdmin(getEnsemble())) {
+            admin.initializeMembers(new Deadline(TIMEOUT));
+        }
+        waitUntilReady();
+        return this;
+    }
+
+    void startMembers(int... indexes) {
+        for (int index : indexes) {
+            var settings = new CoordinatorSettings(
+                    getEnsemble(), members.get(index).toString(), getDataDirectory(index), PlacementSettings.DEFAULTS);
+            nodes.put(index, CoordinatorNode.start(settings, loop, new SimpleMeterRegistry()));
+        }
+    }
+
+    void stopMembers(int... indexes) {
+        for (int index : indexes) {
+            Objects.requireNonNull(nodes.remove(index)).close();
+        }
+    }
+
+    void waitUntilReady() {
+        waitUntil(() -> nodes.values().stream().allMatch(CoordinatorNode::isReady), "every running member is ready");
+    }
+
+    int findLeader() {
+        return nodes.entrySet().stream()
+                .filter(entry -> entry.getValue().isLeader())
+                .findFirst()
+                .orElseThrow()
+                .getKey();
+    }
+
+    MemberReport fetchReport(int index) {
+        try (var admin = new EnsembleAdmin(getEnsemble())) {
+            return Objects.requireNonNull(admin.fetchReports().get(members.get(index)));
+        }
+    }
+
+    BlockingMetadataStore openStore() {
+        return openStore(getEnsemble());
+    }
+
+    BlockingMetadataStore openStore(Ensemble ensemble) {
+        var store = new ZooKeeperMetadataStore(ensemble, loop);
+        stores.add(store);
+        return new BlockingMetadataStore(store, loop);
+    }
+
+    /** Registers a sequencer, and returns once the write is acknowledged. */
+    void writeNode(String nodeId) {
+        try (var admin = new ClusterAdmin(getEnsemble())) {
+            admin.putRecord(MetadataTable.NODES, nodeId, new NodeRecord(nodeId, "127.0.0.1:1", nodeId, 1, -1));
+        }
+    }
+
+    /** Returns the registered sequencers as one member serves them. */
+    Set<String> readNodeIds(int index) {
+        try (var admin = new ClusterAdmin(new Ensemble(List.of(members.get(index)), credentials))) {
+            return admin.readTable(MetadataTable.NODES).keySet();
+        }
+    }
+
+    @Override
+    public void close() {
+        stores.forEach(ZooKeeperMetadataStore::close);
+        nodes.values().forEach(CoordinatorNode::close);
+        loop.close();
+    }
+
+    /** Looks below the ephemeral range, so that no outgoing connection takes a port while its member is stopped. */
+    private MemberAddress findFreeAddress() {
+        while (true) {
+            var address =
+                    new MemberAddress("127.0.0.1", ThreadLocalRandom.current().nextInt(20_000, 32_000));
+            if (members.stream().noneMatch(address::overlapsPortsOf)
+                    && IntStream.rangeClosed(address.clientPort(), address.getControlPort())
+                            .allMatch(TestEnsemble::isPortFree)) {
+                return address;
+            }
+        }
+    }
+
+    private static boolean isPortFree(int port) {
+        try (var socket = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
+            return socket.isBound();
+        } catch (IOException exception) {
+            return false;
+        }
+    }
+}

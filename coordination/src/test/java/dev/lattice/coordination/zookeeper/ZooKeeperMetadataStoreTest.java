@@ -1,0 +1,100 @@
+package dev.lattice.coordination.zookeeper;
+
+import static dev.lattice.protocol.cluster.MetadataTable.SHARDS;
+import static dev.lattice.runtime.MetadataStore.ABSENT;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.lattice.protocol.cluster.ShardRecord;
+import dev.lattice.runtime.MetadataStore.Outcome;
+import dev.lattice.runtime.MetadataStore.Versioned;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class ZooKeeperMetadataStoreTest {
+    @TempDir
+    Path directory;
+
+    @Test
+    void appliesWriteOnlyAtExpectedVersion() {
+        try (var ensemble = new TestEnsemble(directory, 1, null).createQuorum()) {
+            BlockingMetadataStore store = ensemble.openStore();
+            assertThat(store.readTable(SHARDS)).contains(Map.of());
+
+            assertThat(store.compareAndSet(SHARDS, "0", 0, createRecord(1))).isEqualTo(Outcome.CONFLICT);
+            assertThat(store.compareAndSet(SHARDS, "0", ABSENT, createRecord(2)))
+                    .isEqualTo(Outcome.APPLIED);
+            assertThat(store.compareAndSet(SHARDS, "0", ABSENT, createRecord(3)))
+                    .isEqualTo(Outcome.CONFLICT);
+            assertThat(store.compareAndSet(SHARDS, "0", 0, createRecord(4))).isEqualTo(Outcome.APPLIED);
+            assertThat(store.compareAndSet(SHARDS, "0", 0, createRecord(5))).isEqualTo(Outcome.CONFLICT);
+
+            assertThat(store.readTable(SHARDS)).contains(Map.of("0", new Versioned<>(createRecord(4), 1)));
+            assertThatThrownBy(() -> store.compareAndSet(SHARDS, "a/b", ABSENT, createRecord(1)))
+                    .hasMessageContaining("key='a/b'");
+        }
+    }
+
+    @Test
+    void continuesWatchAfterLeaderFailureAndTimesOutWithoutQuorum() {
+        try (var ensemble = new TestEnsemble(directory, 3, null).createQuorum();
+                var admin = new ClusterAdmin(ensemble.getEnsemble())) {
+            BlockingMetadataStore store = ensemble.openStore();
+            admin.putRecord(SHARDS, "0", createRecord(1));
+            List<Long> reportedEpochs = new CopyOnWriteArrayList<>();
+            store.loop()
+                    .execute(() -> store.store()
+                            .watchTable(
+                                    SHARDS,
+                                    (key, record) ->
+                                            reportedEpochs.add(record.value().epoch())));
+            TestEnsemble.waitUntil(() -> reportedEpochs.contains(1L), "the existing record is reported");
+            admin.putRecord(SHARDS, "0", createRecord(2));
+            TestEnsemble.waitUntil(() -> reportedEpochs.contains(2L), "a change is reported");
+
+            int leader = ensemble.findLeader();
+            ensemble.stopMembers(leader);
+            admin.putRecord(SHARDS, "0", createRecord(3));
+            TestEnsemble.waitUntil(() -> reportedEpochs.contains(3L), "a change under the new leader is reported");
+            assertThat(reportedEpochs).isSorted().startsWith(1L, 2L, 3L);
+
+            ensemble.stopMembers((leader + 1) % 3);
+            assertThat(store.compareAndSet(SHARDS, "1", ABSENT, createRecord(1)))
+                    .isEqualTo(Outcome.UNKNOWN);
+            assertThat(store.readTable(SHARDS)).isEmpty();
+        }
+    }
+
+    @Test
+    void createsClusterOnceSequencersHaveRegistered() {
+        try (var ensemble = new TestEnsemble(directory, 3, null);
+                var admin = new ClusterAdmin(ensemble.getEnsemble())) {
+            ensemble.startMembers(0, 1);
+            assertThatThrownBy(() -> admin.createCluster(2, 256, Duration.ZERO))
+                    .hasMessageContaining(
+                            ensemble.getEnsemble().members().get(2).toString());
+            ensemble.startMembers(2);
+            assertThat(ensemble.fetchReport(0).hasEmptyDisk()).isTrue();
+
+            var created = CompletableFuture.supplyAsync(() -> admin.createCluster(2, 256, TestEnsemble.TIMEOUT));
+            ensemble.writeNode("a");
+            ensemble.writeNode("b");
+
+            assertThat(created.join()).isTrue();
+            assertThat(admin.readTable(SHARDS).values())
+                    .hasSize(256)
+                    .allSatisfy(shard -> assertThat(shard.value().replicas()).containsExactlyInAnyOrder("a", "b"));
+            assertThat(admin.createCluster(2, 256, TestEnsemble.TIMEOUT)).isFalse();
+        }
+    }
+
+    private static ShardRecord createRecord(long epoch) {
+        return new ShardRecord(0, epoch, "a", List.of("a", "b", "c"), List.of());
+    }
+}
