@@ -11,8 +11,6 @@ export class LatticeError extends Error {
   }
 }
 
-/** Returns `cause` if it is a `LatticeError`, and otherwise wraps it in one with `code`. */
-export function toLatticeError(cause: unknown, code: string, context: string): LatticeError {
-  if (cause instanceof LatticeError) return cause;
+export function wrapError(cause: unknown, code: string, context: string): LatticeError {
   return new LatticeError(code, `${context}: ${cause instanceof Error ? cause.message : String(cause)}`, { cause });
 }

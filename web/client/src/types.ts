@@ -91,8 +91,10 @@ export interface LatticeDocument {
   /** The number of the last log entry in this copy. */
   readonly seq: number;
   readonly status: DocumentStatus;
-  /** The reason for the status "error". */
+  /** Why the document has stopped: the cause of the status "error", or the code `closed`. */
   readonly error: LatticeError | null;
+  /** The last failure of the edit store, which may precede the first listener. */
+  readonly storageError: LatticeError | null;
   readonly user: string;
   readonly role: Role;
   /** Changes after a rejection. */

@@ -1,0 +1,55 @@
+import { canonicalizeDelta } from "./delta/canonical-form.js";
+import type { DeltaLike } from "./delta/delta.js";
+import { LiveDocument } from "./document/live-document.js";
+import { LatticeError } from "./errors.js";
+import { sendRequest } from "./http.js";
+import type { Platform } from "./platform/platform.js";
+import { parseOptions, requireDocumentId, type Settings } from "./settings.js";
+import type { Client, ClientOptions, LatticeDocument, OpenOptions, RequestOptions } from "./types.js";
+
+/** `LatticeClient` for any platform. */
+export class BaseClient implements Client {
+  readonly #platform: Platform;
+  readonly #settings: Settings;
+  readonly #documents = new Set<LiveDocument>();
+  readonly #closure = new AbortController();
+
+  constructor(options: ClientOptions, platform: Platform) {
+    this.#platform = platform;
+    this.#settings = parseOptions(options, platform);
+  }
+
+  async openDocument(id: string, options: OpenOptions = {}): Promise<LatticeDocument> {
+    this.#closure.signal.throwIfAborted();
+    requireDocumentId(id);
+    const document = new LiveDocument(this.#platform, this.#settings, id, options, () =>
+      this.#documents.delete(document),
+    );
+    this.#documents.add(document);
+    await document.load();
+    return document;
+  }
+
+  async createDocument(id: string, content?: string | DeltaLike): Promise<{ id: string; seq: number }> {
+    requireDocumentId(id);
+    let body;
+    if (typeof content === "string") body = { text: content };
+    else if (content !== undefined) body = { content: { ops: canonicalizeDelta(content) } };
+    return this.requestJson(`/v1/documents/${id}`, { method: "PUT", body });
+  }
+
+  request(path: string, options: RequestOptions = {}): Promise<Response> {
+    const signal = options.signal ? AbortSignal.any([this.#closure.signal, options.signal]) : this.#closure.signal;
+    return sendRequest(this.#settings, path, { ...options, signal });
+  }
+
+  async requestJson<Body>(path: string, options?: RequestOptions): Promise<Body> {
+    const response = await this.request(path, options);
+    return (await response.json()) as Body;
+  }
+
+  close(): void {
+    this.#closure.abort(new LatticeError("closed", "The client is closed"));
+    for (const document of this.#documents) document.close();
+  }
+}

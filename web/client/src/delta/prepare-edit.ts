@@ -1,0 +1,93 @@
+import { LatticeError } from "../errors.js";
+import { encodeEdit } from "../protocol/edit-codec.js";
+import { canonicalizeDelta } from "./canonical-form.js";
+import type { Attributes, DeltaLike } from "./delta.js";
+import { Edit, getOpLength, type RangeReader } from "./edit.js";
+import { preserveFinalNewline } from "./final-newline.js";
+import { getRunText } from "./runs.js";
+import * as schema from "./schema.js";
+
+/** An edit with at most this many components and a valid inserted length is within every other limit on edits. */
+export const SMALL_EDIT_OP_COUNT = 500;
+
+/**
+ * Turns an untrusted delta into an edit that the server accepts for the given content.
+ *
+ * @throws LatticeError with the code that the server would reject the edit with
+ */
+export function prepareEdit(delta: DeltaLike, length: number, readBase: RangeReader): Edit {
+  const requested = Edit.fromOps(canonicalizeDelta(delta));
+  const end = requested.index + requested.baseLength;
+  if (end > length) {
+    throw new LatticeError("invalid_delta", `The delta reaches index ${end}, but the document has length ${length}`);
+  }
+  validateComponents(requested, length, readBase);
+  const edit = preserveFinalNewline(requested, length, readBase);
+  validateSize(edit, length);
+  return edit;
+}
+
+function validateComponents(edit: Edit, length: number, readBase: RangeReader): void {
+  let position = 0;
+  for (const op of edit.toOps()) {
+    if (op.insert !== undefined) {
+      validateInsert(op.insert as string, op.attributes, position);
+      continue;
+    }
+    const end = position + getOpLength(op);
+    if (op.attributes) validateAttributes(op.attributes, getRunText(readBase(position, end)), position, true);
+    if (end < length && isLowSurrogate(getRunText(readBase(end, end + 1)))) {
+      throw new LatticeError("invalid_delta", `The component boundary at index ${end} splits a surrogate pair`);
+    }
+    position = end;
+  }
+}
+
+function isLowSurrogate(codeUnit: string): boolean {
+  return (codeUnit.charCodeAt(0) & 0xfc00) === 0xdc00;
+}
+
+function validateInsert(text: string, attributes: Attributes | undefined, position: number): void {
+  const offset = schema.findInvalidCharacter(text);
+  if (offset >= 0) {
+    const codeUnit = text.charCodeAt(offset).toString(16).toUpperCase().padStart(4, "0");
+    throw new LatticeError(
+      text[offset]! < " " ? "schema_violation" : "invalid_delta",
+      `The insert at index ${position} has the invalid code unit U+${codeUnit} at offset ${offset}; use normalizeText`,
+    );
+  }
+  if (attributes) validateAttributes(attributes, text, position, false);
+}
+
+function validateAttributes(attributes: Attributes, text: string, position: number, allowsNull: boolean): void {
+  for (const [key, value] of Object.entries(attributes)) {
+    const isValid = value === null && allowsNull ? schema.isKnownAttribute(key) : schema.isValidAttribute(key, value);
+    if (!isValid) {
+      throw new LatticeError(
+        "schema_violation",
+        `The attribute ${key}=${JSON.stringify(value)} at index ${position} is not in the schema`,
+      );
+    }
+    if (value === null) continue;
+    const isLineAttribute = schema.isLineAttribute(key);
+    if (isLineAttribute ? /[^\n]/.test(text) : text.includes("\n")) {
+      const scope = isLineAttribute ? "only to newlines" : "only to text without newlines";
+      throw new LatticeError("schema_violation", `The attribute ${key} at index ${position} applies ${scope}`);
+    }
+  }
+}
+
+function validateSize(edit: Edit, length: number): void {
+  requireAtMost("edit_too_large", "insertedLength", edit.insertedLength, schema.MAX_INSERTED_LENGTH);
+  if (edit.ops.length > SMALL_EDIT_OP_COUNT) {
+    requireAtMost("edit_too_large", "componentCount", edit.toOps().length, schema.MAX_EDIT_COMPONENT_COUNT);
+    requireAtMost("edit_too_large", "byteCount", encodeEdit(edit).length, schema.MAX_EDIT_BYTES);
+  }
+  if (edit.lengthChange > 0) {
+    requireAtMost("document_too_large", "documentLength", length + edit.lengthChange, schema.MAX_DOCUMENT_LENGTH);
+  }
+}
+
+function requireAtMost(code: string, name: string, value: number, limit: number): void {
+  if (value > limit) throw new LatticeError(code, `${name}=${value} exceeds the limit of ${limit}`);
+}

@@ -1,0 +1,370 @@
+import { Delta, type DeltaLike, type Op } from "../delta/delta.js";
+import { Edit } from "../delta/edit.js";
+import { prepareEdit } from "../delta/prepare-edit.js";
+import { getRunText } from "../delta/runs.js";
+import { LatticeError } from "../errors.js";
+import type { Platform } from "../platform/platform.js";
+import type { Author } from "../protocol/authors.js";
+import type { ServerMessage } from "../protocol/server-messages.js";
+import { requireArgument, type Settings } from "../settings.js";
+import { RecordWriter } from "../storage/record-writer.js";
+import { Recovery } from "../storage/recovery.js";
+import { Session, type SessionListener } from "../sync/session.js";
+import { SyncState } from "../sync/sync-state.js";
+import type * as Api from "../types.js";
+import { Deferred } from "../util/deferred.js";
+import { Emitter } from "../util/emitter.js";
+import { Timer } from "../util/timer.js";
+import { LazyChange } from "./lazy-change.js";
+import { LocalCopy } from "./local-copy.js";
+import { ParticipantTracker } from "./participant-tracker.js";
+import { createRejection } from "./rejection.js";
+import { SelectionPublisher } from "./selection-publisher.js";
+import { UndoHistory, type UndoDirection } from "./undo-history.js";
+
+const DEFAULT_UNDO_DEPTH = 100;
+/** Opening waits this long for recovered edits, so that the first status is usually "saved". */
+const MAX_RECOVERY_WAIT_MILLIS = 1000;
+
+/** Connects a `Session` to the local copy, undo, presence and the edit store, and reports to the application. */
+export class LiveDocument extends Emitter<Api.DocumentEvents> implements Api.LatticeDocument, SessionListener {
+  readonly id: string;
+  role: Api.Role = "viewer";
+  error: LatticeError | null = null;
+  storageError: LatticeError | null = null;
+  readonly #platform: Platform;
+  readonly #settings: Settings;
+  readonly #onClose: () => void;
+  readonly #state = new SyncState();
+  readonly #copy = new LocalCopy(this.#state);
+  readonly #session: Session;
+  readonly #history: UndoHistory;
+  readonly #selection: SelectionPublisher;
+  readonly #participants: ParticipantTracker | null;
+  readonly #recordWriter: RecordWriter | null;
+  #recovery: { process: Recovery; completion: Promise<void> } | null = null;
+  #loading: { completion: Deferred<void>; timer: Timer; lastError: LatticeError | null } | null = null;
+  #rejections: readonly Api.Rejection[] = [];
+  #reportedStatus: Api.DocumentStatus = "offline";
+
+  constructor(platform: Platform, settings: Settings, id: string, options: Api.OpenOptions, onClose: () => void) {
+    super();
+    const { undoDepth = DEFAULT_UNDO_DEPTH, presence = true } = options;
+    requireArgument(
+      Number.isInteger(undoDepth) && undoDepth >= 0,
+      `undoDepth must be a non-negative integer, got ${undoDepth}`,
+    );
+    this.id = id;
+    this.#platform = platform;
+    this.#settings = settings;
+    this.#onClose = onClose;
+    this.#session = new Session(platform, settings, id, this.#state, this);
+    this.#history = new UndoHistory(undoDepth);
+    this.#selection = new SelectionPublisher(this.#state, this.#session.stream);
+    this.#participants = presence ? new ParticipantTracker(this.#state, (isNew) => this.#reportPresence(isNew)) : null;
+    this.#recordWriter = settings.store && new RecordWriter(settings.store, id, this.#state, this);
+  }
+
+  get seq(): number {
+    return this.#state.seq;
+  }
+
+  get user(): string {
+    return this.#state.user;
+  }
+
+  get clientId(): string {
+    return this.#state.clientId;
+  }
+
+  get status(): Api.DocumentStatus {
+    if (this.error !== null && this.error.code !== "closed") return "error";
+    if (!this.#session.stream.isConnected) return "offline";
+    return this.#state.pendingEdits.length > 0 || this.#recovery !== null ? "saving" : "saved";
+  }
+
+  /** Connects, and resolves when the content has arrived. Closes the document if that fails. */
+  async load(): Promise<void> {
+    const loading = {
+      completion: new Deferred<void>(),
+      timer: new Timer(() => this.#handleLoadTimeout()),
+      lastError: null,
+    };
+    this.#loading = loading;
+    loading.timer.setDelay(this.#settings.timeoutMillis);
+    try {
+      this.#session.stream.connect();
+      await loading.completion.promise;
+    } catch (error) {
+      this.close();
+      throw error;
+    } finally {
+      loading.timer.cancel();
+      this.#loading = null;
+    }
+  }
+
+  getLength(): number {
+    return this.#copy.getLength();
+  }
+
+  getContents(start?: number, end?: number): Delta {
+    return Edit.fromOps(this.#readRange(start, end)).toDelta();
+  }
+
+  getText(start?: number, end?: number): string {
+    return getRunText(this.#readRange(start, end));
+  }
+
+  prepareEdit(delta: DeltaLike): Delta {
+    return this.#prepareEdit(delta).toDelta();
+  }
+
+  submit(delta: DeltaLike, { undo = "merge", startsEntry = false }: Api.SubmitOptions = {}): Promise<number> {
+    try {
+      const edit = this.#prepareEdit(delta);
+      const inverse = undo !== "none" && this.#history.isEnabled ? edit.invert(this.#copy.readRange) : null;
+      const { saved } = this.#state.addLocalEdit(edit, !startsEntry);
+      if (inverse === null) this.#history.transformSteps(edit);
+      else this.#history.recordEdit(inverse, undo === "merge");
+      this.#publishLocalEdit(edit);
+      return saved.promise;
+    } catch (error) {
+      return Promise.reject(error as LatticeError);
+    }
+  }
+
+  async waitUntilSaved(): Promise<void> {
+    // Edits are saved in order, and a rejection covers every later edit, so the last promise stands for all.
+    await Promise.all([this.#state.pendingEdits.at(-1)?.saved.promise, this.#recovery?.completion]);
+  }
+
+  getPendingEdits(): Delta[] {
+    return this.#state.pendingEdits.map(({ edit }) => edit.toDelta());
+  }
+
+  getRejections(): readonly Api.Rejection[] {
+    return this.#rejections;
+  }
+
+  dismissRejections(): void {
+    this.#rejections = [];
+    void this.#recordWriter?.requestWrite();
+  }
+
+  undo(): Delta | null {
+    return this.#applyHistoryStep("undo");
+  }
+
+  redo(): Delta | null {
+    return this.#applyHistoryStep("redo");
+  }
+
+  canUndo(): boolean {
+    return this.#history.peekStep("undo") !== undefined;
+  }
+
+  canRedo(): boolean {
+    return this.#history.peekStep("redo") !== undefined;
+  }
+
+  setSelection(anchor: number, head = anchor): void {
+    const length = this.getLength();
+    requireArgument(
+      isIndexWithin(anchor, length) && isIndexWithin(head, length),
+      `anchor=${anchor} and head=${head} must be integers from 0 to the length ${length}`,
+    );
+    if (this.error === null) this.#selection.setSelection(anchor, head);
+  }
+
+  getParticipants(): Api.Participant[] {
+    return this.#participants?.getParticipants(this.getLength()) ?? [];
+  }
+
+  disconnect(): void {
+    this.#session.disconnect();
+    this.#reportStatus();
+  }
+
+  reconnect(): void {
+    if (this.error === null && !this.#session.stream.isConnected) this.#session.stream.connect();
+  }
+
+  close(): void {
+    this.#stop(this.error ?? new LatticeError("closed", `The document ${this.id} is closed`));
+    this.#recordWriter?.close();
+    this.#onClose();
+  }
+
+  handleSnapshot(runs: readonly Op[], checksum: number): void {
+    const replacement = this.#copy.loadSnapshot(runs, checksum);
+    this.#participants?.handleSnapshot();
+    this.#history.clear();
+    this.#reportChange("snapshot", replacement, this.#state);
+    if (this.#loading !== null) this.#finishLoading(this.#loading.completion, this.#loading.timer);
+  }
+
+  handleRemoteEntry(author: Author, logged: Edit, local: Edit): void {
+    this.#copy.applyEntry(logged);
+    this.#history.transformSteps(local);
+    this.#participants?.handleEntry(author, logged);
+    this.#reportChange("remote", local, author);
+  }
+
+  handleOwnEntry(logged: Edit, expected: Edit): void {
+    this.#copy.applyOwnEntry(logged, expected);
+    this.#participants?.handleEntry(null, logged);
+    this.#selection.handleAcknowledgement();
+    if (this.#state.pendingEdits.length === 0) void this.#recordWriter?.requestWrite();
+  }
+
+  handleRejection({ code, message }: LatticeError, edits: readonly Edit[]): void {
+    this.#history.clear();
+    this.#reportChange("revert", this.#copy.invertEdits(edits), this.#state);
+    void this.adoptRejections([createRejection(code, message, edits)]);
+  }
+
+  handleMessage(message: ServerMessage): void {
+    if (message.type === "heartbeat") {
+      if (message.hasChecksum && message.seq === this.seq) this.#copy.verifyChecksum(message.checksum);
+    } else if (message.type === "presence") {
+      this.#participants?.handleUpdates(message.updates);
+    } else if (message.type === "opened") {
+      this.#participants?.handleOpened(message.headSeq);
+      this.#selection.requestReport();
+    }
+    if ("role" in message && message.role !== this.role) {
+      this.role = message.role;
+      this.emit("role", message.role);
+    }
+  }
+
+  handleBatchEnd(): void {
+    this.#participants?.reportChanges();
+    this.#reportStatus();
+  }
+
+  handleConnectionLoss(error: LatticeError): void {
+    if (this.#loading !== null && this.seq === 0) {
+      this.#loading.lastError = error;
+      if (error.code === "token_unavailable") this.#stop(error);
+    }
+    this.#reportStatus();
+  }
+
+  handleFailure(error: LatticeError): void {
+    this.#stop(error);
+    this.emit("error", error);
+  }
+
+  async adoptRejections(rejections: readonly Api.Rejection[]): Promise<boolean> {
+    this.#rejections = [...this.#rejections, ...rejections];
+    const isStored = this.#recordWriter?.requestWrite() ?? false;
+    for (const rejection of rejections) this.emit("rejected", rejection);
+    return isStored;
+  }
+
+  handleWrite(): void {
+    this.#session.sender.sendEdits();
+  }
+
+  handleStorageError(error: LatticeError): void {
+    this.storageError = error;
+    this.emit("storageError", error);
+  }
+
+  #readRange(start = 0, end = Infinity): Op[] {
+    const length = this.getLength();
+    const clampedEnd = Math.min(end, length);
+    requireArgument(
+      isIndexWithin(start, length) && isIndexWithin(clampedEnd, length),
+      `start=${start} and end=${end} must be integers from 0 to the length ${length}`,
+    );
+    return this.#copy.readRange(start, clampedEnd);
+  }
+
+  #prepareEdit(delta: DeltaLike): Edit {
+    if (this.error !== null) throw this.error;
+    if (this.role === "viewer") throw new LatticeError("forbidden", `The role "viewer" cannot edit ${this.id}`);
+    return prepareEdit(delta, this.getLength(), this.#copy.readRange);
+  }
+
+  #publishLocalEdit(edit: Edit): void {
+    this.#selection.transformSelection(edit, true);
+    this.#session.sender.sendEdits();
+    void this.#recordWriter?.requestWrite();
+    this.#reportStatus();
+  }
+
+  #applyHistoryStep(direction: UndoDirection): Delta | null {
+    const step = this.#history.peekStep(direction);
+    if (step === undefined) return null;
+    const edit = this.#prepareEdit({ ops: step.toOps() });
+    const inverse = edit.invert(this.#copy.readRange);
+    this.#state.addLocalEdit(edit, true);
+    this.#history.completeStep(direction, inverse);
+    this.#publishLocalEdit(edit);
+    return edit.toDelta();
+  }
+
+  #handleLoadTimeout(): void {
+    if (this.seq > 0) {
+      this.#loading?.completion.resolve();
+      return;
+    }
+    const cause = this.#loading?.lastError;
+    const message = `Cannot open ${this.id} within timeoutMillis=${this.#settings.timeoutMillis}`;
+    this.#stop(new LatticeError(cause?.code ?? "unavailable", cause ? `${message}: ${cause.message}` : message));
+  }
+
+  #finishLoading(loaded: Deferred<void>, timer: Timer): void {
+    const { store } = this.#settings;
+    if (store === null || this.#recovery !== null) {
+      loaded.resolve();
+      return;
+    }
+    timer.setDelay(MAX_RECOVERY_WAIT_MILLIS);
+    const process = new Recovery(this.#platform, this.#settings, this.id, this);
+    const completion = process.recoverRecords(store, this.user);
+    this.#recovery = { process, completion };
+    completion.then(
+      () => {
+        this.#recovery = null;
+        this.#reportStatus();
+        loaded.resolve();
+      },
+      (error: unknown) => this.#session.handleFailure(error as LatticeError),
+    );
+  }
+
+  #stop(error: LatticeError): void {
+    this.error = error;
+    this.#session.stop(error);
+    this.#recovery?.process.close();
+    this.#selection.stop();
+    this.#participants?.stop();
+    this.#loading?.completion.reject(error);
+    this.#reportStatus();
+  }
+
+  #reportChange(source: Api.Change["source"], edit: Edit, { user, clientId }: Pick<Author, "user" | "clientId">): void {
+    this.#selection.transformSelection(edit, false);
+    this.emit("change", new LazyChange(source, edit, this.#state.seq, user, clientId));
+  }
+
+  #reportPresence(hasNewParticipant: boolean): void {
+    if (hasNewParticipant) this.#selection.requestIntroduction();
+    this.emit("presence", undefined);
+  }
+
+  #reportStatus(): void {
+    const { status } = this;
+    if (status === this.#reportedStatus) return;
+    this.#reportedStatus = status;
+    this.emit("status", status);
+  }
+}
+
+function isIndexWithin(index: number, length: number): boolean {
+  return Number.isInteger(index) && index >= 0 && index <= length;
+}

@@ -1,0 +1,86 @@
+import type { Op } from "../delta/delta.js";
+import { Edit, type RangeReader } from "../delta/edit.js";
+import { readEditedRange } from "../delta/edited-range.js";
+import { preserveFinalNewline } from "../delta/final-newline.js";
+import { areAttributesEqual } from "../delta/runs.js";
+import { LatticeError } from "../errors.js";
+import { Rope } from "../rope/rope.js";
+import type { SyncState } from "../sync/sync-state.js";
+
+/**
+ * The content that the application sees: the stored document at `seq`, read through the pending edits.
+ *
+ * The rope holds only logged edits. Its checksum is therefore comparable at any time, and rejected edits can be
+ * reverted exactly.
+ */
+export class LocalCopy {
+  readonly #state: SyncState;
+  #rope = new Rope([]);
+
+  constructor(state: SyncState) {
+    this.#state = state;
+  }
+
+  getLength(): number {
+    return this.#state.pendingEdits.reduce((length, { edit }) => length + edit.lengthChange, this.#rope.length);
+  }
+
+  readonly readRange: RangeReader = (start, end) => this.#readVersion(this.#state.pendingEdits.length, start, end);
+
+  /** Replaces the stored content, and returns an edit with that effect. There must be no pending edits. */
+  loadSnapshot(runs: readonly Op[], checksum: number): Edit {
+    const previous = this.#rope;
+    this.#rope = new Rope(runs);
+    this.verifyChecksum(checksum);
+    if (previous.length === 0) return Edit.fromOps(runs);
+    const replacement = Edit.fromOps([...runs, { delete: previous.length }]);
+    return preserveFinalNewline(replacement, previous.length, (start, end) => previous.readRange(start, end));
+  }
+
+  applyEntry(logged: Edit): void {
+    if (logged.index + logged.baseLength > this.#rope.length) {
+      throw this.#createDivergenceError(`it reaches past the length ${this.#rope.length}`);
+    }
+    this.#rope.applyEdit(logged);
+  }
+
+  /** Applies this client's own entry, which the server must have transformed exactly as this client did. */
+  applyOwnEntry(logged: Edit, expected: Edit): void {
+    // Applying `expected` keeps the text that the user sees, even if the entry differs.
+    this.applyEntry(expected);
+    const isEqual =
+      logged.index === expected.index &&
+      logged.ops.length === expected.ops.length &&
+      logged.ops.every((op, opIndex) => areOpsEqual(op, expected.ops[opIndex]!));
+    if (!isEqual) throw this.#createDivergenceError("the server transformed this client's edit differently");
+  }
+
+  verifyChecksum(expected: number): void {
+    const actual = this.#rope.getChecksum();
+    if (actual !== expected) throw this.#createDivergenceError(`the checksum is ${actual}, expected ${expected}`);
+  }
+
+  /** Returns the edit that reverts `edits`, which apply in order to the stored content. */
+  invertEdits(edits: readonly Edit[]): Edit {
+    return Edit.composeAll(edits).invert((start, end) => this.#rope.readRange(start, end));
+  }
+
+  #readVersion(pendingCount: number, start: number, end: number): Op[] {
+    if (pendingCount === 0) return this.#rope.readRange(start, end);
+    const { edit } = this.#state.pendingEdits[pendingCount - 1]!;
+    return readEditedRange(edit, (from, to) => this.#readVersion(pendingCount - 1, from, to), start, end);
+  }
+
+  #createDivergenceError(reason: string): LatticeError {
+    return new LatticeError("diverged", `The local copy differs from the log at seq=${this.#state.seq}: ${reason}`);
+  }
+}
+
+function areOpsEqual(left: Op, right: Op): boolean {
+  return (
+    left.insert === right.insert &&
+    left.retain === right.retain &&
+    left.delete === right.delete &&
+    areAttributesEqual(left.attributes, right.attributes)
+  );
+}

@@ -1,0 +1,81 @@
+import type { Edit } from "../delta/edit.js";
+import { encodeSetPresence } from "../protocol/client-messages.js";
+import type { Stream } from "../sync/stream.js";
+import type { SyncState } from "../sync/sync-state.js";
+import type { Selection } from "../types.js";
+import { Timer } from "../util/timer.js";
+
+const MIN_INTERVAL_MILLIS = 500;
+const KEEPALIVE_INTERVAL_MILLIS = 20_000;
+/** Every client answers a newcomer, so the answers are spread out and at most this frequent. */
+const INTRODUCTION_INTERVAL_MILLIS = 2000;
+
+/** Follows this user's selection through edits, and reports it by the rules under "Presence" in docs/protocol.md. */
+export class SelectionPublisher {
+  readonly #state: SyncState;
+  readonly #stream: Stream;
+  readonly #timer = new Timer(() => this.#sendSelection());
+  /** Indexes into the local copy. */
+  #selection: Selection | null = null;
+  #sentAtMillis = -Infinity;
+  #dueAtMillis = Infinity;
+  /** Whether the last report was made with pending edits, whose text a reported position cannot point into. */
+  #isReportApproximate = false;
+
+  constructor(state: SyncState, stream: Stream) {
+    this.#state = state;
+    this.#stream = stream;
+  }
+
+  setSelection(anchor: number, head: number): void {
+    if (this.#selection?.anchor === anchor && this.#selection.head === head) return;
+    this.#selection = { anchor, head };
+    this.requestReport();
+  }
+
+  /** A caret moves past this user's own insert, so typing needs no report. */
+  transformSelection(edit: Edit, isOwnEdit: boolean): void {
+    if (this.#selection === null) return;
+    const { anchor, head } = this.#selection;
+    this.#selection = {
+      anchor: edit.transformPosition(anchor, !isOwnEdit),
+      head: edit.transformPosition(head, !isOwnEdit),
+    };
+  }
+
+  handleAcknowledgement(): void {
+    if (this.#isReportApproximate && this.#state.pendingEdits.length === 0) this.requestReport();
+  }
+
+  requestReport(): void {
+    this.#scheduleReport(this.#sentAtMillis + MIN_INTERVAL_MILLIS);
+  }
+
+  requestIntroduction(): void {
+    const jitteredMillis = performance.now() + (Math.random() * INTRODUCTION_INTERVAL_MILLIS) / 2;
+    this.#scheduleReport(Math.max(this.#sentAtMillis + INTRODUCTION_INTERVAL_MILLIS, jitteredMillis));
+  }
+
+  stop(): void {
+    this.#selection = null;
+    this.#timer.cancel();
+  }
+
+  #scheduleReport(dueAtMillis: number): void {
+    if (this.#selection === null || dueAtMillis >= this.#dueAtMillis) return;
+    this.#dueAtMillis = dueAtMillis;
+    this.#timer.setDeadline(dueAtMillis);
+  }
+
+  #sendSelection(): void {
+    const { seq, pendingEdits } = this.#state;
+    const toStoredPosition = (position: number) =>
+      pendingEdits.reduceRight((result, { edit }) => edit.revertPosition(result), position);
+    const { anchor, head } = this.#selection!;
+    this.#stream.send(encodeSetPresence(seq, toStoredPosition(anchor), toStoredPosition(head)));
+    this.#isReportApproximate = pendingEdits.length > 0;
+    this.#sentAtMillis = performance.now();
+    this.#dueAtMillis = Infinity;
+    this.#scheduleReport(this.#sentAtMillis + KEEPALIVE_INTERVAL_MILLIS);
+  }
+}

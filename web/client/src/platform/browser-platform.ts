@@ -1,0 +1,28 @@
+import { SUBPROTOCOL } from "../protocol/client-messages.js";
+import { IndexedDbStore } from "../storage/indexed-db-store.js";
+import type { Platform } from "./platform.js";
+
+export const browserPlatform: Platform = {
+  openSocket(url, listener) {
+    const socket = new WebSocket(url, SUBPROTOCOL);
+    socket.binaryType = "arraybuffer";
+    socket.onopen = () => listener.handleOpen();
+    socket.onmessage = ({ data }) => listener.handleFrame(new Uint8Array(data as ArrayBuffer));
+    socket.onclose = ({ code }) => listener.handleClose(`closed with code ${code}`);
+    return {
+      send: (message) => socket.send(message),
+      hasBufferedBytes: () => socket.bufferedAmount > 0,
+      close: () => socket.close(),
+    };
+  },
+  // A hidden tab throttles timers to one a second or less, but not messages.
+  scheduleTask(task) {
+    const { port1, port2 } = new MessageChannel();
+    port1.onmessage = () => {
+      port1.close();
+      task();
+    };
+    port2.postMessage(null);
+  },
+  createDefaultStore: () => new IndexedDbStore(),
+};

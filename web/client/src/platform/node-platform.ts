@@ -1,0 +1,21 @@
+import WebSocket from "ws";
+import { SUBPROTOCOL } from "../protocol/client-messages.js";
+import type { Platform } from "./platform.js";
+
+export const nodePlatform: Platform = {
+  openSocket(url, listener) {
+    const socket = new WebSocket(url, SUBPROTOCOL, { perMessageDeflate: false });
+    socket.on("open", () => listener.handleOpen());
+    socket.on("message", (frame) => listener.handleFrame(frame as Buffer));
+    socket.on("error", (error) => listener.handleClose(error.message));
+    socket.on("close", (code) => listener.handleClose(`closed with code ${code}`));
+    return {
+      send: (message) => socket.send(message),
+      hasBufferedBytes: () => socket.bufferedAmount > 0,
+      // A closing handshake with a silent gateway would keep the process alive for 30 s.
+      close: () => socket.terminate(),
+    };
+  },
+  scheduleTask: (task) => setImmediate(task),
+  createDefaultStore: () => null,
+};

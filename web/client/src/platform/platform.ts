@@ -1,0 +1,24 @@
+import type { EncodedMessage } from "../protocol/client-messages.js";
+import type { EditStore } from "../storage/edit-store.js";
+
+export interface SocketListener {
+  handleOpen(): void;
+  handleFrame(frame: Uint8Array): void;
+  handleClose(reason: string): void;
+}
+
+export interface Socket {
+  send(message: EncodedMessage): void;
+  /** Returns whether sent bytes are still waiting for the network. */
+  hasBufferedBytes(): boolean;
+  close(): void;
+}
+
+/** What differs between browsers and Node.js. */
+export interface Platform {
+  /** Calls `listener` only asynchronously. */
+  openSocket(url: string, listener: SocketListener): Socket;
+  /** Runs `task` after pending input and output, without the minimum delay of a timer. */
+  scheduleTask(task: () => void): void;
+  createDefaultStore(): EditStore | null;
+}

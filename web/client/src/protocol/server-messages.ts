@@ -1,0 +1,91 @@
+// Each message's fields are read in the order in which its object literal lists them.
+import type { Role } from "../types.js";
+import { readAuthor } from "./authors.js";
+import { ByteReader } from "./byte-reader.js";
+
+/** EDITS has no decoder here, because `FrameReader` reads it entry by entry. */
+export const EDITS = 18;
+
+const DECODERS = {
+  16: (reader: ByteReader) => ({
+    type: "opened" as const,
+    user: reader.readString(),
+    role: reader.readString() as Role,
+    expiresInMillis: reader.readVarint(),
+    generation: reader.readVarint(),
+    headSeq: reader.readVarint(),
+    resumeToken: new Uint8Array(reader.readBytes()),
+    sendsSnapshot: reader.readBoolean(),
+  }),
+  17: (reader: ByteReader) => ({
+    type: "snapshot" as const,
+    seq: reader.readVarint(),
+    checksum: reader.readUint32(),
+    totalBytes: reader.readVarint(),
+    part: reader.readBytes(),
+  }),
+  19: (reader: ByteReader) => ({
+    type: "heartbeat" as const,
+    seq: reader.readVarint(),
+    intervalMillis: reader.readVarint(),
+    hasChecksum: reader.readBoolean(),
+    checksum: reader.readUint32(),
+  }),
+  20: (reader: ByteReader) => ({
+    type: "resend" as const,
+    attempt: reader.readVarint(),
+    minBaseSeq: reader.readVarint(),
+    retryAfterMillis: reader.readVarint(),
+  }),
+  21: (reader: ByteReader) => ({ type: "reset" as const, headSeq: reader.readVarint() }),
+  22: (reader: ByteReader) => ({
+    type: "rejected" as const,
+    code: reader.readString(),
+    message: reader.readString(),
+    clientId: reader.readString(),
+    lastClientSeq: reader.readVarint(),
+    lastSeq: reader.readVarint(),
+  }),
+  23: (reader: ByteReader) => ({
+    type: "error" as const,
+    code: reader.readString(),
+    message: reader.readString(),
+    retryable: reader.readBoolean(),
+    retryAfterMillis: reader.readVarint(),
+  }),
+  24: () => ({ type: "move" as const }),
+  25: (reader: ByteReader) => ({ type: "presence" as const, updates: readPresenceUpdates(reader) }),
+  26: (reader: ByteReader) => ({
+    type: "tokenAccepted" as const,
+    role: reader.readString() as Role,
+    expiresInMillis: reader.readVarint(),
+  }),
+};
+
+export type ServerMessage = ReturnType<(typeof DECODERS)[keyof typeof DECODERS]>;
+export type MessageOf<Type extends ServerMessage["type"]> = Extract<ServerMessage, { type: Type }>;
+export type PresenceUpdate = ReturnType<typeof readPresenceUpdate>;
+
+/** Returns undefined for a type from a newer protocol version. */
+export function readServerMessage(type: number, reader: ByteReader): ServerMessage | undefined {
+  return (DECODERS as Partial<Record<number, (reader: ByteReader) => ServerMessage>>)[type]?.(reader);
+}
+
+function readPresenceUpdates(reader: ByteReader): PresenceUpdate[] {
+  const updates: PresenceUpdate[] = [];
+  for (let remainingCount = reader.readVarint(); remainingCount > 0; remainingCount--) {
+    updates.push(readPresenceUpdate(new ByteReader(reader.readBytes())));
+  }
+  return updates;
+}
+
+function readPresenceUpdate(reader: ByteReader) {
+  return {
+    author: readAuthor(reader),
+    name: reader.readString(),
+    isPresent: reader.readBoolean(),
+    seq: reader.readVarint(),
+    anchor: reader.readVarint(),
+    head: reader.readVarint(),
+  };
+}

@@ -1,0 +1,179 @@
+import type { Op } from "../delta/delta.js";
+import type { Edit } from "../delta/edit.js";
+import { LatticeError } from "../errors.js";
+import type { Platform } from "../platform/platform.js";
+import type { Author } from "../protocol/authors.js";
+import { ByteReader } from "../protocol/byte-reader.js";
+import { ByteWriter } from "../protocol/byte-writer.js";
+import type { OpenRequest } from "../protocol/client-messages.js";
+import { readEdit } from "../protocol/edit-codec.js";
+import type { MessageOf, ServerMessage } from "../protocol/server-messages.js";
+import type { Settings } from "../settings.js";
+import { EditSender } from "./edit-sender.js";
+import { Stream, type StreamListener } from "./stream.js";
+import type { SyncState } from "./sync-state.js";
+
+/** The `SyncState` already includes each event when its method is called. An exception fails the session. */
+export interface SessionListener {
+  handleSnapshot?(runs: readonly Op[], checksum: number): void;
+  /** `logged` applies to the stored document, and `local` to the local copy. Neither may be modified. */
+  handleRemoteEntry?(author: Author, logged: Edit, local: Edit): void;
+  handleOwnEntry(logged: Edit, expected: Edit): void;
+  /** `edits` will never be saved. They apply in order to the version `seq`. */
+  handleRejection(error: LatticeError, edits: readonly Edit[]): void;
+  /** Receives OPENED, HEARTBEAT, PRESENCE and TOKEN_ACCEPTED. */
+  handleMessage?(message: ServerMessage): void;
+  handleBatchEnd?(): void;
+  handleConnectionLoss?(error: LatticeError): void;
+  /** The session has stopped for good. */
+  handleFailure(error: LatticeError): void;
+}
+
+/** Runs the protocol for one client of one document: applies the stream to a `SyncState` and saves its edits. */
+export class Session implements StreamListener {
+  readonly stream: Stream;
+  readonly sender: EditSender;
+  readonly #state: SyncState;
+  readonly #listener: SessionListener;
+  #snapshot: { opened: MessageOf<"opened">; parts: ByteWriter; byteCount: number } | null = null;
+  /** Takes effect once the stream has reached its `lastSeq`. */
+  #rejection: MessageOf<"rejected"> | null = null;
+  #isStopped = false;
+
+  constructor(platform: Platform, settings: Settings, documentId: string, state: SyncState, listener: SessionListener) {
+    this.#state = state;
+    this.#listener = listener;
+    this.stream = new Stream(platform, settings, documentId, this);
+    this.sender = new EditSender(state, this.stream, settings.store !== null);
+  }
+
+  disconnect(): void {
+    this.stream.disconnect();
+    this.sender.stop();
+  }
+
+  /** Stops for good, and rejects the promises of the pending edits with `error`. */
+  stop(error: LatticeError): void {
+    this.#isStopped = true;
+    this.disconnect();
+    for (const pendingEdit of this.#state.pendingEdits) pendingEdit.saved.reject(error);
+  }
+
+  createOpenRequest(): OpenRequest {
+    const { clientId, generation, seq, resumeToken, pendingEdits } = this.#state;
+    // During a move, the current connection could advance past the snapshot.
+    const acceptsSnapshot = pendingEdits.length === 0 && !this.stream.isConnected;
+    return { clientId, generation, seq, resumeToken, acceptsSnapshot };
+  }
+
+  handleEntry(seq: number, author: Author, clientSeq: number, logged: Edit): void {
+    const state = this.#state;
+    if (seq !== state.seq + 1) {
+      // After a move, the new connection repeats what the old one delivered since OPEN.
+      if (seq <= state.seq) return;
+      throw new LatticeError("protocol_error", `The gateway sent entry ${seq}, expected ${state.seq + 1}`);
+    }
+    if (author.clientId === state.clientId && author.user === state.user) {
+      const pendingEdit = state.acknowledgeEdit(clientSeq);
+      pendingEdit.saved.resolve(seq);
+      this.sender.handleAcknowledgement(pendingEdit);
+      this.#listener.handleOwnEntry(logged, pendingEdit.edit);
+    } else {
+      const local = state.transformRemoteEdit(logged);
+      this.#listener.handleRemoteEntry?.(author, logged, local);
+    }
+  }
+
+  handleMessage(message: ServerMessage): void {
+    switch (message.type) {
+      case "opened":
+        this.#handleOpened(message);
+        break;
+      case "snapshot":
+        this.#handleSnapshotPart(message);
+        break;
+      case "resend":
+        if (message.attempt !== this.sender.attempt) break;
+        this.sender.waitAndResend(message.minBaseSeq, message.retryAfterMillis);
+        break;
+      case "reset":
+        this.sender.waitAndResend(message.headSeq, 0);
+        break;
+      case "rejected":
+        if (message.clientId !== this.#state.clientId) break;
+        this.#rejection ??= message;
+        this.sender.stop();
+        break;
+      default:
+        this.#listener.handleMessage?.(message);
+    }
+  }
+
+  handleBatchEnd(): void {
+    if (this.#isStopped) return;
+    if (this.#rejection !== null && this.#state.seq >= this.#rejection.lastSeq) this.#applyRejection(this.#rejection);
+    this.sender.sendEdits();
+    this.#listener.handleBatchEnd?.();
+  }
+
+  handleConnectionLoss(error: LatticeError): void {
+    if (!this.stream.isConnected) this.sender.stop();
+    this.#listener.handleConnectionLoss?.(error);
+  }
+
+  handleFailure(error: LatticeError): void {
+    if (this.#isStopped) return;
+    this.stop(error);
+    this.#listener.handleFailure(error);
+  }
+
+  #handleOpened(opened: MessageOf<"opened">): void {
+    const state = this.#state;
+    if (state.seq > 0 && opened.user !== state.user) {
+      throw new LatticeError("user_changed", `The token is for user "${opened.user}", expected "${state.user}"`);
+    }
+    state.user = opened.user;
+    this.sender.stop();
+    this.#snapshot = opened.sendsSnapshot ? { opened, parts: new ByteWriter(), byteCount: 0 } : null;
+    if (!opened.sendsSnapshot) this.#startStreaming(opened);
+    this.#listener.handleMessage?.(opened);
+  }
+
+  #handleSnapshotPart({ seq, checksum, totalBytes, part }: MessageOf<"snapshot">): void {
+    const snapshot = this.#snapshot;
+    if (snapshot === null) throw new LatticeError("protocol_error", `The snapshot at seq=${seq} was not announced`);
+    snapshot.parts.writeRaw(part);
+    snapshot.byteCount += part.length;
+    if (snapshot.byteCount < totalBytes) return;
+    this.#snapshot = null;
+    if (this.#state.pendingEdits.length > 0) {
+      // These edits were typed since OPEN. Only the missed entries can transform them, so ask for those instead.
+      this.disconnect();
+      this.stream.connect();
+      return;
+    }
+    const { ops } = readEdit(new ByteReader(snapshot.parts.toBytes()));
+    this.#state.seq = seq;
+    this.#startStreaming(snapshot.opened);
+    this.#listener.handleSnapshot?.(ops, checksum);
+  }
+
+  #startStreaming(opened: MessageOf<"opened">): void {
+    this.#state.generation = opened.generation;
+    this.#state.resumeToken = opened.resumeToken;
+    if (this.#rejection === null) this.sender.start(opened.headSeq);
+  }
+
+  #applyRejection({ code, message }: MessageOf<"rejected">): void {
+    this.#rejection = null;
+    const error = new LatticeError(code, message);
+    const rejectedEdits = this.#state.replaceClientId();
+    for (const pendingEdit of rejectedEdits) pendingEdit.saved.reject(error);
+    // The sender stays stopped until the connection with the new client ID is open.
+    this.stream.reopen();
+    this.#listener.handleRejection(
+      error,
+      rejectedEdits.map((pendingEdit) => pendingEdit.edit),
+    );
+  }
+}

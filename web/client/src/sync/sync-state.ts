@@ -1,0 +1,93 @@
+import { Edit } from "../delta/edit.js";
+import { SMALL_EDIT_OP_COUNT } from "../delta/prepare-edit.js";
+import { MAX_INSERTED_LENGTH } from "../delta/schema.js";
+import { LatticeError } from "../errors.js";
+import { Deferred } from "../util/deferred.js";
+import { createRandomId } from "../util/random.js";
+
+/** Typing is composed while it waits, so only very large edits and `startsEntry` can reach this. */
+const MAX_PENDING_EDIT_COUNT = 1000;
+
+/** A local edit that the stream has not acknowledged. */
+export class PendingEdit {
+  readonly saved = new Deferred<number>();
+  sendCount = 0;
+  firstSentAtMillis = 0;
+  /** The number of later edits that were composed into this one. */
+  revision = 0;
+  /** The revision that the edit store is known to hold, if it holds any. */
+  storedRevision = 0;
+
+  constructor(
+    readonly clientSeq: number,
+    /** Applies to the version `SyncState.seq` followed by all earlier pending edits. */
+    public edit: Edit,
+  ) {}
+}
+
+/** A client's position in the log and its pending edits: the Jupiter state, without content, timers or I/O. */
+export class SyncState {
+  user = "";
+  clientId = createRandomId();
+  generation = 0;
+  resumeToken: Uint8Array = new Uint8Array(0);
+  /** The last applied entry, or 0 before the first snapshot. */
+  seq = 0;
+  nextClientSeq = 1;
+  pendingEdits: PendingEdit[] = [];
+
+  /** Queues `edit`. With `mayCompose`, it joins the last pending edit if that was never sent. */
+  addLocalEdit(edit: Edit, mayCompose: boolean): PendingEdit {
+    const last = this.pendingEdits.at(-1);
+    if (mayCompose && last?.sendCount === 0 && isCompositionWithinLimits(last.edit, edit)) {
+      last.edit = last.edit.compose(edit);
+      last.revision++;
+      return last;
+    }
+    if (this.pendingEdits.length >= MAX_PENDING_EDIT_COUNT) {
+      throw new LatticeError("too_many_pending_edits", `${MAX_PENDING_EDIT_COUNT} edits are waiting to be saved`);
+    }
+    const pendingEdit = new PendingEdit(this.nextClientSeq++, edit.clone());
+    this.pendingEdits.push(pendingEdit);
+    return pendingEdit;
+  }
+
+  /** Advances past this client's own entry, and returns the edit that it acknowledges. */
+  acknowledgeEdit(clientSeq: number): PendingEdit {
+    const oldest = this.pendingEdits[0];
+    if (oldest?.clientSeq !== clientSeq) {
+      throw new LatticeError(
+        "diverged",
+        `Entry ${this.seq + 1} has this client's clientSeq=${clientSeq}, expected ${oldest?.clientSeq ?? "none"}`,
+      );
+    }
+    this.seq++;
+    this.pendingEdits.shift();
+    return oldest;
+  }
+
+  /** Advances past another client's entry, and returns it transformed for the local copy. `logged` is not modified. */
+  transformRemoteEdit(logged: Edit): Edit {
+    this.seq++;
+    if (this.pendingEdits.length === 0) return logged;
+    const local = logged.clone();
+    for (const pendingEdit of this.pendingEdits) Edit.transformPair(local, pendingEdit.edit);
+    return local;
+  }
+
+  /** Takes a new client ID after a rejection has closed the current one, and returns the edits that it loses. */
+  replaceClientId(): PendingEdit[] {
+    const abandonedEdits = this.pendingEdits;
+    this.pendingEdits = [];
+    this.clientId = createRandomId();
+    this.nextClientSeq = 1;
+    return abandonedEdits;
+  }
+}
+
+function isCompositionWithinLimits(first: Edit, second: Edit): boolean {
+  return (
+    first.insertedLength + second.insertedLength <= MAX_INSERTED_LENGTH &&
+    first.ops.length + second.ops.length < SMALL_EDIT_OP_COUNT
+  );
+}

@@ -1,0 +1,127 @@
+import { execFile } from "node:child_process";
+import { once } from "node:events";
+import { readFileSync } from "node:fs";
+import { mkdtemp, rm } from "node:fs/promises";
+import { createServer } from "node:net";
+import { tmpdir } from "node:os";
+import path from "node:path";
+import { setTimeout as sleep } from "node:timers/promises";
+import { fileURLToPath } from "node:url";
+import { promisify } from "node:util";
+
+const LAUNCHER_PATH = fileURLToPath(new URL("../../lattice", import.meta.url));
+const CLUSTER_PORT_COUNT = 200;
+/** Base ports lie below Linux's ephemeral range, where an outgoing connection could take the port of a stopped node. */
+const MIN_BASE_PORT = 24_000;
+const BASE_PORT_CHOICE_COUNT = 40;
+const READINESS_TIMEOUT_MILLIS = 60_000;
+
+export interface ClusterNode {
+  id: string;
+  role: "coordinator" | "sequencer" | "gateway";
+  pid: number;
+}
+
+export interface TokenOptions {
+  role?: "viewer" | "editor" | "admin";
+  history?: boolean;
+  /** Further arguments of `lattice token`. */
+  extraArguments?: string[];
+}
+
+/** Runs `./lattice` and returns its standard output. Rejects if the exit code is not 0. */
+export async function runLattice(...commandArguments: string[]): Promise<string> {
+  const { stdout } = await promisify(execFile)(LAUNCHER_PATH, commandArguments, { maxBuffer: 64 << 20 });
+  return stdout.trim();
+}
+
+/** Starts a cluster with two gateways in a new directory, on free ports. */
+export async function startLocalCluster(): Promise<LocalCluster> {
+  const dataDirectory = await mkdtemp(path.join(tmpdir(), "lattice-web-"));
+  const basePort = String(await findFreeBasePort());
+  await runLattice("cluster", "start", "--data-dir", dataDirectory, "--base-port", basePort, "--detach");
+  return new LocalCluster(dataDirectory);
+}
+
+/** A cluster of real processes for one test file. */
+export class LocalCluster {
+  /** In the order of `getNodes("gateway")`. */
+  readonly gatewayUrls: string[];
+
+  constructor(readonly dataDirectory: string) {
+    this.gatewayUrls = this.#readDescription().gateways;
+  }
+
+  getNodes(role: ClusterNode["role"]): ClusterNode[] {
+    return this.#readDescription().nodes.filter((node) => node.role === role);
+  }
+
+  /** Returns a token for every document. */
+  createToken(
+    user: string,
+    { role = "editor", history = false, extraArguments = [] }: TokenOptions = {},
+  ): Promise<string> {
+    const flags = ["--user", user, "--document", "*", "--role", role, ...(history ? ["--history"] : [])];
+    return runLattice("token", "--data-dir", this.dataDirectory, ...flags, ...extraArguments);
+  }
+
+  /** Returns the ID of the sequencer that owns `documentId`. */
+  async getOwner(documentId: string, gatewayUrl = this.gatewayUrls[0]!): Promise<string> {
+    const headers = { authorization: `Bearer ${await this.createToken("operator", { role: "admin" })}` };
+    const response = await fetch(`${gatewayUrl}/v1/documents/${documentId}/placement`, { headers });
+    if (!response.ok) throw new Error(`Cannot read the placement of ${documentId}: ${await response.text()}`);
+    return ((await response.json()) as { owner: string }).owner;
+  }
+
+  signalNode(nodeId: string, signal: NodeJS.Signals): void {
+    const node = this.#readDescription().nodes.find(({ id }) => id === nodeId);
+    if (node === undefined) throw new Error(`The cluster has no node ${nodeId}`);
+    process.kill(node.pid, signal);
+  }
+
+  /** Starts a stopped node. For a gateway, waits until it is ready. */
+  async startNode(nodeId: string): Promise<void> {
+    await runLattice("cluster", "start-node", "--data-dir", this.dataDirectory, nodeId);
+    const url = this.gatewayUrls[this.getNodes("gateway").findIndex(({ id }) => id === nodeId)];
+    if (url === undefined) return;
+    const deadlineMillis = Date.now() + READINESS_TIMEOUT_MILLIS;
+    while (!(await fetch(`${url}/readyz`).catch(() => null))?.ok) {
+      if (Date.now() > deadlineMillis) throw new Error(`${nodeId} is not ready after ${READINESS_TIMEOUT_MILLIS} ms`);
+      await sleep(100);
+    }
+  }
+
+  /** Stops every node and deletes the data. */
+  async stop(): Promise<void> {
+    await runLattice("cluster", "stop", "--data-dir", this.dataDirectory);
+    await rm(this.dataDirectory, { recursive: true });
+  }
+
+  #readDescription(): { gateways: string[]; nodes: ClusterNode[] } {
+    const json = readFileSync(path.join(this.dataDirectory, "cluster.json"), "utf8");
+    return JSON.parse(json) as { gateways: string[]; nodes: ClusterNode[] };
+  }
+}
+
+async function findFreeBasePort(): Promise<number> {
+  const firstChoice = Math.floor(Math.random() * BASE_PORT_CHOICE_COUNT);
+  for (let choice = firstChoice; choice < firstChoice + BASE_PORT_CHOICE_COUNT; choice++) {
+    const basePort = MIN_BASE_PORT + (choice % BASE_PORT_CHOICE_COUNT) * CLUSTER_PORT_COUNT;
+    const results = await Promise.all(
+      Array.from({ length: CLUSTER_PORT_COUNT }, (_, offset) => canBindPort(basePort + offset)),
+    );
+    if (results.every(Boolean)) return basePort;
+  }
+  throw new Error(`Found no ${CLUSTER_PORT_COUNT} consecutive free ports from port ${MIN_BASE_PORT}`);
+}
+
+async function canBindPort(port: number): Promise<boolean> {
+  const server = createServer().listen(port, "127.0.0.1");
+  try {
+    await once(server, "listening");
+  } catch {
+    return false;
+  }
+  await once(server.close(), "close");
+  return true;
+}
