@@ -1,0 +1,62 @@
+package dev.lattice.loadgen.check;
+
+import dev.lattice.ot.Delta;
+import dev.lattice.protocol.Entry;
+import dev.lattice.protocol.codec.DeltaCodec;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+
+/**
+ * Non-cryptographic 64-bit digests that add up. A sum over a range of the log is the difference of two prefix sums, and
+ * the sums of several generators merge, so a client records its whole history in constant space.
+ */
+public final class Digests {
+    private static final VarHandle LONG_VIEW =
+            MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+
+    private Digests() {}
+
+    /** Includes {@code seq}, so that the sum over a stream changes when two entries swap places. */
+    public static long digestEntry(long seq, Entry entry) {
+        long digest = mix(mix(seq) + entry.clientSeq());
+        return mix(digest + entry.clientId().hashCode()) ^ digestBytes(digest, entry.delta());
+    }
+
+    /** Digests the multiset of code points, which is independent of positions and so of transformation. */
+    public static long digestText(String text) {
+        long sum = 0;
+        for (int index = 0; index < text.length(); ) {
+            int codePoint = text.codePointAt(index);
+            sum += mix(codePoint);
+            index += Character.charCount(codePoint);
+        }
+        return sum;
+    }
+
+    /** Digests the characters and attributes of a document, in order. */
+    public static long digestContent(Delta content) {
+        return digestBytes(0, DeltaCodec.encode(content));
+    }
+
+    private static long digestBytes(long seed, byte[] bytes) {
+        long digest = seed + bytes.length;
+        int index = 0;
+        for (; index + Long.BYTES <= bytes.length; index += Long.BYTES) {
+            digest = mix(digest + (long) LONG_VIEW.get(bytes, index));
+        }
+        long tail = 0;
+        for (; index < bytes.length; index++) {
+            tail = tail << 8 | (bytes[index] & 0xFF);
+        }
+        return mix(digest + tail);
+    }
+
+    /** The SplitMix64 output function. */
+    private static long mix(long input) {
+        long value = input + 0x9E3779B97F4A7C15L;
+        value = (value ^ (value >>> 30)) * 0xBF58476D1CE4E5B9L;
+        value = (value ^ (value >>> 27)) * 0x94D049BB133111EBL;
+        return value ^ (value >>> 31);
+    }
+}

@@ -1,0 +1,28 @@
+package dev.lattice.loadgen.cluster;
+
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Path;
+import java.util.List;
+
+/** The processes of a cluster on this machine. */
+public interface ClusterControl {
+    /** @param metricsUrl its Prometheus endpoint; {@code /readyz} is on the same port */
+    record Node(String id, String role, long pid, URI metricsUrl, Path dataDirectory) {}
+
+    /** Returns every node, with its latest process ID. Thread-safe. */
+    List<Node> listNodes();
+
+    /** Starts a stopped node without waiting until it is ready. */
+    void startNode(String nodeId) throws IOException, InterruptedException;
+
+    /** Sends SIGTERM and waits for the exit. */
+    void stopNode(String nodeId) throws IOException, InterruptedException;
+
+    /** Sends SIGKILL and waits for the exit. */
+    void killNode(String nodeId) throws IOException, InterruptedException;
+
+    void pauseNode(String nodeId) throws IOException, InterruptedException;
+
+    void resumeNode(String nodeId) throws IOException, InterruptedException;
+}

@@ -1,0 +1,233 @@
+package dev.lattice.loadgen.cluster;
+
+import dev.lattice.loadgen.check.Check;
+import dev.lattice.loadgen.check.Violations;
+import dev.lattice.loadgen.cluster.ClusterControl.Node;
+import dev.lattice.loadgen.http.GatewayApi;
+import dev.lattice.loadgen.http.GatewayApi.Placement;
+import dev.lattice.loadgen.measure.RunClock;
+import dev.lattice.loadgen.report.FaultEvent;
+import dev.lattice.loadgen.report.FaultEvent.Kind;
+import dev.lattice.loadgen.workload.FaultSpec;
+import dev.lattice.loadgen.workload.FaultSpec.Action;
+import dev.lattice.loadgen.workload.RunPlan;
+import dev.lattice.loadgen.workload.Workload;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** Injects a workload's faults into a local cluster, one at a time, and checks that each had its intended effect. */
+public final class FaultInjector {
+    private static final int READY_TIMEOUT_SECONDS = 60;
+    private static final String LEADER_METRIC = "lattice_coordination_zookeeper_leader";
+
+    private record ScheduledFault(int second, FaultSpec spec) {}
+
+    private interface NodeOperation {
+        void apply(String nodeId) throws IOException, InterruptedException;
+    }
+
+    private final ClusterControl cluster;
+    private final GatewayApi api;
+    private final RunClock clock;
+    private final Workload workload;
+    private final String documentId;
+    private final Violations violations;
+    private final Consumer<String> progress;
+    private final NodeProbe probe = new NodeProbe();
+    private final List<FaultEvent> events = new ArrayList<>();
+
+    public FaultInjector(
+            ClusterControl cluster,
+            GatewayApi api,
+            RunClock clock,
+            RunPlan plan,
+            Violations violations,
+            Consumer<String> progress) {
+        this.cluster = cluster;
+        this.api = api;
+        this.clock = clock;
+        this.workload = plan.workload();
+        this.documentId = plan.getDocumentId(workload.groups().get(0), 0);
+        this.violations = violations;
+        this.progress = progress;
+    }
+
+    /** Blocks until the last fault has ended, and returns what happened. */
+    public List<FaultEvent> injectFaults() throws InterruptedException {
+        for (ScheduledFault fault : buildSchedule()) {
+            clock.sleepUntilSecond(workload.warmupSeconds() + fault.second());
+            try {
+                injectFault(fault.spec());
+            } catch (IOException | UncheckedIOException exception) {
+                // Another fault on top of a node that is still down would exceed what the cluster promises to survive.
+                violations.add(Check.WORKLOAD, "Fault '" + fault.spec().getLabel() + "': " + exception.getMessage());
+                break;
+            }
+        }
+        return events;
+    }
+
+    private List<ScheduledFault> buildSchedule() {
+        var schedule = new ArrayList<ScheduledFault>();
+        for (FaultSpec spec : workload.faults()) {
+            schedule.add(new ScheduledFault(spec.atSecond(), spec));
+            int lastSecond = workload.durationSeconds() - spec.repeatSeconds() / 4;
+            for (int second = spec.atSecond() + spec.repeatSeconds();
+                    spec.repeatSeconds() > 0 && second < lastSecond;
+                    second += spec.repeatSeconds()) {
+                schedule.add(new ScheduledFault(second, spec));
+            }
+        }
+        schedule.sort(Comparator.comparingInt(ScheduledFault::second));
+        return schedule;
+    }
+
+    private void injectFault(FaultSpec spec) throws IOException, InterruptedException {
+        List<Node> nodes = resolveTargets(spec);
+        switch (spec.action()) {
+            case KILL -> interruptNodes(spec, nodes, cluster::killNode, cluster::startNode);
+            case PAUSE -> interruptNodes(spec, nodes, cluster::pauseNode, cluster::resumeNode);
+            case STOP -> interruptNodes(spec, nodes, cluster::stopNode, cluster::startNode);
+            case EMPTY_DISK ->
+                interruptNodes(spec, nodes, cluster::killNode, nodeId -> {
+                    DataDirectories.deleteTree(findNode(nodeId).dataDirectory());
+                    cluster.startNode(nodeId);
+                });
+            case OLD_DISK -> restoreOldDisks(spec, nodes);
+            case ROLLING_RESTART -> {
+                for (Node node : nodes) {
+                    interruptNodes(spec, List.of(node), cluster::stopNode, cluster::startNode);
+                }
+            }
+        }
+    }
+
+    private void restoreOldDisks(FaultSpec spec, List<Node> nodes) throws IOException, InterruptedException {
+        interruptNodes(spec, nodes, cluster::killNode, nodeId -> {
+            DataDirectories.deleteTree(getCopyDirectory(nodeId));
+            DataDirectories.copyTree(findNode(nodeId).dataDirectory(), getCopyDirectory(nodeId));
+            cluster.startNode(nodeId);
+        });
+        // The copy becomes old as the node catches up and acknowledges new edits.
+        clock.sleepUntilSecond(clock.getElapsedSeconds() + 5);
+        interruptNodes(spec, nodes, cluster::killNode, nodeId -> {
+            DataDirectories.deleteTree(findNode(nodeId).dataDirectory());
+            Files.move(getCopyDirectory(nodeId), findNode(nodeId).dataDirectory());
+            cluster.startNode(nodeId);
+        });
+    }
+
+    private Path getCopyDirectory(String nodeId) throws IOException {
+        return findNode(nodeId).dataDirectory().resolveSibling(nodeId + ".old");
+    }
+
+    private void interruptNodes(FaultSpec spec, List<Node> nodes, NodeOperation interrupt, NodeOperation restore)
+            throws IOException, InterruptedException {
+        List<String> nodeIds = nodes.stream().map(Node::id).toList();
+        boolean isPlanned = spec.action() == Action.ROLLING_RESTART;
+        Kind kind = isPlanned ? Kind.PLANNED : spec.targets().contains("all") ? Kind.OUTAGE : Kind.FAILURE;
+        boolean isNamed = kind == Kind.OUTAGE || nodeIds.equals(spec.targets());
+        String label = spec.getLabel() + (isNamed ? "" : " (" + String.join(", ", nodeIds) + ")");
+        Placement placement = api.readPlacement(documentId, Duration.ofSeconds(10));
+        double startSecond = clock.getElapsedSeconds();
+        if (startSecond >= workload.computeStopSecond()) {
+            throw new IOException("typing had stopped before it could start; raise durationSeconds");
+        }
+        progress.accept("Fault: " + label);
+        try {
+            for (String nodeId : nodeIds) {
+                interrupt.apply(nodeId);
+            }
+            double restoreSecond = clock.getElapsedSeconds() + spec.downSeconds();
+            if (kind == Kind.FAILURE && nodeIds.contains(placement.owner())) {
+                checkOwnershipMoves(label, placement, restoreSecond);
+            }
+            clock.sleepUntilSecond(restoreSecond);
+        } finally {
+            for (String nodeId : nodeIds) {
+                restore.apply(nodeId);
+            }
+        }
+        try {
+            waitUntilReady(nodeIds);
+        } finally {
+            events.add(new FaultEvent(label, kind, startSecond, clock.getElapsedSeconds()));
+        }
+    }
+
+    private void checkOwnershipMoves(String label, Placement before, double deadlineSecond)
+            throws InterruptedException {
+        String lastFailure = "";
+        do {
+            try {
+                Placement after = api.readPlacement(documentId, Duration.ofSeconds(1));
+                if (after.epoch() > before.epoch() && !after.owner().equals(before.owner())) {
+                    progress.accept("Ownership of %s moved from %s at epoch %d to %s at epoch %d"
+                            .formatted(documentId, before.owner(), before.epoch(), after.owner(), after.epoch()));
+                    return;
+                }
+            } catch (UncheckedIOException exception) {
+                lastFailure = "; " + exception.getMessage();
+            }
+            Thread.sleep(100);
+        } while (clock.getElapsedSeconds() < deadlineSecond);
+        violations.add(
+                Check.WORKLOAD,
+                "Ownership of document=%s did not move during '%s'%s".formatted(documentId, label, lastFailure));
+    }
+
+    private void waitUntilReady(List<String> nodeIds) throws IOException, InterruptedException {
+        double deadlineSecond = clock.getElapsedSeconds() + READY_TIMEOUT_SECONDS;
+        for (String nodeId : nodeIds) {
+            while (!probe.isReady(findNode(nodeId))) {
+                if (clock.getElapsedSeconds() > deadlineSecond) {
+                    throw new IOException("node=" + nodeId + " was not ready after " + READY_TIMEOUT_SECONDS + " s");
+                }
+                Thread.sleep(100);
+            }
+        }
+    }
+
+    private List<Node> resolveTargets(FaultSpec spec) throws IOException, InterruptedException {
+        Placement placement = api.readPlacement(documentId, Duration.ofSeconds(10));
+        var nodes = new LinkedHashSet<Node>();
+        for (String target : spec.targets()) {
+            switch (target) {
+                case "all" -> nodes.addAll(cluster.listNodes());
+                case "owner" -> nodes.add(findNode(placement.owner()));
+                case "replica" ->
+                    nodes.add(findNode(placement.replicas().stream()
+                            .filter(replica -> !replica.equals(placement.owner()))
+                            .findFirst()
+                            .orElseThrow(() -> new IOException("document=" + documentId + " has only one replica"))));
+                case "coordinator-leader" -> nodes.add(findCoordinatorLeader());
+                default -> nodes.add(findNode(target));
+            }
+        }
+        return List.copyOf(nodes);
+    }
+
+    private Node findCoordinatorLeader() throws IOException, InterruptedException {
+        for (Node node : cluster.listNodes()) {
+            if (NodeProbe.sumSeries(probe.readMetrics(node), LEADER_METRIC, "") > 0) {
+                return node;
+            }
+        }
+        throw new IOException("no coordinator reports " + LEADER_METRIC + "=1");
+    }
+
+    private Node findNode(String nodeId) throws IOException {
+        return cluster.listNodes().stream()
+                .filter(node -> node.id().equals(nodeId))
+                .findFirst()
+                .orElseThrow(() -> new IOException("the cluster has no node=" + nodeId));
+    }
+}

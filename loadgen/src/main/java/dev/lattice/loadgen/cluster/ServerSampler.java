@@ -1,0 +1,113 @@
+package dev.lattice.loadgen.cluster;
+
+import dev.lattice.loadgen.cluster.ClusterControl.Node;
+import dev.lattice.loadgen.measure.RunClock;
+import dev.lattice.loadgen.report.ServerUsage;
+import dev.lattice.loadgen.workload.Workload;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
+import java.util.stream.Stream;
+
+/** Samples the CPU time, counters, memory and file descriptors of a local cluster during the measured period. */
+public final class ServerSampler {
+    private static final int MAX_METRICS_SAMPLES = 120;
+
+    private final ClusterControl cluster;
+    private final RunClock clock;
+    private final Workload workload;
+    private final NodeProbe probe = new NodeProbe();
+
+    public ServerSampler(ClusterControl cluster, RunClock clock, Workload workload) {
+        this.cluster = cluster;
+        this.clock = clock;
+        this.workload = workload;
+    }
+
+    /** Blocks until typing stops. */
+    public ServerUsage sampleRun() throws InterruptedException, ExecutionException {
+        // CPU time has a thread of its own, because the metrics of a paused node take until the timeout.
+        var cpuSecondsByRole = new FutureTask<>(this::sampleCpuSeconds);
+        var cpuThread = new Thread(cpuSecondsByRole, "cpu-sampler");
+        cpuThread.setDaemon(true);
+        cpuThread.start();
+
+        var counters = new IncreaseTracker();
+        var samples = new ArrayList<ServerUsage.NodeSample>();
+        int stepSeconds = Math.max(2, workload.durationSeconds() / MAX_METRICS_SAMPLES);
+        for (int second = workload.warmupSeconds();
+                second < workload.computeStopSecond() + stepSeconds;
+                second += stepSeconds) {
+            int sampleSecond = Math.min(second, workload.computeStopSecond());
+            clock.sleepUntilSecond(sampleSecond);
+            for (Node node : cluster.listNodes()) {
+                Map<String, Double> metrics = probe.readMetrics(node);
+                metrics.forEach((series, value) -> {
+                    String name = NodeProbe.getMetricName(series);
+                    if (name.startsWith("lattice_") && name.endsWith("_total")) {
+                        counters.addSample(name, node.pid() + series, value, sampleSecond == workload.warmupSeconds());
+                    }
+                });
+                if (!metrics.isEmpty()) {
+                    sampleNode(node, sampleSecond, metrics).ifPresent(samples::add);
+                }
+            }
+        }
+        return new ServerUsage(cpuSecondsByRole.get(), counters.increases, samples);
+    }
+
+    private Map<String, Double> sampleCpuSeconds() throws InterruptedException {
+        var cpuSeconds = new IncreaseTracker();
+        for (int second = workload.warmupSeconds(); second <= workload.computeStopSecond(); second++) {
+            clock.sleepUntilSecond(second);
+            boolean isFirst = second == workload.warmupSeconds();
+            for (Node node : cluster.listNodes()) {
+                ProcessHandle.of(node.pid())
+                        .flatMap(process -> process.info().totalCpuDuration())
+                        .ifPresent(cpuTime -> cpuSeconds.addSample(
+                                node.role(), Long.toString(node.pid()), cpuTime.toNanos() / 1e9, isFirst));
+            }
+        }
+        return cpuSeconds.increases;
+    }
+
+    /** Returns nothing if the process has just ended, or the system has no {@code /proc}. */
+    private static Optional<ServerUsage.NodeSample> sampleNode(Node node, int second, Map<String, Double> metrics) {
+        Path processDirectory = Path.of("/proc", Long.toString(node.pid()));
+        try (Stream<Path> fileDescriptors = Files.list(processDirectory.resolve("fd"))) {
+            long residentKibibytes = Files.readAllLines(processDirectory.resolve("status")).stream()
+                    .filter(line -> line.startsWith("VmRSS:"))
+                    .mapToLong(line -> Long.parseLong(line.replaceAll("\\D", "")))
+                    .sum();
+            return Optional.of(new ServerUsage.NodeSample(
+                    node.id(),
+                    second,
+                    (long) NodeProbe.sumSeries(metrics, "jvm_memory_used_bytes", "area=\"heap\""),
+                    (long) NodeProbe.sumSeries(metrics, "jvm_buffer_memory_used_bytes", "id=\"direct\""),
+                    residentKibibytes << 10,
+                    fileDescriptors.count()));
+        } catch (IOException | UncheckedIOException unavailable) {
+            return Optional.empty();
+        }
+    }
+
+    /** Sums the increases of cumulative values. A source that appears after the first sample started at zero. */
+    private static final class IncreaseTracker {
+        private final Map<String, Double> previousValues = new HashMap<>();
+        private final Map<String, Double> increases = new TreeMap<>();
+
+        void addSample(String name, String source, double value, boolean isFirst) {
+            double increase = isFirst ? 0 : value - previousValues.getOrDefault(source, 0.0);
+            previousValues.put(source, value);
+            increases.merge(name, increase, Double::sum);
+        }
+    }
+}

@@ -1,0 +1,157 @@
+package dev.lattice.loadgen.http;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.lattice.loadgen.BenchJson;
+import dev.lattice.loadgen.check.DocumentReader;
+import dev.lattice.loadgen.typing.ContractText;
+import dev.lattice.protocol.Entry;
+import dev.lattice.protocol.codec.DeltaCodec;
+import dev.lattice.protocol.codec.DeltaJson;
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.io.UncheckedIOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.charset.StandardCharsets;
+import java.security.GeneralSecurityException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLHandshakeException;
+
+/** Blocking calls to the HTTP API as an administrator. Thread-safe. Failures throw UncheckedIOException. */
+public final class GatewayApi implements DocumentReader {
+    private static final Duration RETRY_TIMEOUT = Duration.ofSeconds(60);
+    private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(20);
+    private static final int EDITS_PER_PAGE = 1000;
+
+    public record Placement(long epoch, String owner, List<String> replicas) {}
+
+    private final List<URI> gatewayUrls;
+    private final String authorization;
+    private final HttpClient client;
+
+    /** Each thread keeps to one gateway until it fails, so that many generators hold few connections to each. */
+    @SuppressWarnings("ThreadLocalUsage")
+    private final ThreadLocal<Integer> gatewayIndex = ThreadLocal.withInitial(this::drawGatewayIndex);
+
+    public GatewayApi(Target target) throws IOException {
+        gatewayUrls = target.gatewayUrls();
+        authorization = "Bearer " + target.tokens().issueAdminToken();
+        try {
+            SSLContext sslContext = SSLContext.getInstance("TLS");
+            sslContext.init(null, target.createTrustManagers().getTrustManagers(), null);
+            client = HttpClient.newBuilder()
+                    .version(HttpClient.Version.HTTP_1_1)
+                    .connectTimeout(Duration.ofSeconds(5))
+                    .sslContext(sslContext)
+                    .build();
+        } catch (GeneralSecurityException exception) {
+            throw new IOException("Cannot use caFile=" + target.caFile() + ": " + exception.getMessage(), exception);
+        }
+    }
+
+    /** Creates a generated contract of {@code characters} code units, and returns false if the ID already exists. */
+    public boolean createDocument(String documentId, int characters) {
+        String body = "{\"content\":" + ContractText.generateContentJson(documentId, characters) + "}";
+        HttpResponse<byte[]> response = sendRequest("PUT", documentId, body, RETRY_TIMEOUT);
+        if (response.statusCode() == 409) {
+            return false;
+        }
+        parseResponse(response);
+        return true;
+    }
+
+    @Override
+    public List<StoredEdit> readEdits(String documentId, long afterSeq) {
+        var edits = new ArrayList<StoredEdit>();
+        String path = documentId + "/edits?after=" + afterSeq + "&limit=" + EDITS_PER_PAGE;
+        for (JsonNode edit : readJson(path, RETRY_TIMEOUT).required("edits")) {
+            var entry = new Entry(
+                    edit.required("user").asText(),
+                    edit.required("clientId").asText(),
+                    edit.required("clientSeq").asLong(),
+                    edit.required("time").asLong(),
+                    DeltaCodec.encode(DeltaJson.fromJson(edit.required("delta"))));
+            edits.add(new StoredEdit(edit.required("seq").asLong(), entry));
+        }
+        return edits;
+    }
+
+    @Override
+    public StoredContent readContent(String documentId) {
+        JsonNode document = readJson(documentId, RETRY_TIMEOUT);
+        return new StoredContent(document.required("seq").asLong(), DeltaJson.fromJson(document.required("content")));
+    }
+
+    public Placement readPlacement(String documentId, Duration timeout) {
+        JsonNode placement = readJson(documentId + "/placement", timeout);
+        var replicas = new ArrayList<String>();
+        placement.required("replicas").forEach(replica -> replicas.add(replica.asText()));
+        return new Placement(
+                placement.required("epoch").asLong(),
+                placement.required("owner").asText(),
+                replicas);
+    }
+
+    private JsonNode readJson(String path, Duration timeout) {
+        return parseResponse(sendRequest("GET", path, "", timeout));
+    }
+
+    private static JsonNode parseResponse(HttpResponse<byte[]> response) {
+        try {
+            if (response.statusCode() >= 300) {
+                throw describeFailure(response);
+            }
+            return BenchJson.MAPPER.readTree(response.body());
+        } catch (IOException exception) {
+            throw new UncheckedIOException(exception.getMessage(), exception);
+        }
+    }
+
+    /** Retries on other gateways while the outcome is unknown or the cluster is busy; every request is idempotent. */
+    private HttpResponse<byte[]> sendRequest(String method, String path, String body, Duration timeout) {
+        long deadlineNanos = System.nanoTime() + timeout.toNanos();
+        try {
+            while (true) {
+                URI url = gatewayUrls.get(gatewayIndex.get()).resolve("/v1/documents/" + path);
+                HttpRequest request = HttpRequest.newBuilder(url)
+                        .method(method, HttpRequest.BodyPublishers.ofString(body))
+                        .header("Authorization", authorization)
+                        .header("Content-Type", "application/json")
+                        .timeout(Collections.min(List.of(timeout, REQUEST_TIMEOUT)))
+                        .build();
+                try {
+                    HttpResponse<byte[]> response = client.send(request, HttpResponse.BodyHandlers.ofByteArray());
+                    if (response.statusCode() >= 500 || response.statusCode() == 429) {
+                        throw describeFailure(response);
+                    }
+                    return response;
+                } catch (IOException exception) {
+                    gatewayIndex.set(drawGatewayIndex());
+                    if (System.nanoTime() > deadlineNanos || exception instanceof SSLHandshakeException) {
+                        throw new UncheckedIOException(method + " " + url + " failed: " + exception, exception);
+                    }
+                }
+                Thread.sleep(ThreadLocalRandom.current().nextInt(50, 250));
+            }
+        } catch (InterruptedException exception) {
+            Thread.currentThread().interrupt();
+            throw new UncheckedIOException(new InterruptedIOException(method + " " + path + " was interrupted"));
+        }
+    }
+
+    private static IOException describeFailure(HttpResponse<byte[]> response) {
+        return new IOException("%s answered status=%d: %s"
+                .formatted(response.uri(), response.statusCode(), new String(response.body(), StandardCharsets.UTF_8)));
+    }
+
+    private int drawGatewayIndex() {
+        return ThreadLocalRandom.current().nextInt(gatewayUrls.size());
+    }
+}

@@ -1,0 +1,59 @@
+package dev.lattice.loadgen.http;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.KeyStore;
+import java.security.cert.Certificate;
+import java.security.cert.CertificateFactory;
+import java.util.List;
+import javax.net.ssl.TrustManagerFactory;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How to reach the cluster under test.
+ *
+ * @param gatewayUrls with the scheme {@code http} or {@code https}
+ * @param caFile PEM certificates to trust instead of the JDK's
+ */
+public record Target(
+        List<URI> gatewayUrls, TokenSource tokens, @Nullable Path caFile) {
+    /** Signs tokens that outlast the run. Called from several threads. */
+    public interface TokenSource {
+        String issueEditorToken(String user, String documentId);
+
+        /** Returns a token for every document and its history. */
+        String issueAdminToken();
+    }
+
+    public Target {
+        gatewayUrls = gatewayUrls.stream().map(Target::normalizeUrl).toList();
+    }
+
+    public TrustManagerFactory createTrustManagers() throws IOException, GeneralSecurityException {
+        KeyStore trustStore = null;
+        if (caFile != null) {
+            trustStore = KeyStore.getInstance(KeyStore.getDefaultType());
+            trustStore.load(null, null);
+            try (InputStream input = Files.newInputStream(caFile)) {
+                for (Certificate certificate :
+                        CertificateFactory.getInstance("X.509").generateCertificates(input)) {
+                    trustStore.setCertificateEntry("ca-" + trustStore.size(), certificate);
+                }
+            }
+        }
+        var trustManagers = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
+        trustManagers.init(trustStore);
+        return trustManagers;
+    }
+
+    private static URI normalizeUrl(URI url) {
+        if (url.getHost() == null || url.getScheme() == null || !url.getScheme().matches("(http|ws)s?")) {
+            throw new IllegalArgumentException("Gateway url='" + url + "' must be an http, https, ws or wss URL");
+        }
+        return URI.create(url.toString().replaceFirst("^ws", "http"));
+    }
+}

@@ -1,0 +1,24 @@
+package dev.lattice.loadgen.measure;
+
+/** What generators count. */
+public enum Counter {
+    /** Clients that were connected when typing stopped. */
+    CONNECTIONS,
+    /** Keystrokes scheduled in the measured period. */
+    KEYSTROKES,
+    /** Acknowledged edits, each of one or more keystrokes, in the measured period. */
+    SAVED_EDITS,
+    /** Entries applied by a client other than their author in the measured period, timed or not. */
+    DELIVERIES,
+    /** Lost connections, not counting moves that a gateway announced. */
+    DISCONNECTS,
+    /** Resumes that the gateway answered with a snapshot. */
+    RESUME_SNAPSHOTS,
+    VERIFIED_DOCUMENTS,
+    VERIFIED_ENTRIES,
+    VERIFIED_STREAMS,
+    VERIFIED_COPIES,
+    VERIFIED_MARKERS,
+    /** Documents whose final text was not checked, because they have edits from outside the run. */
+    DOCUMENTS_WITH_FOREIGN_EDITS
+}

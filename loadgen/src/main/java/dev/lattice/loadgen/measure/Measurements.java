@@ -1,0 +1,86 @@
+package dev.lattice.loadgen.measure;
+
+import com.fasterxml.jackson.annotation.JsonCreator;
+import com.fasterxml.jackson.annotation.JsonProperty;
+import java.util.Arrays;
+import java.util.EnumMap;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** Named latency timelines and counters, which add up across threads and generators. Not thread-safe. */
+public final class Measurements {
+    /** From a scheduled task's due time to its start. */
+    public static final String GENERATOR_LAG = "generator lag";
+
+    /** From a scheduled open until the client has the content. */
+    public static final String OPEN = "open";
+
+    public static final String COLD_OPEN = "cold open";
+
+    /** From a lost connection until the client is current again. */
+    public static final String RESUME = "resume";
+
+    @JsonProperty
+    private final Map<String, LatencyTimeline> timelines;
+
+    private final long[] counts = new long[Counter.values().length];
+
+    public Measurements() {
+        timelines = new TreeMap<>();
+    }
+
+    @JsonCreator
+    public Measurements(
+            @JsonProperty("timelines") Map<String, LatencyTimeline> timelines,
+            @JsonProperty("counts") Map<Counter, Long> counts) {
+        this.timelines = new TreeMap<>(timelines);
+        counts.forEach((counter, count) -> this.counts[counter.ordinal()] = count);
+    }
+
+    /** Names the timeline from a scheduled keystroke to its acknowledgement. Deliveries use the group's own name. */
+    public static String buildSaveName(String groupName) {
+        return groupName + " save";
+    }
+
+    public static String buildSlowReaderName(String groupName) {
+        return groupName + " slow readers";
+    }
+
+    public LatencyTimeline getTimeline(String name) {
+        return timelines.computeIfAbsent(name, unused -> new LatencyTimeline());
+    }
+
+    public void addCount(Counter counter, long count) {
+        counts[counter.ordinal()] += count;
+    }
+
+    public long getCount(Counter counter) {
+        return counts[counter.ordinal()];
+    }
+
+    @JsonProperty
+    public Map<Counter, Long> getCounts() {
+        var countsByCounter = new EnumMap<Counter, Long>(Counter.class);
+        for (Counter counter : Counter.values()) {
+            countsByCounter.put(counter, getCount(counter));
+        }
+        return countsByCounter;
+    }
+
+    public void addAll(Measurements other) {
+        other.timelines.forEach((name, timeline) -> getTimeline(name).addAll(timeline));
+        Arrays.setAll(counts, index -> counts[index] + other.counts[index]);
+    }
+
+    /** Empties the timelines and counters. References to timelines stay valid. */
+    public void clear() {
+        timelines.values().forEach(LatencyTimeline::clear);
+        Arrays.fill(counts, 0);
+    }
+
+    public Measurements reducePrecision(int bits) {
+        var reducedTimelines = new TreeMap<>(timelines);
+        reducedTimelines.replaceAll((name, timeline) -> timeline.reducePrecision(bits));
+        return new Measurements(reducedTimelines, getCounts());
+    }
+}

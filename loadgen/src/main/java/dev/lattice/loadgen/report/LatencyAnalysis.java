@@ -1,0 +1,207 @@
+package dev.lattice.loadgen.report;
+
+import dev.lattice.loadgen.check.Check;
+import dev.lattice.loadgen.check.Violations;
+import dev.lattice.loadgen.measure.LatencySummary;
+import dev.lattice.loadgen.measure.LatencyTimeline;
+import dev.lattice.loadgen.measure.Measurements;
+import dev.lattice.loadgen.workload.DocumentGroup;
+import dev.lattice.loadgen.workload.DocumentGroup.LatencyBound;
+import dev.lattice.loadgen.workload.Workload;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** Splits merged latencies into steady state and what is left out, and checks the bounds of promises 4 and 5. */
+final class LatencyAnalysis {
+    private static final double MAX_P99_MILLIS = 200;
+    private static final int INTERVAL_SECONDS = 10;
+
+    private final Workload workload;
+    private final Measurements measurements;
+    private final List<FaultEvent> faults;
+
+    LatencyAnalysis(Workload workload, Measurements measurements, List<FaultEvent> faults) {
+        this.workload = workload;
+        this.measurements = measurements;
+        this.faults = faults;
+    }
+
+    List<Report.Latency> summarizeClasses() {
+        return listBoundedGroups().stream()
+                .map(group -> summarizeTimeline(group.name(), second -> isBounded(group, second)))
+                .toList();
+    }
+
+    List<Report.Latency> summarizeOperations() {
+        var operations = new ArrayList<Report.Latency>();
+        for (DocumentGroup group : listBoundedGroups()) {
+            operations.add(
+                    summarizeTimeline(Measurements.buildSaveName(group.name()), second -> isBounded(group, second)));
+        }
+        operations.add(summarizeTimeline(Measurements.OPEN, this::isSteady));
+        operations.add(summarizeTimeline(Measurements.COLD_OPEN, this::isSteady));
+        operations.add(summarizeTimeline(Measurements.RESUME, this::isMeasured));
+        operations.add(summarizeTimeline(Measurements.GENERATOR_LAG, this::isMeasured));
+        operations.removeIf(operation -> operation.steadyState().count() == 0);
+        return operations;
+    }
+
+    List<Report.LeftOut> listLeftOut() {
+        var leftOut = new ArrayList<Report.LeftOut>();
+        for (DocumentGroup group : workload.groups()) {
+            LatencyTimeline timeline = measurements.getTimeline(group.name());
+            leftOut.add(new Report.LeftOut(group.name(), "warm-up", timeline.summarize(0, workload.warmupSeconds())));
+            leftOut.add(new Report.LeftOut(
+                    group.name(),
+                    group.latencyBound() == LatencyBound.NEVER ? "abusive or excess load" : "faults or overload",
+                    timeline.summarize(second -> isMeasured(second) && !isBounded(group, second))));
+            leftOut.add(new Report.LeftOut(
+                    group.name(),
+                    "slow readers",
+                    measurements
+                            .getTimeline(Measurements.buildSlowReaderName(group.name()))
+                            .summarize(this::isMeasured)));
+        }
+        leftOut.removeIf(part -> part.latency().count() == 0);
+        return leftOut;
+    }
+
+    List<Report.FaultImpact> summarizeFaults() {
+        return faults.stream().map(this::summarizeFault).toList();
+    }
+
+    void checkBounds(Violations violations) {
+        for (DocumentGroup group : listBoundedGroups()) {
+            LatencyTimeline timeline = measurements.getTimeline(group.name());
+            checkP99(group.name(), timeline.summarize(second -> isBounded(group, second)), violations);
+            for (FaultEvent fault : faults) {
+                // A short disturbance would vanish in the percentile of the whole run.
+                if (fault.kind() == FaultEvent.Kind.PLANNED || group.latencyBound() == LatencyBound.ALWAYS) {
+                    String name = group.name() + " during '" + fault.label() + "'";
+                    checkP99(name, findWorstInterval(timeline, fault::affectsSecond), violations);
+                }
+            }
+        }
+        for (int second = 0; second < workload.computeStopSecond(); second++) {
+            double pauseMillis = findLongestPause(second);
+            if (pauseMillis > computeAllowedPauseMillis(second)) {
+                violations.add(
+                        Check.FAILOVER_TIME,
+                        String.format(Locale.ROOT, "A keystroke of second=%d waited %.0f ms", second, pauseMillis));
+            }
+        }
+    }
+
+    /** Returns the generator lag where the workload does not overload the machine on purpose. */
+    LatencySummary summarizeGeneratorLag() {
+        return measurements
+                .getTimeline(Measurements.GENERATOR_LAG)
+                .summarize(second -> isMeasured(second) && computeAllowedPauseMillis(second) < Double.MAX_VALUE);
+    }
+
+    private static void checkP99(String name, LatencySummary latency, Violations violations) {
+        if (latency.p99Millis() >= MAX_P99_MILLIS) {
+            violations.add(
+                    Check.LATENCY, String.format(Locale.ROOT, "Class %s has p99=%.1f ms", name, latency.p99Millis()));
+        }
+    }
+
+    private double computeAllowedPauseMillis(int second) {
+        double allowedSeconds = FaultEvent.RECOVERY_SECONDS;
+        for (FaultEvent fault : faults) {
+            if (fault.kind() == FaultEvent.Kind.OVERLOAD && fault.excludesSecond(second)) {
+                return Double.MAX_VALUE;
+            }
+            if (fault.kind() == FaultEvent.Kind.OUTAGE && fault.excludesSecond(second)) {
+                allowedSeconds = Math.max(allowedSeconds, fault.computeRecoverySecond() - second);
+            }
+        }
+        return allowedSeconds * 1000;
+    }
+
+    private double findLongestPause(int second) {
+        return listBoundedGroups().stream()
+                .flatMap(group -> Stream.of(group.name(), Measurements.buildSaveName(group.name())))
+                .map(name -> measurements.getTimeline(name).summarize(second, second + 1))
+                .mapToDouble(LatencySummary::maxMillis)
+                .max()
+                .orElse(0);
+    }
+
+    private Report.FaultImpact summarizeFault(FaultEvent fault) {
+        // A later fault takes over the seconds that both affect.
+        IntPredicate isAffected = second -> fault.affectsSecond(second)
+                && faults.stream()
+                        .noneMatch(
+                                other -> other.startSecond() >= fault.startSecond() + 2 && other.affectsSecond(second));
+        var classes = new LinkedHashMap<String, LatencySummary>();
+        for (DocumentGroup group : listBoundedGroups()) {
+            classes.put(group.name(), measurements.getTimeline(group.name()).summarize(isAffected));
+        }
+        double longestPauseMillis = IntStream.range(0, workload.computeStopSecond())
+                .filter(isAffected)
+                .mapToDouble(this::findLongestPause)
+                .max()
+                .orElse(0);
+        return new Report.FaultImpact(fault, longestPauseMillis, classes);
+    }
+
+    private Report.Latency summarizeTimeline(String name, IntPredicate isIncluded) {
+        LatencyTimeline timeline = measurements.getTimeline(name);
+        return new Report.Latency(
+                name,
+                timeline.summarize(isIncluded),
+                findWorstInterval(timeline, isIncluded),
+                timeline.summarize(this::isMeasured).maxMillis(),
+                IntStream.range(0, workload.computeStopSecond())
+                        .mapToObj(second -> timeline.summarize(second, second + 1))
+                        .toList());
+    }
+
+    /** Slides a window over the included seconds, one second at a time. */
+    private LatencySummary findWorstInterval(LatencyTimeline timeline, IntPredicate isIncluded) {
+        int[] seconds = IntStream.range(0, workload.computeStopSecond())
+                .filter(isIncluded)
+                .toArray();
+        LatencySummary worst = timeline.summarize(0, 0);
+        for (int first = 0;
+                first < seconds.length && (first == 0 || first + INTERVAL_SECONDS <= seconds.length);
+                first++) {
+            int startSecond = seconds[first];
+            int lastSecond = seconds[Math.min(seconds.length, first + INTERVAL_SECONDS) - 1];
+            LatencySummary interval = timeline.summarize(
+                    second -> second >= startSecond && second <= lastSecond && isIncluded.test(second));
+            if (interval.p99Millis() >= worst.p99Millis()) {
+                worst = interval;
+            }
+        }
+        return worst;
+    }
+
+    private List<DocumentGroup> listBoundedGroups() {
+        return workload.groups().stream()
+                .filter(group -> group.latencyBound() != LatencyBound.NEVER)
+                .toList();
+    }
+
+    private boolean isBounded(DocumentGroup group, int second) {
+        return switch (group.latencyBound()) {
+            case STEADY_STATE -> isSteady(second);
+            case ALWAYS -> isMeasured(second);
+            case NEVER -> false;
+        };
+    }
+
+    private boolean isSteady(int second) {
+        return isMeasured(second) && faults.stream().noneMatch(fault -> fault.excludesSecond(second));
+    }
+
+    private boolean isMeasured(int second) {
+        return second >= workload.warmupSeconds() && second < workload.computeStopSecond();
+    }
+}

@@ -1,0 +1,193 @@
+package dev.lattice.loadgen.report;
+
+import dev.lattice.loadgen.check.Check;
+import dev.lattice.loadgen.check.Violations;
+import dev.lattice.loadgen.measure.Counter;
+import dev.lattice.loadgen.measure.LatencySummary;
+import dev.lattice.loadgen.workload.RunPlan;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Renders a report for a terminal. */
+public final class ReportFormatter {
+    private static final String LATENCY_ROW = "%-38s %13s %9s %9s %9s %11s %9s";
+
+    private final Report report;
+    private final StringBuilder text = new StringBuilder();
+
+    private ReportFormatter(Report report) {
+        this.report = report;
+    }
+
+    public static String formatReport(Report report) {
+        var formatter = new ReportFormatter(report);
+        formatter.appendLoad();
+        formatter.appendLatencies();
+        formatter.appendFaults();
+        formatter.appendResources();
+        formatter.appendChecks();
+        return formatter.text.toString();
+    }
+
+    public static String formatMillis(double millis) {
+        return Double.isInfinite(millis)
+                ? "infinite"
+                : String.format(Locale.ROOT, millis < 1000 ? "%.1f" : "%,.0f", millis);
+    }
+
+    private void appendLoad() {
+        RunPlan plan = report.plan();
+        int durationSeconds = plan.workload().durationSeconds();
+        appendLine(
+                "%nWorkload %s, seed %d, %d s, %d generator process(es)",
+                plan.workload().name(), plan.seed(), durationSeconds, plan.generatorCount());
+        appendLine(
+                "%,d connections; per second %,d keystrokes, %,d saved edits, %,d deliveries",
+                getCount(Counter.CONNECTIONS),
+                getCount(Counter.KEYSTROKES) / durationSeconds,
+                getCount(Counter.SAVED_EDITS) / durationSeconds,
+                getCount(Counter.DELIVERIES) / durationSeconds);
+        appendLine(
+                "%,d lost connections, %,d resumes by snapshot; copies current %,d ms after typing stopped",
+                getCount(Counter.DISCONNECTS), getCount(Counter.RESUME_SNAPSHOTS), report.convergenceMillis());
+    }
+
+    private void appendLatencies() {
+        appendHeader("Keystroke to screen (ms)");
+        report.classes().forEach(this::appendLatency);
+        appendHeader("Other operations (ms)");
+        report.operations().forEach(this::appendLatency);
+        if (!report.leftOut().isEmpty()) {
+            appendHeader("Left out of promise 5 (ms)");
+            report.leftOut().forEach(part -> appendRow(part.name() + ": " + part.reason(), part.latency(), "-"));
+        }
+    }
+
+    private void appendHeader(String title) {
+        appendLine("%n" + LATENCY_ROW, title, "count", "p50", "p99", "p99.9", "worst 10 s", "max");
+    }
+
+    private void appendLatency(Report.Latency latency) {
+        appendRow(
+                latency.name(),
+                latency.steadyState(),
+                formatMillis(latency.worstInterval().p99Millis()));
+    }
+
+    private void appendRow(String name, LatencySummary latency, String worstInterval) {
+        appendLine(
+                LATENCY_ROW,
+                "  " + name,
+                String.format(Locale.ROOT, "%,d", latency.count()),
+                formatMillis(latency.p50Millis()),
+                formatMillis(latency.p99Millis()),
+                formatMillis(latency.p999Millis()),
+                worstInterval,
+                formatMillis(latency.maxMillis()));
+    }
+
+    private void appendFaults() {
+        if (!report.faults().isEmpty()) {
+            appendLine("%nFaults");
+        }
+        for (Report.FaultImpact impact : report.faults()) {
+            appendLine(
+                    "  %6.1f s to %6.1f s  %s: longest pause %s ms; p99 %s",
+                    impact.fault().startSecond(),
+                    impact.fault().endSecond(),
+                    impact.fault().label(),
+                    formatMillis(impact.longestPauseMillis()),
+                    impact.classes().entrySet().stream()
+                            .map(entry -> entry.getKey() + " "
+                                    + formatMillis(entry.getValue().p99Millis()))
+                            .collect(Collectors.joining(", ")));
+        }
+    }
+
+    private void appendResources() {
+        appendLine(
+                "%nGenerators: %.2f cores, busiest thread %.0f%%",
+                report.generatorCores(), report.busiestGeneratorThreadShare() * 100);
+        Report.Server server = report.server();
+        if (server == null) {
+            return;
+        }
+        int durationSeconds = report.plan().workload().durationSeconds();
+        appendLine(
+                "Servers: %.2f cores (%s); CPU %.2f us per delivery, %.0f us per keystroke",
+                server.cores(),
+                server.usage().cpuSecondsByRole().entrySet().stream()
+                        .map(role ->
+                                String.format(Locale.ROOT, "%s %.2f", role.getKey(), role.getValue() / durationSeconds))
+                        .collect(Collectors.joining(", ")),
+                server.cpuMicrosPerDelivery(),
+                server.cpuMicrosPerKeystroke());
+        for (String name : report.plan().workload().zeroCounters()) {
+            appendLine(
+                    "  %s rose by %.0f", name, server.usage().counterIncreases().get(name));
+        }
+        appendLine("  Lowest sample in the first and the last third of the run (MiB):");
+        server.usage().samples().stream()
+                .collect(Collectors.groupingBy(ServerUsage.NodeSample::nodeId, TreeMap::new, Collectors.toList()))
+                .forEach(this::appendNodeTrend);
+    }
+
+    private void appendNodeTrend(String nodeId, List<ServerUsage.NodeSample> samples) {
+        appendLine(
+                "  %-15s heap %-12s direct %-12s resident %-14s file descriptors %s",
+                nodeId,
+                formatTrend(samples, sample -> sample.heapBytes() >> 20),
+                formatTrend(samples, sample -> sample.directBytes() >> 20),
+                formatTrend(samples, sample -> sample.residentBytes() >> 20),
+                formatTrend(samples, ServerUsage.NodeSample::fileDescriptorCount));
+    }
+
+    /** Uses minimums, because the heap between collections is mostly garbage. */
+    private static String formatTrend(
+            List<ServerUsage.NodeSample> samples, ToLongFunction<ServerUsage.NodeSample> getValue) {
+        int third = Math.max(1, samples.size() / 3);
+        return Stream.of(samples.subList(0, third), samples.subList(samples.size() - third, samples.size()))
+                .map(part ->
+                        Long.toString(part.stream().mapToLong(getValue).min().orElseThrow()))
+                .collect(Collectors.joining(" -> "));
+    }
+
+    private void appendChecks() {
+        appendLine(
+                "%nChecked %,d documents, %,d log entries, %,d client streams, %,d full copies and %,d markers",
+                getCount(Counter.VERIFIED_DOCUMENTS),
+                getCount(Counter.VERIFIED_ENTRIES),
+                getCount(Counter.VERIFIED_STREAMS),
+                getCount(Counter.VERIFIED_COPIES),
+                getCount(Counter.VERIFIED_MARKERS));
+        if (getCount(Counter.DOCUMENTS_WITH_FOREIGN_EDITS) > 0) {
+            appendLine("  Left out: the final text of documents that were also edited from outside the run");
+        }
+        Map<Check, Violations.Failures> failuresByCheck = report.violations().getFailures();
+        for (Check check : Check.values()) {
+            Violations.Failures failures = failuresByCheck.get(check);
+            if (failures == null) {
+                appendLine("  ok      %s", check.getDescription());
+            } else {
+                appendLine("  FAILED  %s (%,d times)", check.getDescription(), failures.count());
+                failures.examples().forEach(example -> appendLine("            %s", example));
+            }
+        }
+        report.invalidReasons().forEach(reason -> appendLine("  INVALID %s", reason));
+        appendLine("%nVerdict: %s", report.verdict());
+    }
+
+    private long getCount(Counter counter) {
+        return report.counts().getOrDefault(counter, 0L);
+    }
+
+    private void appendLine(String format, @Nullable Object... arguments) {
+        text.append(String.format(Locale.ROOT, format, arguments)).append(System.lineSeparator());
+    }
+}

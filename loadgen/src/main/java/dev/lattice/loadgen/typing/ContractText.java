@@ -1,0 +1,72 @@
+package dev.lattice.loadgen.typing;
+
+import java.util.SplittableRandom;
+import java.util.random.RandomGenerator;
+
+/** Generates text that resembles a contract in vocabulary, structure and length. */
+public final class ContractText {
+    /** Real contracts reach about ten times their median length. */
+    private static final double MAX_LENGTH_TO_MEDIAN = 10.3;
+
+    private static final String[] WORDS = """
+            the the the the of of of and and to to or or in in any any shall shall by a such be with this that as for \
+            Agreement Party Parties Seller Purchaser Company Closing Section Date Affiliate Services Schedule under \
+            not all its other including without limitation written notice consent obligations rights pursuant hereto \
+            respect provided reasonable material breach termination payment days within applicable law liability \
+            warranty represents indemnify losses claims confidential information property accordance terms conditions \
+            effective prior assign business amount interest period event required governing dispute waiver remedy \
+            thereof, herein, agreement. law. notice, § 12.3 €250,000 “Effective” Société München naïve 合同 当事者 \
+            договор 𠮷田 👍""".split(" ");
+
+    private static final String CORPUS = generateWords(new SplittableRandom(0), 1 << 21);
+
+    private ContractText() {}
+
+    /** Returns about {@code length} UTF-16 code units without newlines, quotes or backslashes. */
+    public static String drawPassage(RandomGenerator random, int length) {
+        int start = random.nextInt(CORPUS.length() - length);
+        return CORPUS.substring(alignToCodePoint(start), alignToCodePoint(start + length));
+    }
+
+    /** Draws the log-normal length of a document; the same ID always gets the same length. */
+    public static int drawLength(String documentId, int medianCharacters, double sigma) {
+        double factor = Math.exp(sigma * new SplittableRandom(documentId.hashCode()).nextGaussian());
+        return (int) Math.max(1, medianCharacters * Math.min(factor, MAX_LENGTH_TO_MEDIAN));
+    }
+
+    /** Returns the JSON delta of a document of exactly {@code characters} code units: numbered clauses with bold titles. */
+    public static String generateContentJson(String documentId, int characters) {
+        var random = new SplittableRandom(documentId.hashCode()).split();
+        var json = new StringBuilder(characters * 3 / 2).append("{\"ops\":[");
+        int remaining = characters;
+        while (remaining > 700) {
+            String title = drawPassage(random, 20);
+            String body = drawPassage(random, random.nextInt(60, 580));
+            json.append("{\"insert\":\"").append(title).append("\",\"attributes\":{\"bold\":true}},");
+            json.append("{\"insert\":\"").append(body).append("\"},");
+            json.append("{\"insert\":\"\\n\",\"attributes\":{\"block\":\"ordered\"");
+            json.append(random.nextInt(4) == 0 ? "}}," : ",\"indent\":1}},");
+            remaining -= title.length() + body.length() + 1;
+        }
+        String lastLine = remaining > 2 ? drawPassage(random, remaining - 2) : "";
+        return json.append("{\"insert\":\"")
+                .append(lastLine)
+                .append(".".repeat(remaining - 1 - lastLine.length()))
+                .append("\\n\"}]}")
+                .toString();
+    }
+
+    private static int alignToCodePoint(int index) {
+        return Character.isLowSurrogate(CORPUS.charAt(index)) ? index - 1 : index;
+    }
+
+    private static String generateWords(RandomGenerator random, int length) {
+        var text = new StringBuilder();
+        while (text.length() < length) {
+            // Squaring favours the common words at the start of the list.
+            text.append(WORDS[(int) (WORDS.length * Math.pow(random.nextDouble(), 2))])
+                    .append(' ');
+        }
+        return text.toString();
+    }
+}

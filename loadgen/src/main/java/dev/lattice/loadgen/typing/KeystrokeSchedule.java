@@ -1,0 +1,39 @@
+package dev.lattice.loadgen.typing;
+
+import java.util.random.RandomGenerator;
+
+/** The times of one typist's keystrokes: bursts and pauses with a given mean rate. It never depends on the server. */
+public final class KeystrokeSchedule {
+    private static final double MEAN_BURST_KEYS = 12;
+    private static final double MAX_BURST_INTERVAL_NANOS = 150e6;
+
+    private final RandomGenerator random;
+    private final double burstIntervalNanos;
+    private final double meanPauseNanos;
+    private long nextNanos;
+
+    public KeystrokeSchedule(RandomGenerator random, double keysPerSecond, long startNanos) {
+        this.random = random;
+        double meanIntervalNanos = 1e9 / keysPerSecond;
+        burstIntervalNanos = Math.min(0.6 * meanIntervalNanos, MAX_BURST_INTERVAL_NANOS);
+        meanPauseNanos = (meanIntervalNanos - burstIntervalNanos) * MEAN_BURST_KEYS;
+        // Starting in the stationary distribution keeps all typists from bursting together in the first seconds.
+        boolean startsInPause = random.nextDouble() >= burstIntervalNanos / meanIntervalNanos;
+        nextNanos = startNanos + (long) (random.nextDouble() * burstIntervalNanos) + (startsInPause ? drawPause() : 0);
+    }
+
+    public long getNextNanos() {
+        return nextNanos;
+    }
+
+    public void advance() {
+        nextNanos += (long) (burstIntervalNanos * random.nextDouble(0.3, 1.7));
+        if (random.nextDouble() < 1 / MEAN_BURST_KEYS) {
+            nextNanos += drawPause();
+        }
+    }
+
+    private long drawPause() {
+        return (long) (meanPauseNanos * random.nextExponential());
+    }
+}

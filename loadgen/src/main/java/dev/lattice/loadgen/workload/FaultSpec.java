@@ -1,0 +1,42 @@
+package dev.lattice.loadgen.workload;
+
+import com.fasterxml.jackson.annotation.JsonIgnore;
+import java.util.List;
+import java.util.Locale;
+
+/**
+ * A fault to inject into a local cluster.
+ *
+ * @param targets node IDs, or {@code owner}, {@code replica}, {@code coordinator-leader} or {@code all}; the owner and
+ *     the replica are those of the first group's first document
+ * @param atSecond the start, in the measured period; a fault waits for the previous one to end
+ * @param downSeconds the time until the nodes are restarted or resumed
+ * @param repeatSeconds the period with which the fault repeats; 0 for once
+ */
+public record FaultSpec(Action action, List<String> targets, int atSecond, double downSeconds, int repeatSeconds) {
+    public enum Action {
+        /** SIGKILL, then a restart. */
+        KILL,
+        /** SIGSTOP, then SIGCONT. */
+        PAUSE,
+        /** SIGTERM, then a restart. */
+        STOP,
+        /** SIGKILL, then a restart without the node's data. */
+        EMPTY_DISK,
+        /** Copies the data during one restart, and restores that copy during a second one. */
+        OLD_DISK,
+        /** SIGTERM and a restart of one target after the other. No latency is left out. */
+        ROLLING_RESTART
+    }
+
+    public FaultSpec {
+        Ranges.require("targets.length", targets.size(), 1, 100);
+        Ranges.require("downSeconds", downSeconds, 0, 600);
+        Ranges.require("repeatSeconds", repeatSeconds, 0, 14_400);
+    }
+
+    @JsonIgnore
+    public String getLabel() {
+        return action.name().toLowerCase(Locale.ROOT).replace('_', '-') + " " + String.join("+", targets);
+    }
+}

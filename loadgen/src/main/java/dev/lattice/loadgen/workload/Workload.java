@@ -1,0 +1,57 @@
+package dev.lattice.loadgen.workload;
+
+import java.util.List;
+
+/**
+ * The load and the faults of one benchmark. See docs/benchmarks.md for the JSON form.
+ *
+ * <p>Typing starts at second 0. The measured period follows the warm-up and lasts {@code durationSeconds}.
+ *
+ * @param connectionsPerSecond the rate at which all generators together open their first connections
+ * @param fullCopyShare the share of clients that keep the content, to compare it with the stored document
+ * @param maxLagMillis the p99 generator lag above which a run is invalid
+ * @param gateways the gateway count of a cluster that the benchmark starts itself
+ * @param sequencers the sequencer count of such a cluster
+ * @param zeroCounters server counters, by Prometheus name, that must not increase in the measured period
+ */
+public record Workload(
+        String name,
+        String description,
+        int warmupSeconds,
+        int durationSeconds,
+        int connectionsPerSecond,
+        double fullCopyShare,
+        double maxLagMillis,
+        int gateways,
+        int sequencers,
+        List<DocumentGroup> groups,
+        StoredDocuments stored,
+        IdleLoad idle,
+        List<FaultSpec> faults,
+        List<String> zeroCounters) {
+    public Workload {
+        Ranges.require("warmupSeconds", warmupSeconds, 0, 3600);
+        Ranges.require("durationSeconds", durationSeconds, 1, 14_400);
+        Ranges.require("connectionsPerSecond", connectionsPerSecond, 1, 1e7);
+        Ranges.require("fullCopyShare", fullCopyShare, 0, 1);
+        Ranges.require("maxLagMillis", maxLagMillis, 1, 1e6);
+        Ranges.require("groups.length", groups.size(), 1, 100);
+        if (groups.stream().map(DocumentGroup::name).distinct().count() != groups.size()) {
+            throw new IllegalArgumentException("The names of groups must be distinct");
+        }
+        if (idle.connections() > 0 && stored.documents() == 0) {
+            throw new IllegalArgumentException("idle.connections=" + idle.connections() + " needs stored.documents");
+        }
+        if (idle.coldOpensPerSecond() > 0 && stored.largeDocuments() == 0) {
+            throw new IllegalArgumentException("idle.coldOpensPerSecond needs stored.largeDocuments");
+        }
+        for (FaultSpec fault : faults) {
+            Ranges.require("atSecond of fault '" + fault.getLabel() + "'", fault.atSecond(), 0, durationSeconds - 1);
+        }
+    }
+
+    /** Returns the second at which typing stops. */
+    public int computeStopSecond() {
+        return warmupSeconds + durationSeconds;
+    }
+}

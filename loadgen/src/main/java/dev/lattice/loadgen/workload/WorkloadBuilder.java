@@ -1,0 +1,145 @@
+package dev.lattice.loadgen.workload;
+
+import com.fasterxml.jackson.core.JsonPointer;
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.exc.ValueInstantiationException;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.fasterxml.jackson.databind.node.TextNode;
+import dev.lattice.loadgen.BenchJson;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+
+/** Reads a workload's JSON, fills in the defaults and applies overrides. Bad input throws IllegalArgumentException. */
+public final class WorkloadBuilder {
+    public static final List<String> BUILT_IN_NAMES = List.of(
+            "hot-room",
+            "many-documents",
+            "peak",
+            "faults",
+            "faults-short",
+            "slow-readers",
+            "frozen-gateway",
+            "reconnect-storm",
+            "rolling-restart",
+            "overload",
+            "soak");
+
+    private final JsonNode defaults = readResource("defaults");
+    private final ObjectNode root;
+
+    /** @param nameOrPath a built-in name, or the path of a JSON file */
+    public WorkloadBuilder(String nameOrPath) {
+        root = addDefaults(
+                BUILT_IN_NAMES.contains(nameOrPath) ? readResource(nameOrPath) : readFile(Path.of(nameOrPath)),
+                "workload");
+        addDefaults(root.get("stored"), "stored");
+        addDefaults(root.get("idle"), "idle");
+        root.get("groups").forEach(group -> addDefaults(group, "group"));
+        root.get("faults").forEach(fault -> addDefaults(fault, "fault"));
+    }
+
+    public WorkloadBuilder applyScale(double scale) {
+        Ranges.require("scale", scale, 1e-6, 1000);
+        for (JsonNode group : root.get("groups")) {
+            switch (group.get("scaleBy").asText()) {
+                case "documents" -> multiplyCounts(group, scale, "documents");
+                case "clients" -> multiplyCounts(group, scale, "typists", "maxTypists", "slowReaders");
+                default -> {}
+            }
+        }
+        multiplyCounts(root.get("stored"), scale, "documents", "largeDocuments");
+        multiplyCounts(root.get("idle"), scale, "connections");
+        // Cold opens scale down with their documents, so that none is opened twice, but stay a sample at any size.
+        double coldOpensPerSecond = root.at("/idle/coldOpensPerSecond").asDouble();
+        root.withObjectProperty("idle").put("coldOpensPerSecond", coldOpensPerSecond * Math.min(1, scale));
+        return this;
+    }
+
+    /**
+     * Replaces one field.
+     *
+     * @param path such as {@code groups.0.characters}
+     * @param value JSON, or plain text for a field that holds a string
+     */
+    public WorkloadBuilder setField(String path, String value) {
+        var pointer = JsonPointer.compile("/" + path.replace('.', '/'));
+        JsonNode previous = root.at(pointer);
+        if (previous.isMissingNode() || !(root.at(pointer.head()) instanceof ObjectNode parent)) {
+            throw new IllegalArgumentException("The workload has no field with path='" + path + "'");
+        }
+        try {
+            boolean isText = previous.isTextual() || previous.isNull();
+            parent.set(
+                    pointer.last().getMatchingProperty(),
+                    isText ? TextNode.valueOf(value) : BenchJson.MAPPER.readTree(value));
+        } catch (JsonProcessingException exception) {
+            throw new IllegalArgumentException("value='%s' of path='%s' is not JSON".formatted(value, path), exception);
+        }
+        return this;
+    }
+
+    /** Adds a fault a third of the way through the measured period. */
+    public WorkloadBuilder addFault(FaultSpec.Action action, String target, double downSeconds) {
+        var fault = new FaultSpec(
+                action, List.of(target), root.get("durationSeconds").asInt() / 3, downSeconds, 0);
+        root.withArrayProperty("faults").add(BenchJson.MAPPER.<JsonNode>valueToTree(fault));
+        return this;
+    }
+
+    public Workload build() {
+        try {
+            return BenchJson.MAPPER.treeToValue(root, Workload.class);
+        } catch (JsonProcessingException exception) {
+            String reason = exception instanceof ValueInstantiationException && exception.getCause() != null
+                    ? exception.getCause().getMessage()
+                    : exception.getOriginalMessage();
+            throw new IllegalArgumentException("Invalid workload: " + reason, exception);
+        }
+    }
+
+    private static void multiplyCounts(JsonNode node, double scale, String... fields) {
+        for (String field : fields) {
+            int count = node.get(field).asInt();
+            ((ObjectNode) node).put(field, count == 0 ? 0 : Math.max(1, Math.round(count * scale)));
+        }
+    }
+
+    private ObjectNode addDefaults(JsonNode node, String section) {
+        if (!(node instanceof ObjectNode object)) {
+            throw new IllegalArgumentException("Invalid workload: " + section + " must be a JSON object");
+        }
+        for (Map.Entry<String, JsonNode> field : defaults.get(section).properties()) {
+            if (!object.hasNonNull(field.getKey())) {
+                object.set(field.getKey(), field.getValue().deepCopy());
+            }
+        }
+        return object;
+    }
+
+    private static JsonNode readFile(Path path) {
+        if (!Files.isRegularFile(path)) {
+            throw new IllegalArgumentException("Workload '%s' is neither a file nor one of: %s"
+                    .formatted(path, String.join(", ", BUILT_IN_NAMES)));
+        }
+        try {
+            return BenchJson.MAPPER.readTree(path.toFile());
+        } catch (IOException exception) {
+            throw new IllegalArgumentException(
+                    "Cannot read workload " + path + ": " + exception.getMessage(), exception);
+        }
+    }
+
+    private static JsonNode readResource(String name) {
+        try (InputStream input = WorkloadBuilder.class.getResourceAsStream("/workloads/" + name + ".json")) {
+            return BenchJson.MAPPER.readTree(input);
+        } catch (IOException exception) {
+            throw new UncheckedIOException(exception);
+        }
+    }
+}

@@ -1,0 +1,172 @@
+package dev.lattice.loadgen.check;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.lattice.ot.Attributes;
+import dev.lattice.ot.Delta;
+import dev.lattice.ot.Document;
+import dev.lattice.protocol.Entry;
+import dev.lattice.protocol.codec.DeltaCodec;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+
+class DocumentCheckerTest {
+    private final EditingSession session = new EditingSession(1, 1000);
+
+    @Test
+    void acceptsCorrectHistories() {
+        for (long seed = 0; seed < 20; seed++) {
+            assertThat(new EditingSession(seed, 3000).findFailedChecks())
+                    .as("seed=%d", seed)
+                    .isEmpty();
+        }
+    }
+
+    @Test
+    void failsWhenLogLosesAnAcknowledgedEdit() {
+        session.log.remove(500);
+
+        assertThat(session.findFailedChecks()).contains(Check.DURABILITY, Check.ORDER);
+    }
+
+    @Test
+    void failsWhenLogLosesItsLastEditAndNoReaderSawIt() {
+        session.log.remove(session.log.size() - 1);
+        session.clients.clear();
+
+        assertThat(session.findFailedChecks()).containsExactly(Check.DURABILITY);
+    }
+
+    @Test
+    void failsWhenLogDuplicatesAnEditThatEveryReaderAlsoSawTwice() {
+        session.log.add(session.log.get(500));
+        session.clients.clear();
+        session.addClient(session.log, session.document.toDelta());
+
+        assertThat(session.findFailedChecks()).containsExactly(Check.DURABILITY, Check.ORDER);
+    }
+
+    @Test
+    void failsWhenLogReordersTwoEdits() {
+        Collections.swap(session.log, 500, 501);
+
+        assertThat(session.findFailedChecks()).containsExactly(Check.DURABILITY, Check.ORDER);
+    }
+
+    @Test
+    void failsWhenOneClientMissesAnEdit() {
+        assertClientStreamFails(entries -> entries.remove(500), Check.ORDER);
+    }
+
+    @Test
+    void failsWhenOneClientAppliesAnEditTwice() {
+        assertClientStreamFails(entries -> entries.set(501, entries.get(500)), Check.ORDER);
+    }
+
+    @Test
+    void failsWhenOneClientAppliesEditsInAnotherOrder() {
+        assertClientStreamFails(entries -> Collections.swap(entries, 500, 501), Check.ORDER);
+    }
+
+    @Test
+    void failsWhenOneClientNeverReceivesTheLastEdit() {
+        assertClientStreamFails(entries -> entries.remove(entries.size() - 1), Check.COPIES);
+    }
+
+    @Test
+    void failsWhenCopyDiffersOnlyInFormatting() {
+        Document copy = session.document.createSnapshot();
+        copy.apply(Delta.builder().retain(1, Attributes.of("strike", true)).build());
+        session.addClient(session.log, copy.toDelta());
+
+        assertThat(session.findFailedChecks()).containsExactly(Check.COPIES);
+    }
+
+    @Test
+    void failsWhenEveryCopyAgreesOnTextWithOneCharacterLost() {
+        assertSharedContentFails(Delta.deleteAt(session.document.getText().indexOf(' '), 1));
+    }
+
+    @Test
+    void failsWhenEveryCopyAgreesOnTextWithOneCharacterDuplicated() {
+        assertSharedContentFails(Delta.insertAt(session.document.getText().indexOf(' '), " "));
+    }
+
+    @Test
+    void failsWhenMarkerIsSplitThoughAllCharactersArePresent() {
+        assertSharedContentFails(Delta.builder()
+                .insert("⟦")
+                .retain(session.document.getText().indexOf('⟦'))
+                .delete(1)
+                .build());
+    }
+
+    @Test
+    void failsWhenLoggedEditInsertsOtherText() {
+        Entry entry = session.log.get(500);
+        session.log.set(
+                500,
+                new Entry(
+                        entry.user(),
+                        entry.clientId(),
+                        entry.clientSeq(),
+                        0,
+                        DeltaCodec.encode(Delta.insertAt(0, "#"))));
+        session.clients.clear();
+
+        assertThat(session.findFailedChecks()).containsExactly(Check.TEXT);
+    }
+
+    @Test
+    void acceptsEditsFromOutsideTheRun() {
+        Delta edit = Delta.insertAt(0, "From a browser");
+        session.document.apply(edit);
+        session.log.add(new Entry("alice", "browser", 1, 0, DeltaCodec.encode(edit)));
+
+        assertThat(session.findFailedChecks()).isEmpty();
+    }
+
+    @Test
+    void checksTextAcrossGenerators() {
+        var violations = new Violations();
+        DocumentDigest first = session.checkTypists(session.typists.subList(0, 1), violations);
+        DocumentDigest second = session.checkTypists(session.typists.subList(1, 3), violations);
+
+        DocumentDigest.checkAgreement(List.of(first, second), violations);
+        assertThat(violations.getFailures()).isEmpty();
+
+        DocumentDigest.checkAgreement(List.of(second), violations);
+        assertThat(violations.getFailures()).containsOnlyKeys(Check.TEXT);
+    }
+
+    @Test
+    void failsWhenGeneratorsReadDifferentLogs() {
+        DocumentDigest first = session.checkTypists(session.typists.subList(0, 1), new Violations());
+        Collections.swap(session.log, 500, 501);
+        DocumentDigest second = session.checkTypists(session.typists.subList(1, 3), new Violations());
+        var violations = new Violations();
+
+        DocumentDigest.checkAgreement(List.of(first, second), violations);
+
+        assertThat(violations.getFailures()).containsOnlyKeys(Check.ORDER);
+    }
+
+    private void assertClientStreamFails(Consumer<List<Entry>> corruptStream, Check expectedCheck) {
+        var entries = new ArrayList<>(session.log);
+        corruptStream.accept(entries);
+        session.addClient(entries, session.document.toDelta());
+
+        assertThat(session.findFailedChecks()).contains(expectedCheck);
+    }
+
+    private void assertSharedContentFails(Delta corruption) {
+        session.document.applyAccepted(corruption);
+        session.clients.clear();
+        session.addClient(session.log, session.document.toDelta());
+
+        assertThat(session.findFailedChecks()).containsExactly(Check.TEXT);
+    }
+}

@@ -1,0 +1,179 @@
+package dev.lattice.loadgen.report;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.lattice.loadgen.check.Check;
+import dev.lattice.loadgen.check.Violations;
+import dev.lattice.loadgen.measure.LatencySummary;
+import dev.lattice.loadgen.measure.LatencyTimeline;
+import dev.lattice.loadgen.measure.Measurements;
+import dev.lattice.loadgen.report.Report.Verdict;
+import dev.lattice.loadgen.workload.RunPlan;
+import dev.lattice.loadgen.workload.WorkloadBuilder;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class ResultMergerTest {
+    private static final long MILLI = 1_000_000;
+    private static final int STOP_SECOND = 35;
+
+    private final RunPlan plan = new RunPlan(new WorkloadBuilder("hot-room").build(), 1, "run", 1);
+    private final Measurements measurements = new Measurements();
+    private final LatencyTimeline deliveries = measurements.getTimeline("hot");
+    private long lastApplyMillis = STOP_SECOND * 1000L;
+
+    @BeforeEach
+    void recordSteadyDeliveries() {
+        for (int second = 0; second < STOP_SECOND; second++) {
+            recordLatencies(deliveries, second, 10, 1000);
+        }
+    }
+
+    @Test
+    void passesSteadyRunAndLeavesOutWarmUp() {
+        recordLatencies(deliveries, 0, 900, 1000);
+
+        Report report = buildReport();
+
+        assertThat(report.verdict()).isEqualTo(Verdict.PASSED);
+        assertThat(report.classes().get(0).steadyState().count()).isEqualTo(30_000);
+        assertThat(report.leftOut()).singleElement().satisfies(part -> {
+            assertThat(part.reason()).isEqualTo("warm-up");
+            assertThat(part.latency().p99Millis()).isBetween(900.0, 910.0);
+        });
+    }
+
+    @Test
+    void countsMissingDeliveriesAsInfinite() {
+        deliveries.recordMissing(20, 400);
+
+        Report report = buildReport();
+
+        assertThat(report.classes().get(0).steadyState().p99Millis()).isInfinite();
+        assertThat(report.classes().get(0).steadyState().missingCount()).isEqualTo(400);
+        assertThat(report.violations().getFailures()).containsOnlyKeys(Check.FAILOVER_TIME, Check.LATENCY);
+        assertThat(ReportFormatter.formatReport(report)).contains("infinite", "Verdict: FAILED");
+    }
+
+    @Test
+    void leavesOutOnlyTenSecondsAfterFailure() {
+        var fault = new FaultEvent("kill", FaultEvent.Kind.FAILURE, 10.5, 14);
+        recordLatencies(deliveries, 10, 2000, 1000);
+        Report report = buildReport(fault);
+        assertThat(report.verdict()).isEqualTo(Verdict.PASSED);
+        assertThat(report.faults().get(0).longestPauseMillis()).isBetween(2000.0, 2020.0);
+
+        recordLatencies(deliveries, 21, 300, 1000);
+        assertThat(buildReport(fault).violations().getFailures()).containsOnlyKeys(Check.LATENCY);
+    }
+
+    @Test
+    void failsWhenFailureDelaysOneEditByMoreThanTenSeconds() {
+        recordLatencies(deliveries, 10, 10_500, 1);
+
+        assertThat(buildReport(new FaultEvent("pause", FaultEvent.Kind.FAILURE, 10, 18))
+                        .violations()
+                        .getFailures())
+                .containsOnlyKeys(Check.FAILOVER_TIME);
+        assertThat(buildReport(new FaultEvent("kill all", FaultEvent.Kind.OUTAGE, 10, 18))
+                        .verdict())
+                .isEqualTo(Verdict.PASSED);
+    }
+
+    @Test
+    void failsPlannedRestartThatTheWholeRunWouldHide() {
+        recordLatencies(deliveries, 12, 500, 150);
+        assertThat(buildReport().verdict()).isEqualTo(Verdict.PASSED);
+        assertThat(buildReport().classes().get(0).worstInterval().p99Millis()).isGreaterThanOrEqualTo(500);
+
+        assertThat(buildReport(new FaultEvent("restart", FaultEvent.Kind.PLANNED, 10, 15))
+                        .verdict())
+                .isEqualTo(Verdict.FAILED);
+    }
+
+    @Test
+    void failsLateConvergence() {
+        lastApplyMillis += 2100;
+
+        assertThat(buildReport().violations().getFailures()).containsOnlyKeys(Check.CONVERGENCE_TIME);
+    }
+
+    @Test
+    void reportsLaggingGeneratorAsInvalid() {
+        recordLatencies(measurements.getTimeline(Measurements.GENERATOR_LAG), 20, 50, 10);
+
+        assertThat(buildReport().verdict()).isEqualTo(Verdict.INVALID);
+    }
+
+    @Test
+    void addsGeneratorsAndRequiresEachOnce() {
+        var sharedPlan = new RunPlan(plan.workload(), 1, "run", 2);
+        assertThat(new ResultMerger(createResult(sharedPlan, 1))
+                        .buildReport(null, true)
+                        .verdict())
+                .isEqualTo(Verdict.INVALID);
+
+        var merger = new ResultMerger(createResult(sharedPlan, 1));
+        merger.addResult(createResult(sharedPlan, 0));
+        assertThatThrownBy(() -> merger.addResult(createResult(sharedPlan, 0)))
+                .hasMessageContaining("generatorIndex=0");
+        assertThatThrownBy(() -> merger.addResult(createResult(plan, 0))).hasMessageContaining("differs");
+        assertThat(merger.buildReport(null, false)
+                        .classes()
+                        .get(0)
+                        .steadyState()
+                        .count())
+                .isEqualTo(60_000);
+    }
+
+    @Test
+    void writesLongRunToSmallFileWithoutUnderstatingLatency(@TempDir Path directory) throws IOException {
+        var random = new SplittableRandom(1);
+        for (String name : List.of("hot", "medium", "small", "hot save", "medium save", "small save")) {
+            for (int index = 0; index < 180 * 1000; index++) {
+                measurements.getTimeline(name).recordLatency(index / 1000, (long)
+                        (10 * MILLI * Math.exp(random.nextGaussian() / 2)));
+            }
+        }
+        deliveries.recordMissing(3, 2);
+        Path file = directory.resolve("result.json.gz");
+
+        var largePlan = new RunPlan(plan.workload(), 1, "run", 900);
+
+        createResult(largePlan, 0).writeFile(file);
+        GeneratorResult result = GeneratorResult.readFile(file);
+
+        LatencySummary expected = deliveries.summarize(0, 180);
+        LatencySummary actual = result.measurements().getTimeline("hot").summarize(0, 180);
+        assertThat(Files.size(file)).isLessThan(50_000);
+        assertThat(result.plan()).isEqualTo(largePlan);
+        assertThat(actual.count()).isEqualTo(expected.count());
+        assertThat(actual.missingCount()).isEqualTo(2);
+        assertThat(actual.p99Millis()).isBetween(expected.p99Millis(), expected.p99Millis() * 1.13);
+    }
+
+    private static void recordLatencies(LatencyTimeline timeline, int second, long latencyMillis, int count) {
+        for (int index = 0; index < count; index++) {
+            timeline.recordLatency(second, latencyMillis * MILLI);
+        }
+    }
+
+    private GeneratorResult createResult(RunPlan resultPlan, int generatorIndex) {
+        return new GeneratorResult(
+                resultPlan, generatorIndex, 0, measurements, new Violations(), List.of(), lastApplyMillis, 0.1, 1, 0);
+    }
+
+    private Report buildReport(FaultEvent... faults) {
+        var merger = new ResultMerger(createResult(plan, 0));
+        Arrays.stream(faults).forEach(merger::addFault);
+        return merger.buildReport(null, false);
+    }
+}
