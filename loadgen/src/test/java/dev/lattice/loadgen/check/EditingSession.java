@@ -42,7 +42,7 @@ final class EditingSession implements DocumentReader {
         for (int editIndex = 0; editIndex < editCount; editIndex++) {
             TypingModel author = models.get(random.nextInt(TYPIST_COUNT));
             TypingRecord typist = typists.get(models.indexOf(author));
-            long clientSeq = typist.countEdits() + 1;
+            long clientSeq = typist.countEdits() + 1L;
             Delta edit = author.createEdit(clientSeq, 0);
             while (random.nextInt(3) == 0) {
                 edit = edit.compose(author.createEdit(clientSeq, 0));
