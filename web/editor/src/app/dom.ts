@@ -1,0 +1,36 @@
+import { createElement as createIconElement, type IconNode } from "lucide";
+
+/** Creates an element. String children become text nodes, so users' text is never parsed as HTML. */
+export function createElement<Tag extends keyof HTMLElementTagNameMap>(
+  tag: Tag,
+  properties: Partial<HTMLElementTagNameMap[Tag]> = {},
+  ...children: (Node | string)[]
+): HTMLElementTagNameMap[Tag] {
+  const element = Object.assign(document.createElement(tag), properties);
+  element.append(...children);
+  return element;
+}
+
+export function createIcon(icon: IconNode): SVGElement {
+  return createIconElement(icon, { "aria-hidden": "true", class: "icon" });
+}
+
+export function createButton(label: string, onclick: () => void, icon?: IconNode): HTMLButtonElement {
+  const children = icon ? [createIcon(icon), label] : [label];
+  return createElement("button", { type: "button", className: "button", onclick }, ...children);
+}
+
+/** Returns a function that schedules one call of `callback` after `delayMillis`, unless one is scheduled. */
+export function throttleCalls(callback: () => void, delayMillis: number): () => void {
+  let timerId: number | undefined;
+  return () => {
+    timerId ??= window.setTimeout(() => {
+      timerId = undefined;
+      callback();
+    }, delayMillis);
+  };
+}
+
+export function getErrorMessage(error: unknown): string {
+  return error instanceof Error ? error.message : String(error);
+}

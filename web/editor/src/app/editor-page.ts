@@ -1,0 +1,57 @@
+import type { Client, LatticeDocument } from "@lattice-docs/client";
+import { EditorBinding } from "../binding/editor-binding.js";
+import { createClipboardPlugin } from "../clipboard/clipboard-plugin.js";
+import { createClauseNumberPlugin } from "../editing/clause-number-plugin.js";
+import { createKeymapPlugins } from "../editing/keymap.js";
+import { createRemoteCursorPlugin } from "../presence/remote-cursors.js";
+import type { EditorContext } from "./context.js";
+import { createElement } from "./dom.js";
+import { reportOverlap, reportRefusedEdit, reportUnsavedEdits } from "./edit-notices.js";
+import logoUrl from "./logo.svg";
+import { createNewDocumentButton } from "./new-document.js";
+import { NoticeList } from "./notices.js";
+import { createOutline } from "./outline.js";
+import { createParticipantList } from "./participant-list.js";
+import { createSaveStatus } from "./save-status.js";
+import { createToolbar } from "./toolbar.js";
+
+/** Replaces the body with the editor for `liveDocument`. */
+export function mountEditorPage(client: Client, liveDocument: LatticeDocument): void {
+  const notices = new NoticeList();
+  const page = createElement("div", { className: "page" });
+  const binding = new EditorBinding(page, liveDocument, {
+    label: `Text of ${liveDocument.id}`,
+    plugins: [
+      ...createKeymapPlugins(),
+      createClipboardPlugin(),
+      createClauseNumberPlugin(),
+      createRemoteCursorPlugin(liveDocument),
+    ],
+    onRefusedEdit: (error) => reportRefusedEdit(notices, error),
+    onOverlap: () => reportOverlap(notices),
+  });
+  const context: EditorContext = { client, liveDocument, binding, notices };
+  // A side panel is a further child of the workspace.
+  const workspace = createElement(
+    "div",
+    { className: "workspace" },
+    createElement("main", { className: "page-scroller" }, page),
+    createOutline(context),
+  );
+  document.body.replaceChildren(createHeader(context), createToolbar(context), notices.element, workspace);
+  reportUnsavedEdits(context);
+  binding.view.focus();
+}
+
+function createHeader(context: EditorContext): HTMLElement {
+  const actions = createElement("div", { className: "header-actions" }, createParticipantList(context));
+  if (context.liveDocument.role !== "viewer") actions.append(createNewDocumentButton(context.client));
+  return createElement(
+    "header",
+    { className: "header" },
+    createElement("img", { src: logoUrl, alt: "Lattice", width: 30, height: 30 }),
+    createElement("span", { className: "document-name" }, context.liveDocument.id),
+    createSaveStatus(context),
+    actions,
+  );
+}

@@ -1,0 +1,53 @@
+import type { Participant } from "@lattice-docs/client";
+import { convertIndexToPosition } from "../binding/conversion.js";
+import { getParticipantColor, getParticipantName } from "../presence/participant-color.js";
+import type { EditorContext } from "./context.js";
+import { createElement, throttleCalls } from "./dom.js";
+
+const MAX_AVATARS = 4;
+const UPDATE_DELAY_MILLIS = 250;
+
+function createAvatar(participant: Participant): HTMLElement {
+  const initials = getParticipantName(participant)
+    .split(/[\s._-]+/, 2)
+    .map(([initial = ""]) => initial.toUpperCase());
+  const avatar = createElement("span", { className: "avatar", ariaHidden: "true" }, ...initials);
+  avatar.style.backgroundColor = getParticipantColor(participant);
+  return avatar;
+}
+
+/** Shows who is here, and opens a list from which the user can scroll to each participant. */
+export function createParticipantList({ liveDocument, binding }: EditorContext): HTMLElement {
+  const list = createElement("div", { className: "participant-list", popover: "auto" });
+  const button = createElement("button", { type: "button", className: "participants", popoverTargetElement: list });
+
+  const scrollToParticipant = (clientId: string) => {
+    list.hidePopover();
+    const selection = liveDocument.getParticipants().find((candidate) => candidate.clientId === clientId)?.selection;
+    if (!selection) return;
+    const { view } = binding;
+    const lineIndex = view.state.doc.resolve(convertIndexToPosition(view.state.doc, selection.head)).index(0);
+    view.dom.children[lineIndex]?.scrollIntoView({ block: "center" });
+  };
+  const createListItem = (participant: Participant) =>
+    createElement(
+      "button",
+      { type: "button", onclick: () => scrollToParticipant(participant.clientId) },
+      createAvatar(participant),
+      getParticipantName(participant),
+    );
+  list.addEventListener("beforetoggle", ({ newState }) => {
+    if (newState !== "open") return;
+    const self = createElement("p", {}, `You are ${liveDocument.user} (${liveDocument.role})`);
+    list.replaceChildren(self, ...liveDocument.getParticipants().map(createListItem));
+  });
+
+  const updateButton = () => {
+    const participants = liveDocument.getParticipants();
+    const label = participants.length === 0 ? "Only you" : `${participants.length + 1} here`;
+    button.replaceChildren(...participants.slice(0, MAX_AVATARS).map(createAvatar), createElement("span", {}, label));
+  };
+  liveDocument.on("presence", throttleCalls(updateButton, UPDATE_DELAY_MILLIS));
+  updateButton();
+  return createElement("div", {}, button, list);
+}

@@ -1,0 +1,40 @@
+import { CircleAlert, CircleCheck, CloudOff, Eye, RefreshCw } from "lucide";
+import type { EditorContext } from "./context.js";
+import { createElement, createIcon } from "./dom.js";
+
+const STATUS_DISPLAYS = {
+  saved: { icon: CircleCheck, label: "Saved" },
+  saving: { icon: RefreshCw, label: "Saving…" },
+  offline: { icon: CloudOff, label: "Offline" },
+  unsaved: { icon: CloudOff, label: "Offline, changes not yet saved" },
+  error: { icon: CircleAlert, label: "Stopped" },
+  readOnly: { icon: Eye, label: "Read-only" },
+};
+
+type DisplayedStatus = keyof typeof STATUS_DISPLAYS;
+
+export function createSaveStatus({ liveDocument, binding }: EditorContext): HTMLElement {
+  const element = createElement("span", { className: "save-status", role: "status" });
+  const getDisplayedStatus = (): DisplayedStatus => {
+    const { status, role } = liveDocument;
+    if (status === "offline" && liveDocument.getPendingEdits().length > 0) return "unsaved";
+    return status === "saved" && role === "viewer" ? "readOnly" : status;
+  };
+  const updateStatus = () => {
+    const status = getDisplayedStatus();
+    const previousStatus = element.dataset.status;
+    if (status === previousStatus) return;
+    // A screen reader would otherwise announce "Saving… Saved" after each keystroke.
+    const isRoutine = [status, previousStatus].every((value) => value === "saved" || value === "saving");
+    element.ariaLive = isRoutine ? "off" : "polite";
+    element.dataset.status = status;
+    element.replaceChildren(createIcon(STATUS_DISPLAYS[status].icon), STATUS_DISPLAYS[status].label);
+  };
+  liveDocument.on("status", updateStatus);
+  binding.onUpdate(updateStatus);
+  window.addEventListener("beforeunload", (event) => {
+    if (liveDocument.getPendingEdits().length > 0) event.preventDefault();
+  });
+  updateStatus();
+  return element;
+}

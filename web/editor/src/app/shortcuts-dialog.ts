@@ -1,0 +1,38 @@
+import { ACTIONS } from "../editing/actions.js";
+import { showDialog } from "./dialog.js";
+import { createElement } from "./dom.js";
+
+export const LINK_SHORTCUT = "Mod-k";
+export const HELP_SHORTCUT = "Mod-/";
+
+const SHORTCUTS = [
+  { label: "Undo", shortcut: "Mod-z" },
+  { label: "Redo", shortcut: "Mod-Shift-z" },
+  { label: "Link", shortcut: LINK_SHORTCUT },
+  ...Object.values(ACTIONS),
+  { label: "Next clause level", shortcut: "Tab" },
+  { label: "Previous clause level", shortcut: "Shift-Tab" },
+  { label: "Between text and toolbar", shortcut: "Escape" },
+  { label: "This list", shortcut: HELP_SHORTCUT },
+];
+
+/** Converts the notation of prosemirror-keymap, such as "Mod-Shift-z", to "Ctrl+Shift+Z". */
+export function formatShortcut(shortcut: string): string {
+  const modifier = /Mac|iPad|iPhone/.test(navigator.userAgent) ? "⌘" : "Ctrl";
+  return shortcut
+    .split("-")
+    .map((key) => (key === "Mod" ? modifier : key.charAt(0).toUpperCase() + key.slice(1)))
+    .join("+");
+}
+
+export function showShortcutsDialog(onClose: () => void): void {
+  const rows = SHORTCUTS.flatMap(({ label, shortcut }) => [
+    createElement("dt", {}, label),
+    createElement("dd", {}, createElement("kbd", {}, formatShortcut(shortcut))),
+  ]);
+  showDialog({
+    title: "Keyboard shortcuts",
+    content: [createElement("dl", { className: "shortcuts" }, ...rows)],
+    onClose,
+  });
+}

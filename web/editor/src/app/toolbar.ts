@@ -1,0 +1,185 @@
+import * as icons from "lucide";
+import { keydownHandler } from "prosemirror-keymap";
+import type { EditorView } from "prosemirror-view";
+import { BLOCK_TYPES, type BlockType } from "../binding/schema.js";
+import { type Action, ACTIONS } from "../editing/actions.js";
+import { getSelectedFormat, setBlock } from "../editing/commands.js";
+import type { EditorContext } from "./context.js";
+import { createElement, createIcon } from "./dom.js";
+import { showLinkDialog } from "./link-dialog.js";
+import { formatShortcut, HELP_SHORTCUT, LINK_SHORTCUT, showShortcutsDialog } from "./shortcuts-dialog.js";
+
+const BLOCK_LABELS: Record<BlockType, string> = {
+  h1: "Heading 1",
+  h2: "Heading 2",
+  h3: "Heading 3",
+  h4: "Heading 4",
+  h5: "Heading 5",
+  h6: "Heading 6",
+  quote: "Quotation",
+  ordered: "Numbered clause",
+  bullet: "Bulleted list",
+};
+
+interface Control {
+  readonly element: HTMLElement;
+  /** Runs after each update of the view, so it writes to the DOM only what has changed. */
+  readonly update: () => void;
+}
+
+interface ButtonOptions extends Omit<Action, "command"> {
+  readonly run: () => void;
+  readonly isEnabled?: () => boolean;
+}
+
+function createButtonControl(view: EditorView, icon: icons.IconNode, options: ButtonOptions): Control {
+  const { label, shortcut, run, isActive, isEnabled = () => view.editable } = options;
+  const title = `${label} (${formatShortcut(shortcut)})`;
+  const element = createElement("button", { type: "button", ariaLabel: label, title }, createIcon(icon));
+  // A click leaves the focus and the selection in the text.
+  element.addEventListener("mousedown", (event) => event.preventDefault());
+  element.addEventListener("click", () => {
+    if (isEnabled()) run();
+  });
+  const update = () => {
+    // Unlike `disabled`, this keeps the button reachable with the arrow keys.
+    const disabled = String(!isEnabled());
+    const pressed = isActive ? String(isActive(view.state)) : null;
+    if (element.ariaDisabled !== disabled) element.ariaDisabled = disabled;
+    if (element.ariaPressed !== pressed) element.ariaPressed = pressed;
+  };
+  return { element, update };
+}
+
+function createBlockControl(view: EditorView): Control {
+  const options = BLOCK_TYPES.map((block) => new Option(BLOCK_LABELS[block], block));
+  const element = createElement("select", { ariaLabel: "Paragraph style" }, new Option("Body text", ""), ...options);
+  let isPointerInput = false;
+  element.addEventListener("pointerdown", () => (isPointerInput = true));
+  element.addEventListener("keydown", () => (isPointerInput = false));
+  element.addEventListener("change", () => {
+    setBlock(BLOCK_TYPES.find((block) => block === element.value) ?? null)(view.state, view.dispatch);
+    // Each arrow key changes the value, so a keyboard user keeps the focus here.
+    if (isPointerInput) view.focus();
+  });
+  let displayedBlock: BlockType | null | undefined;
+  const update = () => {
+    const { block } = getSelectedFormat(view.state);
+    if (block !== displayedBlock) element.value = block ?? "";
+    displayedBlock = block;
+    if (element.disabled === view.editable) element.disabled = !view.editable;
+  };
+  return { element, update };
+}
+
+function createControlGroups({ binding, liveDocument }: EditorContext): Control[][] {
+  const { view } = binding;
+  const createActionControl = (icon: icons.IconNode, action: Action) =>
+    createButtonControl(view, icon, { ...action, run: () => action.command(view.state, view.dispatch) });
+  return [
+    [
+      createButtonControl(view, icons.Undo2, {
+        label: "Undo",
+        shortcut: "Mod-z",
+        run: () => binding.undo(),
+        isEnabled: () => view.editable && liveDocument.canUndo(),
+      }),
+      createButtonControl(view, icons.Redo2, {
+        label: "Redo",
+        shortcut: "Mod-Shift-z",
+        run: () => binding.redo(),
+        isEnabled: () => view.editable && liveDocument.canRedo(),
+      }),
+    ],
+    [createBlockControl(view)],
+    [
+      createActionControl(icons.Bold, ACTIONS.bold),
+      createActionControl(icons.Italic, ACTIONS.italic),
+      createActionControl(icons.Underline, ACTIONS.underline),
+      createActionControl(icons.Strikethrough, ACTIONS.strike),
+      createActionControl(icons.Subscript, ACTIONS.subscript),
+      createActionControl(icons.Superscript, ACTIONS.superscript),
+      createButtonControl(view, icons.Link, {
+        label: "Link",
+        shortcut: LINK_SHORTCUT,
+        run: () => showLinkDialog(view),
+      }),
+      createActionControl(icons.RemoveFormatting, ACTIONS.clearFormats),
+    ],
+    [
+      createActionControl(icons.ListOrdered, ACTIONS.clause),
+      createActionControl(icons.List, ACTIONS.bullet),
+      createActionControl(icons.ListIndentDecrease, ACTIONS.outdent),
+      createActionControl(icons.ListIndentIncrease, ACTIONS.indent),
+    ],
+    [
+      createActionControl(icons.TextAlignStart, ACTIONS.alignLeft),
+      createActionControl(icons.TextAlignCenter, ACTIONS.alignCenter),
+      createActionControl(icons.TextAlignEnd, ACTIONS.alignRight),
+      createActionControl(icons.TextAlignJustify, ACTIONS.justify),
+    ],
+    [
+      createButtonControl(view, icons.Keyboard, {
+        label: "Keyboard shortcuts",
+        shortcut: HELP_SHORTCUT,
+        run: () => showShortcutsDialog(() => view.focus()),
+        isEnabled: () => true,
+      }),
+    ],
+  ];
+}
+
+/** Makes `elements` one Tab stop, within which the arrow keys move, and Escape switches with the text. */
+function bindKeyboard(toolbar: HTMLElement, elements: readonly HTMLElement[], view: EditorView): void {
+  let currentElement = elements[0]!;
+  const setCurrentElement = (element: HTMLElement) => {
+    currentElement = element;
+    for (const candidate of elements) candidate.tabIndex = candidate === element ? 0 : -1;
+  };
+  setCurrentElement(currentElement);
+  toolbar.addEventListener("focusin", ({ target }) => setCurrentElement(target as HTMLElement));
+  toolbar.addEventListener("keydown", (event) => {
+    const focusable = elements.filter((element) => !element.matches(":disabled"));
+    const index = focusable.indexOf(currentElement);
+    const targets: Record<string, { focus(): void } | undefined> = {
+      ArrowRight: focusable[(index + 1) % focusable.length],
+      ArrowLeft: focusable.at(index - 1),
+      Home: focusable[0],
+      End: focusable.at(-1),
+      Escape: view,
+    };
+    if (!targets[event.key]) return;
+    event.preventDefault();
+    targets[event.key]?.focus();
+  });
+  const handleTextKey = keydownHandler({
+    Escape: () => (currentElement.focus(), true),
+    [LINK_SHORTCUT]: () => view.editable && (showLinkDialog(view), true),
+    [HELP_SHORTCUT]: () => (showShortcutsDialog(() => view.focus()), true),
+    // Every edit is saved as it is made, so the browser's dialog would only mislead.
+    "Mod-s": () => true,
+  });
+  // ProseMirror passes no keys to its plugins while it is read-only.
+  view.dom.addEventListener("keydown", (event) => {
+    if (!event.isComposing && handleTextKey(view, event)) event.preventDefault();
+  });
+}
+
+export function createToolbar(context: EditorContext): HTMLElement {
+  const groups = createControlGroups(context);
+  const controls = groups.flat();
+  const toolbar = createElement(
+    "div",
+    { className: "toolbar", role: "toolbar", ariaLabel: "Formatting" },
+    ...groups.map((group) => createElement("div", {}, ...group.map(({ element }) => element))),
+  );
+  const updateControls = () => controls.forEach(({ update }) => update());
+  context.binding.onUpdate(updateControls);
+  updateControls();
+  bindKeyboard(
+    toolbar,
+    controls.map(({ element }) => element),
+    context.binding.view,
+  );
+  return toolbar;
+}

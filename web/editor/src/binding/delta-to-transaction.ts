@@ -1,0 +1,79 @@
+import { type Attributes, type Delta, isLineAttribute, type Op } from "@lattice-docs/client";
+import { Fragment, Slice } from "prosemirror-model";
+import { ReplaceStep, type Transform } from "prosemirror-transform";
+import { convertIndexToPosition, createMark, getDeltaLength, parseLines } from "./conversion.js";
+import { getLineFormat, schema } from "./schema.js";
+
+/** Adds the steps that apply `delta` to `transform.doc`. */
+export function applyDelta(transform: Transform, delta: Delta): void {
+  let index = 0;
+  // Adjacent inserts become one step, since the cost of a step grows with the line count.
+  let inserts: Op[] = [];
+  const flushInserts = () => {
+    if (inserts.length > 0) index += applyInserts(transform, index, inserts);
+    inserts = [];
+  };
+  for (const operation of delta.ops) {
+    if (operation.insert !== undefined) {
+      inserts.push(operation);
+      continue;
+    }
+    flushInserts();
+    if (operation.delete !== undefined) {
+      applyDelete(transform, index, operation.delete);
+    } else {
+      const length = operation.retain as number;
+      if (operation.attributes) applyFormat(transform, index, length, operation.attributes);
+      index += length;
+    }
+  }
+  flushInserts();
+}
+
+/** Returns the inserted length. */
+function applyInserts(transform: Transform, index: number, inserts: Op[]): number {
+  const position = convertIndexToPosition(transform.doc, index);
+  const resolved = transform.doc.resolve(position);
+  // The existing newline ends the last of the resulting lines, which therefore keeps its format.
+  const lines = parseLines(inserts, getLineFormat(resolved.parent));
+  const slice = new Slice(Fragment.from(lines), 1, 1);
+  transform.step(new ReplaceStep(position, position, slice));
+  setLineAttributes(transform, resolved.before(), lines[0]!.attrs);
+  return slice.size - (lines.length - 1);
+}
+
+function applyDelete(transform: Transform, index: number, length: number): void {
+  const from = transform.doc.resolve(convertIndexToPosition(transform.doc, index));
+  const to = transform.doc.resolve(convertIndexToPosition(transform.doc, index + length));
+  transform.step(new ReplaceStep(from.pos, to.pos, Slice.empty));
+  setLineAttributes(transform, from.before(), to.parent.attrs);
+}
+
+function applyFormat(transform: Transform, index: number, length: number, attributes: Attributes): void {
+  const { doc } = transform;
+  const from = convertIndexToPosition(doc, index);
+  const to = convertIndexToPosition(doc, index + length);
+  const includesFinalNewline = index + length === getDeltaLength(doc);
+  // A removal may span text and newlines, and concerns only the characters in its key's scope.
+  for (const [key, value] of Object.entries(attributes)) {
+    if (isLineAttribute(key)) {
+      doc.nodesBetween(from, to, (line, position) => {
+        const includesNewline = position + line.nodeSize <= to || includesFinalNewline;
+        if (includesNewline) setLineAttributes(transform, position, { [key]: value });
+        return false;
+      });
+    } else if (value === null) {
+      transform.removeMark(from, to, schema.marks[key]);
+    } else {
+      transform.addMark(from, to, createMark(key, value));
+    }
+  }
+}
+
+/** Sets those of `attributes` that differ, on the line that starts at `linePosition`. */
+export function setLineAttributes(transform: Transform, linePosition: number, attributes: Attributes): void {
+  const { attrs } = transform.doc.nodeAt(linePosition)!;
+  for (const [key, value] of Object.entries(attributes)) {
+    if (attrs[key] !== value) transform.setNodeAttribute(linePosition, key, value);
+  }
+}

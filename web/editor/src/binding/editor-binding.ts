@@ -1,0 +1,251 @@
+import { type Change, type Delta, type LatticeDocument, LatticeError } from "@lattice-docs/client";
+import { keymap } from "prosemirror-keymap";
+import { AllSelection, EditorState, Plugin, TextSelection, type Transaction } from "prosemirror-state";
+import { ReplaceStep } from "prosemirror-transform";
+import { EditorView } from "prosemirror-view";
+import { composeDeltas, convertDeltaToNode, convertIndexToPosition, convertPositionToIndex } from "./conversion.js";
+import { applyDelta } from "./delta-to-transaction.js";
+import { OverlapDetector } from "./overlap-detector.js";
+import { RenderBuffer } from "./render-buffer.js";
+import { convertTransformToDelta } from "./transaction-to-delta.js";
+
+/** A hidden tab gets no animation frames, so a buffer of this many edits is rendered without one. */
+const MAX_BUFFERED_EDITS = 500;
+
+export interface BindingOptions {
+  /** Further plugins. None may filter or amend remote edits, or keep an undo history of its own. */
+  plugins?: readonly Plugin[];
+  /** The accessible name of the editable element. Default: "Document". */
+  label?: string;
+  /** Called when the SDK refuses an edit, such as an oversized paste. The edit is not applied. */
+  onRefusedEdit: (error: LatticeError) => void;
+  /** Called when another user inserts text in a passage that this user has just replaced. */
+  onOverlap?: () => void;
+}
+
+/**
+ * A ProseMirror view of a `LatticeDocument`.
+ *
+ * Invariant: the view's content, followed by the render buffer, equals the SDK's copy. Remote edits
+ * wait in the buffer and become one transaction per animation frame. A local edit is submitted
+ * before it reaches the view's state, so the screen never shows an edit that the SDK refused.
+ */
+export class EditorBinding {
+  readonly view: EditorView;
+  readonly #liveDocument: LatticeDocument;
+  readonly #options: BindingOptions;
+  readonly #buffer = new RenderBuffer();
+  readonly #overlapDetector = new OverlapDetector();
+  readonly #updateListeners = new Set<() => void>();
+  readonly #unsubscribers: (() => void)[];
+  #frameRequestId: number | null = null;
+
+  constructor(container: HTMLElement, liveDocument: LatticeDocument, options: BindingOptions) {
+    this.#liveDocument = liveDocument;
+    this.#options = options;
+    this.view = new EditorView(container, {
+      state: EditorState.create({
+        doc: convertDeltaToNode(liveDocument.getContents()),
+        plugins: [...this.#createUndoPlugins(), ...(options.plugins ?? [])],
+      }),
+      editable: () => this.#isEditable(),
+      attributes: () => ({
+        class: "lattice-document",
+        role: "textbox",
+        tabindex: "0",
+        "aria-multiline": "true",
+        "aria-label": options.label ?? "Document",
+        "aria-readonly": String(!this.#isEditable()),
+      }),
+      dispatchTransaction: (transaction) => this.#handleLocalTransaction(transaction),
+    });
+    const refreshEditable = () => this.#updateState(this.view.state);
+    this.#unsubscribers = [
+      liveDocument.on("change", (change) => this.#handleChange(change)),
+      liveDocument.on("role", refreshEditable),
+      liveDocument.on("error", refreshEditable),
+    ];
+    this.#publishSelection();
+  }
+
+  /** Calls `listener` after each update of the view. Returns a function that removes it. */
+  onUpdate(listener: () => void): () => void {
+    this.#updateListeners.add(listener);
+    return () => this.#updateListeners.delete(listener);
+  }
+
+  undo(): void {
+    this.#applyUndoStep(() => this.#liveDocument.undo());
+  }
+
+  redo(): void {
+    this.#applyUndoStep(() => this.#liveDocument.redo());
+  }
+
+  /** Removes the view. The `LatticeDocument` stays open. */
+  destroy(): void {
+    for (const unsubscribe of this.#unsubscribers) unsubscribe();
+    if (this.#frameRequestId !== null) cancelAnimationFrame(this.#frameRequestId);
+    this.view.destroy();
+  }
+
+  #isEditable(): boolean {
+    return this.#liveDocument.role !== "viewer" && this.#liveDocument.status !== "error";
+  }
+
+  #createUndoPlugins(): Plugin[] {
+    const undo = () => (this.undo(), true);
+    const redo = () => (this.redo(), true);
+    // The browser's own menus would otherwise undo changes of the DOM, remote ones included.
+    const beforeinput = (_view: EditorView, event: InputEvent) => {
+      if (!event.inputType.startsWith("history")) return false;
+      event.preventDefault();
+      return event.inputType === "historyUndo" ? undo() : redo();
+    };
+    return [
+      keymap({ "Mod-z": undo, "Mod-Shift-z": redo, "Mod-y": redo }),
+      new Plugin({ props: { handleDOMEvents: { beforeinput } } }),
+    ];
+  }
+
+  #handleLocalTransaction(rootTransaction: Transaction): void {
+    const { state, transactions } = this.view.state.applyTransaction(rootTransaction);
+    const edit = composeDeltas(transactions.map(convertTransformToDelta));
+    const hasEdit = edit.ops.length > 0;
+    if (hasEdit && !this.#runEditOperation(() => this.#submitEdit(edit, rootTransaction))) return;
+    const hasMovedSelection = !state.selection.eq(this.view.state.selection);
+    this.#updateState(state);
+    // Other clients derive a typist's cursor from its edits.
+    if (hasEdit ? !isTyping(rootTransaction) : hasMovedSelection) this.#publishSelection();
+  }
+
+  #submitEdit(screenEdit: Delta, transaction: Transaction): void {
+    this.#buffer.rebase(screenEdit, (rebasedEdit) => {
+      if (rebasedEdit.ops.length === 0) return;
+      const edit = this.#liveDocument.prepareEdit(rebasedEdit);
+      // The document's "rejected" and "error" events report an edit that is not saved.
+      this.#liveDocument.submit(edit, { undo: isTyping(transaction) ? "merge" : "step" }).catch(() => {});
+    });
+    // An input method replaces its own text with each key.
+    if (this.view.composing) this.#overlapDetector.reset();
+    else this.#overlapDetector.recordLocalEdit(screenEdit);
+  }
+
+  /** Returns false if the SDK refused `operation`. */
+  #runEditOperation(operation: () => void): boolean {
+    try {
+      operation();
+      return true;
+    } catch (error) {
+      if (!(error instanceof LatticeError)) throw error;
+      this.#options.onRefusedEdit(error);
+      return false;
+    }
+  }
+
+  #applyUndoStep(takeStep: () => Delta | null): void {
+    if (!this.#isEditable() || this.view.composing) return;
+    this.#render();
+    this.#runEditOperation(() => {
+      const edit = takeStep();
+      if (edit === null) return;
+      this.#overlapDetector.reset();
+      const transaction = this.view.state.tr;
+      applyDelta(transaction, edit);
+      const changeEnd = edit.transformPosition(getBaseLength(edit));
+      transaction.setSelection(
+        TextSelection.create(transaction.doc, convertIndexToPosition(transaction.doc, changeEnd)),
+      );
+      this.#applyWithoutSubmitting(transaction.scrollIntoView());
+      this.#publishSelection();
+    });
+  }
+
+  #handleChange(change: Change): void {
+    this.#buffer.append(change.delta);
+    if (change.source !== "remote") this.#overlapDetector.reset();
+    if (this.#buffer.editCount >= MAX_BUFFERED_EDITS) this.#render();
+    this.#scheduleRender();
+  }
+
+  #scheduleRender(): void {
+    this.#frameRequestId ??= requestAnimationFrame(() => {
+      this.#frameRequestId = null;
+      this.#render();
+      if (this.#buffer.editCount > 0) this.#scheduleRender();
+    });
+  }
+
+  #render(): void {
+    if (this.#buffer.editCount === 0) return;
+    // The browser reports a caret movement in a later task, which a frame may precede. The update
+    // would then restore the old selection, so ProseMirror must read the current one first.
+    if (this.view.hasFocus()) this.view.dom.ownerDocument.dispatchEvent(new Event("selectionchange"));
+    const { state } = this.view;
+    const delta = this.view.composing ? this.#takeEditsOutsideComposition() : this.#buffer.takeAll();
+    if (delta.ops.length === 0) return;
+    this.#applyWithoutSubmitting(createRemoteTransaction(state, delta));
+    if (this.#overlapDetector.recordRemoteEdit(delta)) this.#options.onOverlap?.();
+  }
+
+  /** Redrawing the line that an input method is composing in can end or corrupt the composition. */
+  #takeEditsOutsideComposition(): Delta {
+    const { doc, selection } = this.view.state;
+    return this.#buffer.takeOutsideLine(
+      convertPositionToIndex(doc, selection.$from.start()),
+      convertPositionToIndex(doc, selection.$to.end()),
+    );
+  }
+
+  #applyWithoutSubmitting(transaction: Transaction): void {
+    const state = this.view.state.apply(transaction);
+    if (state.doc !== transaction.doc) {
+      throw new Error("A plugin filtered or amended a transaction that the LatticeDocument has already applied");
+    }
+    this.#updateState(state);
+  }
+
+  #updateState(state: EditorState): void {
+    this.view.updateState(state);
+    for (const listener of this.#updateListeners) listener();
+  }
+
+  #publishSelection(): void {
+    const { doc, selection } = this.view.state;
+    const lastIndex = this.#liveDocument.getLength() - 1;
+    const convert = (position: number) =>
+      Math.min(this.#buffer.transformIndex(convertPositionToIndex(doc, position)), lastIndex);
+    this.#liveDocument.setSelection(convert(selection.anchor), convert(selection.head));
+  }
+}
+
+/** Whether `transaction` types or deletes at the caret, rather than pastes or formats. */
+function isTyping(transaction: Transaction): boolean {
+  return transaction.getMeta("uiEvent") === undefined && transaction.steps.every((step) => step instanceof ReplaceStep);
+}
+
+/** Returns the index after the last character that `edit` retains or deletes. */
+function getBaseLength(edit: Delta): number {
+  return edit.ops.reduce((length, operation) => length + Number(operation.retain ?? operation.delete ?? 0), 0);
+}
+
+function createRemoteTransaction(state: EditorState, delta: Delta): Transaction {
+  const transaction = state.tr;
+  applyDelta(transaction, delta);
+  const { selection } = state;
+  if (!(selection instanceof AllSelection)) {
+    const mapPosition = (position: number) => {
+      // A caret stays before a remote insert, or two users' typing would interleave. The start of
+      // a selection moves after it, so that the selection does not grow to include it.
+      const staysBefore = position === selection.to;
+      const index = delta.transformPosition(convertPositionToIndex(state.doc, position), staysBefore);
+      return convertIndexToPosition(transaction.doc, index);
+    };
+    const to = mapPosition(selection.to);
+    const from = Math.min(mapPosition(selection.from), to);
+    const [anchor, head] = selection.anchor === selection.from ? [from, to] : [to, from];
+    transaction.setSelection(TextSelection.create(transaction.doc, anchor, head));
+  }
+  // Any step clears the stored marks, such as bold chosen for the next keystroke.
+  return transaction.setStoredMarks(state.storedMarks);
+}

@@ -1,0 +1,71 @@
+import { Delta } from "@lattice-docs/client";
+import { composeDeltas } from "./conversion.js";
+
+/** The edits that lead from the content on screen to the SDK's copy. */
+export class RenderBuffer {
+  #edits: Delta[] = [];
+
+  get editCount(): number {
+    return this.#edits.length;
+  }
+
+  append(edit: Delta): void {
+    this.#edits.push(edit);
+  }
+
+  /**
+   * Transforms `localEdit`, made on screen, and the buffer against each other, and passes the
+   * result to `submit`. The buffer stays as it was if `submit` throws.
+   */
+  rebase(localEdit: Delta, submit: (edit: Delta) => void): void {
+    const buffered = composeDeltas(this.#edits);
+    // At one index the local insert comes first, as the caret stays before remote inserts.
+    submit(buffered.transform(localEdit, false));
+    this.#replaceEdits(localEdit.transform(buffered, true));
+  }
+
+  /** Converts an index on screen to an index in the SDK's copy. */
+  transformIndex(index: number): number {
+    return this.#edits.reduce((result, edit) => edit.transformPosition(result, true), index);
+  }
+
+  takeAll(): Delta {
+    const buffered = composeDeltas(this.#edits);
+    this.#edits = [];
+    return buffered;
+  }
+
+  /**
+   * Removes and returns the changes outside one line on screen. The changes to its text, its
+   * newline and the newline before it stay in the buffer.
+   */
+  takeOutsideLine(startIndex: number, newlineIndex: number): Delta {
+    const outside = new Delta();
+    const inside = new Delta();
+    const iterator = new Delta.OpIterator(this.takeAll().ops);
+    let index = 0;
+    while (iterator.hasNext()) {
+      const isInsert = iterator.peekType() === "insert";
+      // An insert before the preceding newline belongs to the preceding line.
+      const firstIndex = isInsert ? startIndex : startIndex - 1;
+      const isInside = index >= firstIndex && index <= newlineIndex;
+      const boundary = isInside ? newlineIndex + 1 : firstIndex;
+      const operation = iterator.next(isInsert || index >= boundary ? Infinity : boundary - index);
+      const length = Delta.Op.length(operation);
+      if (isInside) {
+        inside.push(operation);
+        if (!isInsert) outside.retain(length);
+      } else {
+        outside.push(operation);
+        if (operation.delete === undefined) inside.retain(length);
+      }
+      if (!isInsert) index += length;
+    }
+    this.#replaceEdits(inside.chop());
+    return outside.chop();
+  }
+
+  #replaceEdits(edit: Delta): void {
+    this.#edits = edit.ops.length > 0 ? [edit] : [];
+  }
+}

@@ -1,0 +1,76 @@
+import { Delta } from "@lattice-docs/client";
+import type { Node } from "prosemirror-model";
+import { ReplaceStep, type Step, type Transform } from "prosemirror-transform";
+import {
+  composeDeltas,
+  convertIndexToPosition,
+  convertNodeToDelta,
+  convertPositionToIndex,
+  getDeltaLength,
+  getLineAttributes,
+} from "./conversion.js";
+
+/** `[from, oldEnd)` of the old document became `[from, newEnd)` of the new one. */
+interface ChangedRange {
+  from: number;
+  oldEnd: number;
+  newEnd: number;
+}
+
+/** Returns the edit that `transform` makes. The edit never deletes or follows the final newline. */
+export function convertTransformToDelta(transform: Transform): Delta {
+  const docs = [...transform.docs, transform.doc];
+  return composeDeltas(transform.steps.map((step, index) => convertStep(step, docs[index]!, docs[index + 1]!)));
+}
+
+function convertStep(step: Step, before: Node, after: Node): Delta {
+  const positions = findChangedPositions(step, before, after);
+  if (positions === null) return new Delta();
+  const { from, oldEnd, newEnd } = convertToIndexes(positions, before, after);
+  const removed = convertNodeToDelta(before, from, oldEnd);
+  const inserted = convertNodeToDelta(after, from, newEnd);
+  // Retaining unchanged text keeps other users' concurrent edits and cursors inside it.
+  const edit = getText(removed) === getText(inserted) ? removed.diff(inserted) : inserted.delete(oldEnd - from);
+  const delta = new Delta().retain(from).concat(edit);
+  return delta.compose(diffFollowingNewline(before, oldEnd, after, newEnd));
+}
+
+function findChangedPositions(step: Step, before: Node, after: Node): ChangedRange | null {
+  if (step instanceof ReplaceStep) {
+    // A diff cannot tell which of two equal characters was typed, but the step can.
+    return { from: step.from, oldEnd: step.to, newEnd: step.from + step.slice.size };
+  }
+  const from = before.content.findDiffStart(after.content);
+  const end = before.content.findDiffEnd(after.content);
+  if (from === null || end === null) return null;
+  const overlap = Math.max(0, from - Math.min(end.a, end.b));
+  return { from, oldEnd: end.a + overlap, newEnd: end.b + overlap };
+}
+
+function convertToIndexes(positions: ChangedRange, before: Node, after: Node): ChangedRange {
+  let oldEnd = convertPositionToIndex(before, positions.oldEnd);
+  const lengthChange = getDeltaLength(after) - getDeltaLength(before);
+  // A step may replace the last line as a whole, but an edit must retain the final newline.
+  oldEnd = Math.min(oldEnd, getDeltaLength(before) - 1);
+  const newEnd = oldEnd + lengthChange;
+  const from = Math.min(convertPositionToIndex(before, positions.from), oldEnd, newEnd);
+  return { from, oldEnd, newEnd };
+}
+
+/**
+ * ProseMirror keeps a line's format at its start and a Delta keeps it on the newline, so a split
+ * or a join may change the format of the first newline after the changed range.
+ */
+function diffFollowingNewline(before: Node, oldEnd: number, after: Node, newEnd: number): Delta {
+  const oldLine = before.resolve(convertIndexToPosition(before, oldEnd)).parent;
+  const { parent: newLine, parentOffset } = after.resolve(convertIndexToPosition(after, newEnd));
+  const formatChange = new Delta()
+    .insert("\n", getLineAttributes(oldLine))
+    .diff(new Delta().insert("\n", getLineAttributes(newLine)));
+  const newlineIndex = newEnd + newLine.content.size - parentOffset;
+  return new Delta().retain(newlineIndex).concat(formatChange).chop();
+}
+
+function getText(inserts: Delta): string {
+  return inserts.ops.map(({ insert }) => insert as string).join("");
+}

@@ -1,0 +1,6 @@
+export * from "./binding/index.js";
+export { createClipboardPlugin } from "./clipboard/clipboard-plugin.js";
+export { createClauseNumberPlugin } from "./editing/clause-number-plugin.js";
+export { computeClauseNumbers } from "./editing/clause-numbers.js";
+export { createKeymapPlugins } from "./editing/keymap.js";
+export { createRemoteCursorPlugin } from "./presence/remote-cursors.js";

@@ -1,0 +1,156 @@
+import type { LatticeDocument, Participant, Selection } from "@lattice-docs/client";
+import { Plugin, type PluginView } from "prosemirror-state";
+import type { EditorView } from "prosemirror-view";
+import { convertIndexToPosition, convertPositionToIndex } from "../binding/conversion.js";
+import { getParticipantColor, getParticipantName } from "./participant-color.js";
+
+const MAX_DRAWN_CURSORS = 40;
+/** A few cursors follow the text in every frame, and many are drawn 10 times a second. */
+const DRAW_INTERVAL_PER_PARTICIPANT_MILLIS = 4;
+const MAX_DRAW_INTERVAL_MILLIS = 100;
+
+interface IndexRange {
+  readonly from: number;
+  readonly to: number;
+}
+
+interface Shape {
+  readonly className: string;
+  readonly participant: Participant;
+  readonly bounds: Pick<DOMRect, "left" | "top" | "right" | "bottom">;
+}
+
+/**
+ * Draws the other participants' carets and selections in an overlay beside the editable element,
+ * whose parent must be positioned. Unlike decorations, an overlay never changes the editable DOM,
+ * so it cannot disturb the caret or an input method. Only the viewport is drawn.
+ */
+export function createRemoteCursorPlugin(liveDocument: LatticeDocument): Plugin {
+  return new Plugin({ view: (view) => new RemoteCursorOverlay(view, liveDocument) });
+}
+
+class RemoteCursorOverlay implements PluginView {
+  readonly #view: EditorView;
+  readonly #liveDocument: LatticeDocument;
+  readonly #overlay = document.createElement("div");
+  readonly #listeners = new AbortController();
+  readonly #unsubscribe: () => void;
+  #nextDrawMillis = 0;
+  #timerId: number | undefined;
+
+  constructor(view: EditorView, liveDocument: LatticeDocument) {
+    this.#view = view;
+    this.#liveDocument = liveDocument;
+    this.#overlay.className = "lattice-cursors";
+    this.#overlay.ariaHidden = "true";
+    view.dom.after(this.#overlay);
+    const scheduleDraw = () => this.#scheduleDraw();
+    const { signal } = this.#listeners;
+    window.addEventListener("scroll", scheduleDraw, { signal, capture: true, passive: true });
+    window.addEventListener("resize", scheduleDraw, { signal });
+    this.#unsubscribe = liveDocument.on("presence", scheduleDraw);
+    scheduleDraw();
+  }
+
+  update(): void {
+    if (performance.now() >= this.#nextDrawMillis) this.#draw();
+    else this.#scheduleDraw();
+  }
+
+  destroy(): void {
+    clearTimeout(this.#timerId);
+    this.#listeners.abort();
+    this.#unsubscribe();
+    this.#overlay.remove();
+  }
+
+  #scheduleDraw(): void {
+    this.#timerId ??= window.setTimeout(() => this.#draw(), this.#nextDrawMillis - performance.now());
+  }
+
+  #draw(): void {
+    clearTimeout(this.#timerId);
+    this.#timerId = undefined;
+    const participants = this.#liveDocument.getParticipants();
+    const intervalMillis = participants.length * DRAW_INTERVAL_PER_PARTICIPANT_MILLIS;
+    this.#nextDrawMillis = performance.now() + Math.min(intervalMillis, MAX_DRAW_INTERVAL_MILLIS);
+    if (participants.length === 0 && !this.#overlay.hasChildNodes()) return;
+
+    // All measurements precede all writes, so that the browser computes the layout once.
+    const visibleRange = this.#findVisibleRange();
+    const shapes = participants
+      .filter(({ selection }) => selection !== null && clipSelection(selection, visibleRange) !== null)
+      .slice(0, MAX_DRAWN_CURSORS)
+      .flatMap((participant) => this.#measureShapes(participant, participant.selection!, visibleRange));
+    const origin = this.#overlay.getBoundingClientRect();
+    this.#overlay.replaceChildren(...shapes.map((shape) => renderShape(shape, origin)));
+  }
+
+  /** Measures only line elements, since measuring text would lay out lines that `content-visibility` skips. */
+  #findVisibleRange(): IndexRange {
+    const { doc } = this.#view.state;
+    const lines = this.#view.dom.children;
+    const findLineAt = (viewportY: number) => {
+      let low = 0;
+      let high = lines.length - 1;
+      while (low < high) {
+        const middle = (low + high) >> 1;
+        if (lines[middle]!.getBoundingClientRect().bottom < viewportY) low = middle + 1;
+        else high = middle;
+      }
+      return doc.resolve(this.#view.posAtDOM(lines[low]!, 0));
+    };
+    return {
+      from: convertPositionToIndex(doc, findLineAt(0).start()),
+      to: convertPositionToIndex(doc, findLineAt(window.innerHeight).end()),
+    };
+  }
+
+  #measureShapes(participant: Participant, selection: Selection, visibleRange: IndexRange): Shape[] {
+    const { doc } = this.#view.state;
+    const { from, to } = clipSelection(selection, visibleRange)!;
+    const shapes: Shape[] = [];
+    if (from < to) {
+      const rectangles = this.#measureText(convertIndexToPosition(doc, from), convertIndexToPosition(doc, to));
+      shapes.push(...rectangles.map((bounds) => ({ className: "lattice-selection", participant, bounds })));
+    }
+    if (selection.head >= from && selection.head <= to) {
+      const bounds = this.#view.coordsAtPos(convertIndexToPosition(doc, selection.head), -1);
+      shapes.push({ className: "lattice-caret", participant, bounds });
+    }
+    return shapes;
+  }
+
+  /** Measures each text node by itself, because a range over elements also reports their boxes. */
+  #measureText(from: number, to: number): DOMRect[] {
+    const rectangles: DOMRect[] = [];
+    this.#view.state.doc.nodesBetween(from, to, (node, position) => {
+      if (!node.isText) return;
+      const start = this.#view.domAtPos(Math.max(position, from), 1);
+      const end = this.#view.domAtPos(Math.min(position + node.nodeSize, to), -1);
+      const range = new Range();
+      range.setStart(start.node, start.offset);
+      range.setEnd(end.node, end.offset);
+      rectangles.push(...range.getClientRects());
+    });
+    return rectangles;
+  }
+}
+
+function clipSelection({ anchor, head }: Selection, range: IndexRange): IndexRange | null {
+  const from = Math.max(Math.min(anchor, head), range.from);
+  const to = Math.min(Math.max(anchor, head), range.to);
+  return from <= to ? { from, to } : null;
+}
+
+function renderShape({ className, participant, bounds }: Shape, origin: DOMRect): HTMLElement {
+  const element = document.createElement("div");
+  element.className = className;
+  element.dataset.name = getParticipantName(participant);
+  element.style.setProperty("--participant-color", getParticipantColor(participant));
+  element.style.left = `${bounds.left - origin.left}px`;
+  element.style.top = `${bounds.top - origin.top}px`;
+  element.style.width = `${bounds.right - bounds.left}px`;
+  element.style.height = `${bounds.bottom - bounds.top}px`;
+  return element;
+}

@@ -1,0 +1,131 @@
+import { readFileSync } from "node:fs";
+import { Delta } from "@lattice-docs/client";
+import { expect } from "vitest";
+import sampleContract from "../../sample-contract.json" with { type: "json" };
+import { test } from "../support/scenario.js";
+
+/** The fixtures imitate the markup of each application. They are not captured from it. */
+function readFixture(name: string): string {
+  return readFileSync(new URL(`../fixtures/${name}.html.txt`, import.meta.url), "utf8");
+}
+
+test("a paste from Word keeps clause levels, formats and white space", async ({ scenario }) => {
+  const { editor } = await scenario.start("\n");
+
+  await editor.paste({ "text/html": readFixture("word").replaceAll("\n", "\r\n") });
+
+  const expected = new Delta()
+    .insert("Lease")
+    .insert("\n", { block: "h1", align: "center" })
+    .insert("Rent", { bold: true })
+    .insert("\n", { block: "ordered" })
+    .insert("The rent is USD\u00a0100 per m")
+    .insert("2", { script: "super" })
+    .insert(".  It is ")
+    .insert("not", { italic: true })
+    .insert(" ")
+    .insert("refundable", { underline: true })
+    .insert(".")
+    .insert("\n", { block: "ordered", indent: 1 })
+    .insert("Parking")
+    .insert("\n", { block: "bullet", indent: 1 })
+    .insert("\nName:\t")
+    .insert("terms", { link: "https://example.com/terms" })
+    .insert("\n", { indent: 2 })
+    .insert("Year\t2027\n");
+  await scenario.expectConvergence(editor, expected);
+});
+
+test("a paste from Google Docs keeps clause levels and formats", async ({ scenario }) => {
+  const { editor } = await scenario.start("\n");
+
+  await editor.paste({ "text/html": readFixture("google-docs") });
+
+  const expected = new Delta()
+    .insert("Terms")
+    .insert("\n", { block: "h2", align: "center" })
+    .insert("Fees", { bold: true })
+    .insert("  due", { italic: true })
+    .insert("\n", { block: "ordered" })
+    .insert("old", { strike: true })
+    .insert("site", { link: "https://example.com/" })
+    .insert("\n", { block: "ordered", indent: 1 })
+    .insert("\nCO")
+    .insert("2", { script: "sub" })
+    .insert("\n", { block: "bullet" });
+  await scenario.expectConvergence(editor, expected);
+});
+
+test("plain text keeps blank lines, tabs and no-break spaces, and loses control characters", async ({ scenario }) => {
+  const { editor } = await scenario.start("[]\n");
+  await editor.select(1);
+
+  await editor.paste({ "text/plain": "a\r\n\r\nUSD\u00a0100\tb  c\rd\ve\u0007\u001f😀" });
+
+  await scenario.expectConvergence(editor, "[a\n\nUSD\u00a0100\tb  c\nd\ne😀]\n");
+});
+
+test("typed control characters are dropped", async ({ scenario }) => {
+  const { editor } = await scenario.start("ab\n");
+  await editor.select(1);
+
+  await editor.page.keyboard.insertText("x\u0007y");
+
+  await scenario.expectConvergence(editor, "axyb\n");
+});
+
+test("a phrase pasted into an empty clause leaves it a clause", async ({ scenario }) => {
+  const { editor } = await scenario.start(new Delta().insert("\n", { block: "ordered" }));
+
+  await editor.paste({ "text/html": "<p>USD&nbsp;100</p>" });
+
+  await scenario.expectConvergence(editor, new Delta().insert("USD\u00a0100").insert("\n", { block: "ordered" }));
+});
+
+test("a copy has clause numbers and ordinary spaces, and pastes back unchanged", async ({ scenario }) => {
+  const { editor } = await scenario.start(new Delta(sampleContract));
+  await editor.press("Mod+a");
+
+  const clipboard = await editor.copy();
+
+  expect(clipboard["text/plain"]).toContain(
+    "\n3.1\tThe Customer shall pay each undisputed invoice within 30\u00a0days",
+  );
+  expect(clipboard["text/html"]).toContain(
+    "3.1 </span>The Customer shall pay each undisputed invoice within 30&nbsp;days",
+  );
+  await editor.press("Backspace");
+  await editor.waitForText("\n");
+  await editor.paste(clipboard);
+  await scenario.expectConvergence(editor, new Delta(sampleContract));
+});
+
+test("pasted and remote markup stays text, without the Content-Security-Policy's help", async ({ scenario }) => {
+  const { remote } = await scenario.start("\n");
+  const editor = await scenario.openWindow({ user: "carol", bypassCSP: true });
+  const script = "document.title='ran'";
+  const markup = `<img src="missing" onerror="${script}">`;
+
+  await editor.paste({
+    "text/html": `<p onclick="${script}">a${markup}<script>${script}</script><a href="javascript:${script}">b</a></p>`,
+  });
+  await scenario.expectConvergence(editor, new Delta().insert("ab\n"));
+  await remote.submit(new Delta().insert(markup).insert("\n", { block: "h1" }));
+  await editor.waitForText(`${markup}\nab\n`);
+  await editor.page.getByRole("navigation").getByText(markup).waitFor();
+  await editor.lines.last().click();
+
+  expect(await editor.textbox.locator("img, script, a, [onclick]").count()).toBe(0);
+  expect(await editor.page.title()).not.toBe("ran");
+});
+
+test("a paste over the size limit gives one error, and editing continues", async ({ scenario }) => {
+  const { editor } = await scenario.start("ab\n");
+
+  await editor.paste({ "text/plain": "x".repeat(5_000_000) });
+  await editor.type("X");
+
+  await scenario.expectConvergence(editor, "Xab\n");
+  expect(await editor.page.getByRole("alert").allTextContents()).toEqual([expect.stringContaining("was not made")]);
+  expect(editor.connectedHosts).toHaveLength(1);
+});

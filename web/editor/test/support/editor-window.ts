@@ -1,0 +1,114 @@
+import type { CDPSession, Locator, Page } from "playwright-core";
+import { expect } from "vitest";
+
+/** Only bounds a failing test; it includes a failover. */
+export const POLL_OPTIONS = { timeout: 20_000, interval: 20 };
+
+/** Operates one page of the editor as a user would, and reads only what the page displays. */
+export class EditorWindow {
+  readonly textbox: Locator;
+  readonly lines: Locator;
+  /** The host and port of each WebSocket that the page has opened. */
+  readonly connectedHosts: string[] = [];
+  #devTools: CDPSession | undefined;
+
+  constructor(readonly page: Page) {
+    this.textbox = page.locator(".lattice-document");
+    this.lines = this.textbox.locator("> *");
+    page.on("websocket", (socket) => this.connectedHosts.push(new URL(socket.url()).host));
+  }
+
+  getText(): Promise<string> {
+    return this.textbox.evaluate((root) => [...root.children].map((line) => `${line.textContent}\n`).join(""));
+  }
+
+  getClauseNumbers(): Promise<(string | null)[]> {
+    return this.lines.evaluateAll((lines) => lines.map((line) => line.getAttribute("data-number")));
+  }
+
+  async waitForText(expectedText: string): Promise<void> {
+    await expect.poll(() => this.getText(), POLL_OPTIONS).toBe(expectedText);
+  }
+
+  async waitForStatus(expectedLabel: string): Promise<void> {
+    await expect.poll(() => this.page.locator(".save-status").textContent(), POLL_OPTIONS).toBe(expectedLabel);
+  }
+
+  /** Selects by Delta indexes. */
+  async select(anchor: number, head = anchor): Promise<void> {
+    await this.textbox.evaluate(
+      (root, indexes) => {
+        const findPoint = (index: number): [Node, number] => {
+          let offset = index;
+          for (const line of root.children) {
+            const walker = document.createTreeWalker(line, NodeFilter.SHOW_TEXT);
+            for (let text = walker.nextNode() as Text | null; text; text = walker.nextNode() as Text | null) {
+              if (offset <= text.length) return [text, offset];
+              offset -= text.length;
+            }
+            if (offset-- === 0) return [line, 0];
+          }
+          throw new RangeError(`index=${index} is past the end of the document`);
+        };
+        root.focus();
+        getSelection()!.setBaseAndExtent(...findPoint(indexes.anchor), ...findPoint(indexes.head));
+        document.dispatchEvent(new Event("selectionchange"));
+      },
+      { anchor, head },
+    );
+  }
+
+  type(text: string): Promise<void> {
+    return this.page.keyboard.type(text);
+  }
+
+  async press(...keys: string[]): Promise<void> {
+    for (const key of keys) await this.page.keyboard.press(key.replace("Mod", "ControlOrMeta"));
+  }
+
+  /** `dataByType` maps MIME types to their content. */
+  async paste(dataByType: Record<string, string>): Promise<void> {
+    await this.textbox.evaluate((root, entries) => {
+      const clipboardData = new DataTransfer();
+      for (const [type, data] of entries) clipboardData.setData(type, data);
+      root.dispatchEvent(new ClipboardEvent("paste", { clipboardData, bubbles: true, cancelable: true }));
+    }, Object.entries(dataByType));
+  }
+
+  /** Returns what a copy of the selection puts on the clipboard, by MIME type. */
+  copy(): Promise<Record<string, string>> {
+    return this.textbox.evaluate((root) => {
+      const clipboardData = new DataTransfer();
+      root.dispatchEvent(new ClipboardEvent("copy", { clipboardData, bubbles: true, cancelable: true }));
+      return Object.fromEntries(clipboardData.types.map((type) => [type, clipboardData.getData(type)]));
+    });
+  }
+
+  /** Starts or updates an input method's composition. `commitComposition` ends it. */
+  async compose(text: string): Promise<void> {
+    this.#devTools ??= await this.page.context().newCDPSession(this.page);
+    await this.#devTools.send("Input.imeSetComposition", {
+      text,
+      selectionStart: text.length,
+      selectionEnd: text.length,
+    });
+  }
+
+  commitComposition(text: string): Promise<void> {
+    return this.page.keyboard.insertText(text);
+  }
+
+  /** Withholds animation frames, as a browser does from a hidden tab. Returns a function that resumes them. */
+  async suspendFrames(): Promise<() => Promise<void>> {
+    const resumeHandle = await this.page.evaluateHandle(() => {
+      const requestFrame = window.requestAnimationFrame.bind(window);
+      const callbacks: FrameRequestCallback[] = [];
+      window.requestAnimationFrame = (callback) => callbacks.push(callback);
+      return () => {
+        window.requestAnimationFrame = requestFrame;
+        for (const callback of callbacks) requestFrame(callback);
+      };
+    });
+    return () => resumeHandle.evaluate((resume) => resume());
+  }
+}

@@ -1,0 +1,24 @@
+import type { TestProject } from "vitest/node";
+import { startLocalCluster } from "../../../test-support/local-cluster.js";
+
+const USER_ROLES = { alice: "editor", bob: "editor", carol: "editor", victor: "viewer", operator: "admin" } as const;
+
+export type User = keyof typeof USER_ROLES;
+
+declare module "vitest" {
+  interface ProvidedContext {
+    dataDirectory: string;
+    tokens: Record<User, string>;
+  }
+}
+
+/** Starts the cluster of all test files, and issues each user's token once, since that starts a JVM. */
+export default async function startSharedCluster(project: TestProject): Promise<() => Promise<void>> {
+  const cluster = await startLocalCluster();
+  const tokens = await Promise.all(
+    Object.entries(USER_ROLES).map(async ([user, role]) => [user, await cluster.createToken(user, { role })]),
+  );
+  project.provide("dataDirectory", cluster.dataDirectory);
+  project.provide("tokens", Object.fromEntries(tokens) as Record<User, string>);
+  return () => cluster.stop();
+}

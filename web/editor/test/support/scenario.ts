@@ -1,0 +1,144 @@
+import { randomUUID } from "node:crypto";
+import { Delta, type DeltaLike, LatticeClient, type LatticeDocument } from "@lattice-docs/client";
+import type { Browser, BrowserContext } from "playwright-core";
+import { test as baseTest, expect, inject } from "vitest";
+import { LocalCluster } from "../../../test-support/local-cluster.js";
+import { formatEditorUrl, launchBrowser } from "./browser.js";
+import { EditorWindow, POLL_OPTIONS } from "./editor-window.js";
+import type { FaultyNetwork } from "./faulty-network.js";
+import type { User } from "./global-setup.js";
+
+interface LogEntry {
+  seq: number;
+  user: string;
+  clientId: string;
+  clientSeq: number;
+  delta: DeltaLike;
+}
+
+interface WindowOptions {
+  /** Default: "alice". */
+  user?: User;
+  token?: string;
+  /** Connects to this gateway only. Default: any. */
+  gatewayIndex?: number;
+  network?: FaultyNetwork;
+  bypassCSP?: boolean;
+}
+
+/** One test's document on the shared cluster, with the browser windows and clients that edit it. */
+export class Scenario {
+  readonly documentId = `test-${randomUUID()}`;
+  readonly cluster = new LocalCluster(inject("dataDirectory"));
+  readonly #browser: Browser;
+  readonly #contexts: BrowserContext[] = [];
+  readonly #clients: LatticeClient[] = [];
+  readonly #operator = this.createClient("operator");
+  readonly #pageErrors: Error[] = [];
+
+  constructor(browser: Browser) {
+    this.#browser = browser;
+  }
+
+  /** Creates the document, and opens it in a window and as bob through the SDK. */
+  async start(
+    content: string | Delta,
+    options?: WindowOptions,
+  ): Promise<{ editor: EditorWindow; remote: LatticeDocument }> {
+    await this.createDocument(content);
+    const [editor, remote] = await Promise.all([
+      this.openWindow(options),
+      this.createClient("bob").openDocument(this.documentId),
+    ]);
+    return { editor, remote };
+  }
+
+  async createDocument(content: string | Delta): Promise<void> {
+    await this.#operator.createDocument(this.documentId, toDelta(content));
+  }
+
+  createClient(user: User): LatticeClient {
+    const client = new LatticeClient({ urls: this.cluster.gatewayUrls, token: inject("tokens")[user] });
+    this.#clients.push(client);
+    return client;
+  }
+
+  /** Loads the editor's page in a browser profile of its own, and does not wait for the document. */
+  async loadPage({
+    user = "alice",
+    token,
+    gatewayIndex,
+    network,
+    bypassCSP,
+  }: WindowOptions = {}): Promise<EditorWindow> {
+    const context = await this.#browser.newContext({ bypassCSP });
+    this.#contexts.push(context);
+    await network?.attach(context);
+    const page = await context.newPage();
+    page.on("pageerror", (error) => this.#pageErrors.push(error));
+    const urls = this.cluster.gatewayUrls.filter((_, index) => index === (gatewayIndex ?? index));
+    const editor = new EditorWindow(page);
+    await page.goto(formatEditorUrl(urls, this.documentId, token ?? inject("tokens")[user]));
+    return editor;
+  }
+
+  async openWindow(options?: WindowOptions): Promise<EditorWindow> {
+    const editor = await this.loadPage(options);
+    await editor.textbox.waitFor();
+    return editor;
+  }
+
+  async readContents(): Promise<Delta> {
+    const { content } = await this.#operator.requestJson<{ content: Delta }>(`/v1/documents/${this.documentId}`);
+    return new Delta(content);
+  }
+
+  async readText(): Promise<string> {
+    return getText(await this.readContents());
+  }
+
+  async readLog(): Promise<LogEntry[]> {
+    const path = `/v1/documents/${this.documentId}/edits?after=0`;
+    return (await this.#operator.requestJson<{ edits: LogEntry[] }>(path)).edits;
+  }
+
+  /** Waits until the screen and the stored document both have `expected`. A string ignores formats. */
+  async expectConvergence(editor: EditorWindow, expected: string | Delta): Promise<void> {
+    await editor.waitForText(getText(toDelta(expected)));
+    await editor.waitForStatus("Saved");
+    const readStored = () => (typeof expected === "string" ? this.readText() : this.readContents());
+    await expect.poll(readStored, POLL_OPTIONS).toEqual(expected);
+  }
+
+  /** Fails if a page has thrown an exception. */
+  async close(): Promise<void> {
+    for (const client of this.#clients) client.close();
+    await Promise.all(this.#contexts.map((context) => context.close()));
+    expect(this.#pageErrors).toEqual([]);
+  }
+}
+
+function toDelta(content: string | Delta): Delta {
+  return typeof content === "string" ? new Delta().insert(content) : content;
+}
+
+function getText(contents: Delta): string {
+  return contents.ops.map(({ insert }) => insert as string).join("");
+}
+
+export const test = baseTest.extend<{ browser: Browser; scenario: Scenario }>({
+  browser: [
+    // eslint-disable-next-line no-empty-pattern -- Vitest reads a fixture's dependencies from this pattern
+    async ({}, use) => {
+      const browser = await launchBrowser();
+      await use(browser);
+      await browser.close();
+    },
+    { scope: "file" },
+  ],
+  scenario: async ({ browser }, use) => {
+    const scenario = new Scenario(browser);
+    await use(scenario);
+    await scenario.close();
+  },
+});

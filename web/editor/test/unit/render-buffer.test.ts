@@ -1,0 +1,53 @@
+import { Delta } from "@lattice-docs/client";
+import fc from "fast-check";
+import { expect, test } from "vitest";
+import { RenderBuffer } from "../../src/binding/render-buffer.js";
+import { contents, contentsAndEdit, generateEdit, PROPERTY_OPTIONS } from "../support/arbitraries.js";
+
+function createBuffer(edit: Delta): RenderBuffer {
+  const buffer = new RenderBuffer();
+  buffer.append(edit);
+  return buffer;
+}
+
+test("the screen and the SDK's copy converge after a local edit overtakes a buffered one", () => {
+  const cases = contents.chain((screen) => fc.tuple(fc.constant(screen), generateEdit(screen), generateEdit(screen)));
+  fc.assert(
+    fc.property(cases, ([screen, remoteEdit, localEdit]) => {
+      const buffer = createBuffer(remoteEdit);
+      let copy = screen.compose(remoteEdit);
+      buffer.rebase(localEdit, (edit) => (copy = copy.compose(edit)));
+      expect(screen.compose(localEdit).compose(buffer.takeAll())).toEqual(copy);
+    }),
+    PROPERTY_OPTIONS,
+  );
+});
+
+test("a refused local edit leaves the buffer unchanged", () => {
+  const buffer = createBuffer(new Delta().retain(1).insert("R"));
+  const refuse = () => {
+    throw new Error("refused");
+  };
+  expect(() => buffer.rebase(new Delta().insert("X"), refuse)).toThrow("refused");
+  expect(buffer.takeAll()).toEqual(new Delta().retain(1).insert("R"));
+});
+
+test("the changes outside a line leave it intact, and the rest completes the edit", () => {
+  fc.assert(
+    fc.property(contentsAndEdit, fc.nat(), ([screen, edit], lineChoice) => {
+      const text = screen.ops.map(({ insert }) => insert as string).join("");
+      const newlineIndex = text.indexOf("\n", lineChoice % text.length);
+      const startIndex = text.slice(0, newlineIndex).lastIndexOf("\n") + 1;
+      const buffer = createBuffer(edit);
+
+      const outside = buffer.takeOutsideLine(startIndex, newlineIndex);
+
+      const firstIndex = Math.max(0, startIndex - 1);
+      const expectedLine = screen.slice(firstIndex, newlineIndex + 1);
+      const movedIndex = outside.transformPosition(firstIndex);
+      expect(screen.compose(outside).slice(movedIndex, movedIndex + expectedLine.length())).toEqual(expectedLine);
+      expect(screen.compose(outside).compose(buffer.takeAll())).toEqual(screen.compose(edit));
+    }),
+    PROPERTY_OPTIONS,
+  );
+});
