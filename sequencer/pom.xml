@@ -15,10 +15,6 @@
       <artifactId>lattice-log</artifactId>
     </dependency>
     <dependency>
-      <groupId>com.github.ben-manes.caffeine</groupId>
-      <artifactId>caffeine</artifactId>
-    </dependency>
-    <dependency>
       <groupId>dev.lattice</groupId>
       <artifactId>lattice-testkit</artifactId>
       <scope>test</scope>

@@ -36,8 +36,13 @@ public final class TransformBuffer {
 
     /** Appends the entries of {@code source} after {@code afterSeq}. */
     public void addEntriesAfter(TransformBuffer source, long afterSeq) {
+        addEntriesInRange(source, afterSeq, Long.MAX_VALUE);
+    }
+
+    /** Appends the entries of {@code source} in {@code (afterSeq, lastSeq]}. */
+    public void addEntriesInRange(TransformBuffer source, long afterSeq, long lastSeq) {
         int sourceIndex = source.findIndexAfter(afterSeq);
-        int count = source.end - sourceIndex;
+        int count = source.findIndexAfter(lastSeq) - sourceIndex;
         if (count > 0) {
             requireAscending(source.seqs[sourceIndex]);
             reserveCapacity(count);

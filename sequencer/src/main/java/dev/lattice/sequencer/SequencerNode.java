@@ -1,0 +1,107 @@
+package dev.lattice.sequencer;
+
+import dev.lattice.log.LogEntry;
+import dev.lattice.log.LogEnvironment;
+import dev.lattice.log.OwnershipListener;
+import dev.lattice.log.ReplicatedLog;
+import dev.lattice.protocol.cluster.ClusterConfig;
+import dev.lattice.runtime.Network;
+import dev.lattice.sequencer.document.ActiveDocuments;
+import dev.lattice.sequencer.link.LiveService;
+import dev.lattice.sequencer.link.RequestSession;
+import dev.lattice.sequencer.link.ServiceContext;
+import dev.lattice.sequencer.link.ShardDirectory;
+import dev.lattice.sequencer.shard.SequencerMetrics;
+import dev.lattice.sequencer.shard.ServedShards;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The sequencer role: orders the edits of the documents whose shards {@code log} owns, and serves them to gateways. Every
+ * method is called on the node's event loop.
+ */
+public final class SequencerNode {
+    private final LogEnvironment environment;
+    private final ReplicatedLog log;
+    private final SequencerSettings settings;
+    private @Nullable ClusterMember member;
+    private boolean stopping;
+
+    public SequencerNode(LogEnvironment environment, ReplicatedLog log, SequencerSettings settings) {
+        this.environment = environment;
+        this.log = log;
+        this.settings = settings;
+    }
+
+    /** Starts the log. Gateways are served once it has joined the cluster. */
+    public void start() {
+        log.start(new LogListener());
+    }
+
+    /** Hands over every shard, then calls {@code onStopped}, after which the event loop may be shut down. */
+    public void stop(Runnable onStopped) {
+        stopping = true;
+        if (member != null) {
+            member.statusReporter().reportStopping();
+        }
+        log.stop(onStopped);
+    }
+
+    /** Returns whether the node has joined the cluster and all its replicas count, so that another node may restart. */
+    public boolean isReady() {
+        if (member == null || stopping) {
+            return false;
+        }
+        ReplicatedLog.Health health = log.getHealth();
+        return health.diskHealthy() && health.unverifiedShards().isEmpty();
+    }
+
+    /** The parts that need the cluster's configuration. */
+    private record ClusterMember(ServedShards shards, ShardDirectory directory, StatusReporter statusReporter) {}
+
+    private final class LogListener implements OwnershipListener {
+        @Override
+        public void onClusterJoined(ClusterConfig config) {
+            var metrics = new SequencerMetrics(environment.metrics());
+            var shards = new ServedShards(environment, log, config, metrics);
+            var activeDocuments = new ActiveDocuments(environment.loop(), settings, environment.metrics());
+            var directory = new ShardDirectory(environment, log, config, shards);
+            var context = new ServiceContext(
+                    environment.nodeId(), environment.loop(), settings, shards, activeDocuments, directory, metrics);
+            var statusReporter = new StatusReporter(environment, log, shards, activeDocuments);
+            member = new ClusterMember(shards, directory, statusReporter);
+            new LiveService(context, log).start(environment.network());
+            environment.network().listen(Network.Service.REQUEST, link -> new RequestSession(context, link));
+            statusReporter.start();
+        }
+
+        @Override
+        public void onServingStarted(int shard, long epoch, List<LogEntry> unappliedEntries) {
+            getMember().shards().startServing(shard, epoch, unappliedEntries);
+            getMember().directory().refreshRoute(shard);
+        }
+
+        @Override
+        public void onCommitted(int shard, long commitIndex) {
+            getMember().shards().handleCommit(shard, commitIndex);
+        }
+
+        @Override
+        public void onApplied(int shard, long appliedIndex) {
+            getMember().shards().handleApply(shard, appliedIndex);
+        }
+
+        @Override
+        public void onServingStopped(int shard) {
+            // Gateways get the new route first, so that they do not resubscribe here.
+            getMember()
+                    .shards()
+                    .stopServing(shard, () -> getMember().directory().refreshRoute(shard));
+        }
+
+        private ClusterMember getMember() {
+            return Objects.requireNonNull(member, "The log has not joined the cluster");
+        }
+    }
+}

@@ -1,0 +1,37 @@
+package dev.lattice.sequencer;
+
+/**
+ * The memory and work limits of a sequencer node.
+ *
+ * @param cacheBytes the estimated heap of all active documents, above which the least recently edited are evicted
+ * @param idleTimeoutMillis how long an active document stays in memory without an edit
+ * @param maxTransformEntries how far an edit's {@code baseSeq} may be behind; also the most uncommitted entries of a document
+ * @param maxInlineCost the work, in delta components, that one document may do on the event loop without yielding; a
+ *     single edit that costs more is prepared on another thread
+ * @param maxWaitingEdits the most edits that may wait for one document
+ * @param maxWaitingBytes the most bytes of edits and initial contents that may wait on the node
+ * @param maxLiveFrameBytes the most entry bytes in one frame of a live link; gateways read the rest with requests
+ */
+public record SequencerSettings(
+        long cacheBytes,
+        long idleTimeoutMillis,
+        int maxTransformEntries,
+        int maxInlineCost,
+        int maxWaitingEdits,
+        long maxWaitingBytes,
+        int maxLiveFrameBytes) {
+    /** Suits a heap of 1 GiB or more. */
+    public static final SequencerSettings DEFAULT =
+            new SequencerSettings(384L << 20, 60_000, 4096, 50_000, 8192, 128L << 20, 256 << 10);
+
+    public SequencerSettings withCacheBytes(long newCacheBytes) {
+        return new SequencerSettings(
+                newCacheBytes,
+                idleTimeoutMillis,
+                maxTransformEntries,
+                maxInlineCost,
+                maxWaitingEdits,
+                maxWaitingBytes,
+                maxLiveFrameBytes);
+    }
+}

@@ -1,0 +1,134 @@
+package dev.lattice.sequencer.document;
+
+import dev.lattice.protocol.link.DocumentResponse.Failure;
+import dev.lattice.runtime.EventLoop;
+import dev.lattice.sequencer.SequencerSettings;
+import dev.lattice.sequencer.shard.DocumentLog;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** A {@link DocumentSequencer} in the cache, with its timers: the checksum after a pause, trimming, and idle eviction. */
+final class ActiveDocument implements DocumentLog.Listener {
+    private static final long CHECKSUM_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
+    /** Deltas stay available for transformation for one to two intervals. */
+    private static final long TRIM_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(4);
+
+    private static final int MIN_RECENT_ENTRY_COUNT = 16;
+
+    final DocumentLog log;
+    final DocumentSequencer sequencer;
+
+    /** Set by each edit and cleared by the cache, which evicts only documents that were not edited since its last pass. */
+    boolean recentlyUsed;
+
+    private final ActiveDocuments cache;
+    private final EventLoop loop;
+    private final SequencerSettings settings;
+    private EventLoop.Timer trimTimer;
+    private EventLoop.@Nullable Timer checksumTimer;
+    private long lastCommitAtNanos;
+    private long seqAtLastTrim;
+    private long seqAtLastLoadSample;
+    private long heapBytes;
+    private boolean closed;
+
+    ActiveDocument(ActiveDocuments cache, DocumentLog log, EventLoop loop, SequencerSettings settings) {
+        this.cache = cache;
+        this.log = log;
+        this.loop = loop;
+        this.settings = settings;
+        sequencer = new DocumentSequencer(log, loop, settings, cache.getWaitingBytes(), this::updateHeapBytes);
+        lastCommitAtNanos = loop.getNanoTime();
+        seqAtLastLoadSample = log.getAssignedSeq();
+        trimTimer = loop.schedule(TRIM_INTERVAL_NANOS, this::trimState);
+    }
+
+    void startLoading() {
+        log.addListener(this);
+        sequencer.loadContent(this::onClosed);
+    }
+
+    @Override
+    public void onCommitted() {
+        recentlyUsed = true;
+        lastCommitAtNanos = loop.getNanoTime();
+        if (checksumTimer == null) {
+            checksumTimer = loop.schedule(CHECKSUM_DELAY_NANOS, this::checkForPause);
+        }
+    }
+
+    @Override
+    public void onClosed(Failure failure) {
+        leaveCache();
+        sequencer.failQueuedSubmissions(failure);
+    }
+
+    /** Evicts this document unless an edit is waiting or uncommitted. */
+    boolean tryEvict() {
+        if (!sequencer.isIdle()) {
+            return false;
+        }
+        if (checksumTimer != null) {
+            announceChecksum();
+        }
+        leaveCache();
+        return true;
+    }
+
+    /** Returns the number of edits since the last call. */
+    long sampleEditCount() {
+        long editCount = log.getAssignedSeq() - seqAtLastLoadSample;
+        seqAtLastLoadSample += editCount;
+        return editCount;
+    }
+
+    private void checkForPause() {
+        checksumTimer = null;
+        long remainingNanos = lastCommitAtNanos + CHECKSUM_DELAY_NANOS - loop.getNanoTime();
+        if (remainingNanos > 0) {
+            checksumTimer = loop.schedule(remainingNanos, this::checkForPause);
+        } else if (log.getUncommittedCount() == 0) {
+            announceChecksum();
+        }
+    }
+
+    private void announceChecksum() {
+        log.announceChecksum(Objects.requireNonNull(sequencer.getContent()).getChecksum());
+    }
+
+    private void trimState() {
+        long nowNanos = loop.getNanoTime();
+        if (nowNanos - lastCommitAtNanos >= TimeUnit.MILLISECONDS.toNanos(settings.idleTimeoutMillis()) && tryEvict()) {
+            return;
+        }
+        trimTimer = loop.schedule(TRIM_INTERVAL_NANOS, this::trimState);
+        sequencer.removeOldState(
+                Math.min(seqAtLastTrim, log.getCommittedSeq() - MIN_RECENT_ENTRY_COUNT),
+                nowNanos - 2 * TRIM_INTERVAL_NANOS);
+        seqAtLastTrim = log.getCommittedSeq();
+        updateHeapBytes();
+    }
+
+    private void updateHeapBytes() {
+        if (!closed) {
+            long previousBytes = heapBytes;
+            heapBytes = sequencer.estimateHeapBytes();
+            cache.addHeapBytes(heapBytes - previousBytes);
+        }
+    }
+
+    private void leaveCache() {
+        if (closed) {
+            return;
+        }
+        closed = true;
+        trimTimer.cancel();
+        if (checksumTimer != null) {
+            checksumTimer.cancel();
+        }
+        cache.removeDocument(this, heapBytes);
+        log.removeListener(this);
+    }
+}

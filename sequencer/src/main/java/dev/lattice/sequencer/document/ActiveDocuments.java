@@ -1,0 +1,111 @@
+package dev.lattice.sequencer.document;
+
+import dev.lattice.ot.Document;
+import dev.lattice.runtime.EventLoop;
+import dev.lattice.sequencer.SequencerSettings;
+import dev.lattice.sequencer.shard.DocumentLog;
+import dev.lattice.sequencer.shard.Failures;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The documents whose content is in memory. An edit activates its document; a read or a subscription does not. Over
+ * {@code cacheBytes}, idle documents are evicted by the second-chance algorithm.
+ */
+public final class ActiveDocuments {
+    /** Receives the number of edits of one document. */
+    public interface LoadVisitor {
+        void visitDocument(DocumentLog document, long editCount);
+    }
+
+    /** Bounds one pass on the event loop. */
+    private static final int MAX_EVICTION_STEPS = 512;
+
+    private final EventLoop loop;
+    private final SequencerSettings settings;
+    private final ByteBudget waitingBytes;
+    private final Map<DocumentLog, ActiveDocument> documents = new LinkedHashMap<>();
+    private long heapBytes;
+    private boolean evictionScheduled;
+
+    public ActiveDocuments(EventLoop loop, SequencerSettings settings, MeterRegistry registry) {
+        this.loop = loop;
+        this.settings = settings;
+        this.waitingBytes = new ByteBudget(settings.maxWaitingBytes());
+        registry.gauge("lattice.sequencer.active.documents", this, cache -> cache.documents.size());
+        registry.gauge("lattice.sequencer.active.bytes", this, cache -> cache.heapBytes);
+        registry.gauge("lattice.sequencer.waiting.bytes", waitingBytes, ByteBudget::getReservedBytes);
+    }
+
+    /** Submits an edit to a document whose creation has committed. */
+    public void submitEdit(DocumentLog log, Submission submission) {
+        ActiveDocument document = documents.get(log);
+        if (document != null) {
+            document.sequencer.submitEdit(submission);
+        } else if (heapBytes > settings.cacheBytes() + Math.max(settings.cacheBytes() / 4, 1 << 20)) {
+            scheduleEviction();
+            submission.listener().onFailure(Failures.createOverloaded("too many documents are being edited"));
+        } else {
+            document = new ActiveDocument(this, log, loop, settings);
+            documents.put(log, document);
+            document.sequencer.submitEdit(submission);
+            document.startLoading();
+        }
+    }
+
+    /** Returns a copy of the content at {@link DocumentLog#getAssignedSeq}, or null if it is not in memory. */
+    public @Nullable Document copyContent(DocumentLog log) {
+        ActiveDocument document = documents.get(log);
+        Document content = document == null ? null : document.sequencer.getContent();
+        return content == null ? null : content.createSnapshot();
+    }
+
+    /** Visits each document that was edited since the last call. */
+    public void sampleLoad(LoadVisitor visitor) {
+        for (ActiveDocument document : documents.values()) {
+            long editCount = document.sampleEditCount();
+            if (editCount > 0) {
+                visitor.visitDocument(document.log, editCount);
+            }
+        }
+    }
+
+    public ByteBudget getWaitingBytes() {
+        return waitingBytes;
+    }
+
+    void addHeapBytes(long byteCount) {
+        heapBytes += byteCount;
+        if (heapBytes > settings.cacheBytes()) {
+            scheduleEviction();
+        }
+    }
+
+    void removeDocument(ActiveDocument document, long documentBytes) {
+        documents.remove(document.log);
+        heapBytes -= documentBytes;
+    }
+
+    private void scheduleEviction() {
+        if (!evictionScheduled) {
+            evictionScheduled = true;
+            loop.schedule(TimeUnit.MILLISECONDS.toNanos(1), this::evictDocuments);
+        }
+    }
+
+    private void evictDocuments() {
+        evictionScheduled = false;
+        int stepCount = Math.min(MAX_EVICTION_STEPS, 2 * documents.size());
+        for (int step = 0; step < stepCount && heapBytes > settings.cacheBytes(); step++) {
+            ActiveDocument document = documents.values().iterator().next();
+            if (document.recentlyUsed || !document.tryEvict()) {
+                document.recentlyUsed = false;
+                documents.remove(document.log);
+                documents.put(document.log, document);
+            }
+        }
+    }
+}

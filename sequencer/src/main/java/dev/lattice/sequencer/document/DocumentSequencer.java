@@ -1,0 +1,299 @@
+package dev.lattice.sequencer.document;
+
+import dev.lattice.ot.Document;
+import dev.lattice.protocol.ErrorCode;
+import dev.lattice.protocol.Limits;
+import dev.lattice.protocol.link.DocumentResponse.Failure;
+import dev.lattice.runtime.EventLoop;
+import dev.lattice.sequencer.SequencerSettings;
+import dev.lattice.sequencer.shard.DocumentLog;
+import dev.lattice.sequencer.shard.Failures;
+import dev.lattice.sequencer.shard.TaskClass;
+import dev.lattice.sequencer.store.ClientKey;
+import dev.lattice.sequencer.store.ClientRecord;
+import dev.lattice.sequencer.store.LogRecord;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Puts the edits of one active document in order: deduplicates each, transforms it, validates it and appends it.
+ *
+ * <p>Submissions are taken one at a time. The queue is <em>paused</em> while the content loads, while a costly edit is
+ * prepared on another thread, and briefly after {@code maxInlineCost} of work, so that other documents get their turn. A
+ * client whose row is being read waits by itself.
+ */
+final class DocumentSequencer {
+    /** About a second of one thread, during which the document's other edits wait. */
+    private static final long MAX_BACKGROUND_COST = 100_000_000;
+
+    private static final long MAX_UNCOMMITTED_BYTES = 32 << 20;
+    private static final long YIELD_NANOS = 50_000;
+    private static final int REFUSAL_COST = 16;
+
+    private final DocumentLog log;
+    private final EventLoop loop;
+    private final SequencerSettings settings;
+    private final SubmissionQueue queue;
+    private final Runnable onGrowth;
+    private final ClientTable clients = new ClientTable();
+    private final RecentEntries recentEntries;
+    private @Nullable Document content;
+    private boolean paused = true;
+    private boolean draining;
+    private long costSinceYield;
+
+    /** {@code onGrowth} runs after the load and after each append. */
+    DocumentSequencer(
+            DocumentLog log, EventLoop loop, SequencerSettings settings, ByteBudget waitingBytes, Runnable onGrowth) {
+        this.log = log;
+        this.loop = loop;
+        this.settings = settings;
+        this.queue = new SubmissionQueue(waitingBytes, settings);
+        this.onGrowth = onGrowth;
+        this.recentEntries = new RecentEntries(log.getAssignedSeq(), settings.maxTransformEntries());
+    }
+
+    /** Loads the content. The log must have no uncommitted record. After a failure the sequencer must be discarded. */
+    void loadContent(Consumer<Failure> onFailure) {
+        record Loaded(Document content, Map<ClientKey, ClientRecord> clients) {}
+        long seq = log.getCommittedSeq();
+        log.readCommitted(
+                TaskClass.CONTENT,
+                reader -> {
+                    Document loadedContent = reader.readContent(seq);
+                    // The rope caches its checksums, so later calls on the event loop hash only what was edited.
+                    loadedContent.getChecksum();
+                    return new Loaded(loadedContent, reader.readOverlayClients());
+                },
+                loaded -> {
+                    content = loaded.content();
+                    loaded.clients().forEach((key, record) -> updateClient(clients.addClient(key), record));
+                    resumeQueue();
+                    onGrowth.run();
+                },
+                onFailure);
+    }
+
+    void submitEdit(Submission submission) {
+        if (queue.tryAdd(submission)) {
+            drainQueue();
+        } else {
+            submission.listener().onFailure(Failures.createOverloaded("too many edits are waiting"));
+        }
+    }
+
+    /** Fails the queued submissions. Those that wait for a background task fail when it returns. */
+    void failQueuedSubmissions(Failure failure) {
+        for (Submission submission = queue.pollSubmission(); submission != null; submission = queue.pollSubmission()) {
+            queue.releaseSubmission(submission).onFailure(failure);
+        }
+    }
+
+    /** Returns the content at {@link DocumentLog#getAssignedSeq}, or null while it loads. */
+    @Nullable
+    Document getContent() {
+        return content;
+    }
+
+    /** Returns whether the store and the overlay hold everything that a successor of this sequencer would need. */
+    boolean isIdle() {
+        return !paused && !draining && queue.isIdle() && log.getUncommittedCount() == 0;
+    }
+
+    long estimateHeapBytes() {
+        long contentBytes = content == null ? 0 : 3L * content.getLength() + 2 * content.getFormatBytes();
+        return 2048 + contentBytes + recentEntries.estimateHeapBytes() + clients.estimateHeapBytes();
+    }
+
+    /** Drops the deltas through {@code seq}, and what is known of clients that were last heard before {@code cutoffNanos}. */
+    void removeOldState(long seq, long cutoffNanos) {
+        // A background preparation reads the recent entries.
+        if (!paused) {
+            recentEntries.dropEntriesThrough(seq);
+            clients.removeUnusedState(log, recentEntries, cutoffNanos);
+        }
+    }
+
+    private void resumeQueue() {
+        paused = false;
+        costSinceYield = 0;
+        drainQueue();
+    }
+
+    private void drainQueue() {
+        if (draining) {
+            return;
+        }
+        draining = true;
+        while (!paused) {
+            if (costSinceYield > settings.maxInlineCost()) {
+                paused = true;
+                loop.schedule(YIELD_NANOS, this::resumeQueue);
+                break;
+            }
+            Submission submission = queue.pollSubmission();
+            if (submission == null) {
+                break;
+            }
+            costSinceYield += REFUSAL_COST;
+            ClientState client = clients.getClient(submission.client());
+            if (client == null) {
+                loadClient(submission);
+            } else if (client.record == null) {
+                client.waitingSubmissions.add(submission);
+            } else {
+                sequenceEdit(submission, client, client.record);
+            }
+        }
+        draining = false;
+    }
+
+    private void loadClient(Submission submission) {
+        ClientKey key = submission.client();
+        if (!Limits.isValidClientId(key.clientId()) || key.user().length() > Limits.MAX_USER_LENGTH) {
+            queue.releaseSubmission(submission)
+                    .onFailure(Failures.createPermanent(ErrorCode.MALFORMED_REQUEST, "clientId or user is not valid"));
+            return;
+        }
+        ClientState client = clients.addClient(key);
+        client.waitingSubmissions.add(submission);
+        log.readStoredClient(
+                key,
+                record -> {
+                    client.record = record;
+                    client.lastUsedAtNanos = loop.getNanoTime();
+                    queue.returnSubmissions(client.waitingSubmissions);
+                    client.waitingSubmissions.clear();
+                    drainQueue();
+                },
+                failure -> {
+                    clients.removeClient(key);
+                    client.waitingSubmissions.forEach(
+                            waiting -> queue.releaseSubmission(waiting).onFailure(failure));
+                });
+    }
+
+    private void sequenceEdit(Submission submission, ClientState client, ClientRecord record) {
+        long clientSeq = submission.clientSeq();
+        long baseSeq = submission.baseSeq();
+        client.lastUsedAtNanos = loop.getNanoTime();
+        if (clientSeq >= 1 && clientSeq <= record.lastClientSeq()) {
+            queue.releaseSubmission(submission).onDuplicate(record);
+        } else if (record.rejection() != null) {
+            reportRejection(submission, record, record.rejection(), false);
+        } else if (clientSeq > record.lastClientSeq() + 1) {
+            refuseEdit(submission, Submission.Refusal.CLIENT_SEQ_GAP);
+        } else if (!canAppend()) {
+            refuseForBacklog(submission);
+        } else if (clientSeq < 1 || baseSeq < 1) {
+            String message = "clientSeq=" + clientSeq + " and baseSeq=" + baseSeq + " must be positive";
+            closeClient(submission, client, new ClientRecord.Rejection(ErrorCode.MALFORMED_REQUEST, message));
+        } else if (baseSeq > log.getCommittedSeq()) {
+            // A deposed owner may be the one that is behind, but then its closure record never commits.
+            String message = "baseSeq=" + baseSeq + " exceeds the document's seq=" + log.getCommittedSeq();
+            closeClient(submission, client, new ClientRecord.Rejection(ErrorCode.FUTURE_SEQ, message));
+        } else if (baseSeq >= record.lastSeq()) {
+            transformEdit(submission, client, null);
+        } else if (submission.pipelined()
+                && client.bridge != null
+                && client.bridge.coversEntriesAfter(baseSeq, recentEntries)) {
+            transformEdit(submission, client, client.bridge);
+        } else {
+            refuseEdit(submission, Submission.Refusal.MISSING_BRIDGE);
+        }
+    }
+
+    private void transformEdit(Submission submission, ClientState client, @Nullable Bridge bridge) {
+        if (!recentEntries.containsEntriesAfter(submission.baseSeq())) {
+            refuseEdit(submission, Submission.Refusal.BASE_TOO_OLD);
+            return;
+        }
+        long timeMillis = Math.max(0, loop.getWallClockMillis());
+        var preparation =
+                new EditPreparation(submission, bridge, recentEntries, Objects.requireNonNull(content), timeMillis);
+        EditPreparation.Result result = preparation.prepareEdit(settings.maxInlineCost());
+        if (!(result instanceof EditPreparation.TooCostly)) {
+            finishEdit(submission, client, result);
+            return;
+        }
+        paused = true;
+        log.runInBackground(
+                TaskClass.CONTENT,
+                () -> prepareCostlyEdit(preparation),
+                backgroundResult -> {
+                    if (canAppend()) {
+                        finishEdit(submission, client, backgroundResult);
+                    } else {
+                        refuseForBacklog(submission);
+                    }
+                    resumeQueue();
+                },
+                failure -> {
+                    queue.releaseSubmission(submission).onFailure(failure);
+                    resumeQueue();
+                });
+    }
+
+    private static EditPreparation.Result prepareCostlyEdit(EditPreparation preparation) {
+        EditPreparation.Result result = preparation.prepareEdit(MAX_BACKGROUND_COST);
+        if (result instanceof EditPreparation.Accepted accepted) {
+            accepted.content().getChecksum();
+        }
+        return result;
+    }
+
+    private void finishEdit(Submission submission, ClientState client, EditPreparation.Result result) {
+        if (result instanceof EditPreparation.Accepted accepted) {
+            long seq = log.getAssignedSeq() + 1;
+            log.appendRecord(new LogRecord.Edit(log.getDocumentId(), seq, accepted.entry()));
+            content = accepted.content();
+            recentEntries.addEntry(accepted.delta(), accepted.entry().length);
+            updateClient(client, new ClientRecord(submission.clientSeq(), seq, null));
+            clients.setBridge(client, accepted.bridge());
+            costSinceYield += accepted.cost();
+            onGrowth.run();
+            queue.releaseSubmission(submission).onAppended(seq);
+        } else if (result instanceof EditPreparation.Invalid invalid) {
+            closeClient(submission, client, invalid.rejection());
+        } else {
+            refuseEdit(submission, Submission.Refusal.BASE_TOO_OLD);
+        }
+    }
+
+    private void closeClient(Submission submission, ClientState client, ClientRecord.Rejection rejection) {
+        ClientRecord record = Objects.requireNonNull(client.record);
+        var finalRecord = new ClientRecord(record.lastClientSeq(), record.lastSeq(), rejection);
+        log.appendRecord(new LogRecord.ClientClosure(log.getDocumentId(), submission.client(), finalRecord));
+        updateClient(client, finalRecord);
+        clients.setBridge(client, null);
+        reportRejection(submission, finalRecord, rejection, true);
+    }
+
+    /** A closure that is reported before it commits could be lost in a failover, and a delayed duplicate then apply. */
+    private void reportRejection(
+            Submission submission, ClientRecord finalRecord, ClientRecord.Rejection rejection, boolean isCause) {
+        Submission.Listener listener = queue.releaseSubmission(submission);
+        log.awaitCommit(() -> listener.onRejected(finalRecord, rejection, isCause), listener::onFailure);
+    }
+
+    private void updateClient(ClientState client, ClientRecord record) {
+        client.record = record;
+        client.recordPosition = log.getRecordPosition();
+    }
+
+    private boolean canAppend() {
+        return log.getUncommittedCount() < settings.maxTransformEntries()
+                && log.getUncommittedBytes() < MAX_UNCOMMITTED_BYTES
+                && log.canAppend();
+    }
+
+    private void refuseEdit(Submission submission, Submission.Refusal refusal) {
+        queue.releaseSubmission(submission).onRefused(refusal);
+    }
+
+    private void refuseForBacklog(Submission submission) {
+        queue.releaseSubmission(submission).onFailure(Failures.createBacklogFull());
+    }
+}

@@ -1,0 +1,87 @@
+package dev.lattice.sequencer.document;
+
+import dev.lattice.ot.Component;
+import dev.lattice.ot.Delta;
+import dev.lattice.ot.Document;
+import dev.lattice.ot.InvalidDeltaException;
+import dev.lattice.protocol.Entry;
+import dev.lattice.protocol.codec.DeltaCodec;
+import dev.lattice.sequencer.store.ClientKey;
+import dev.lattice.sequencer.store.ClientRecord;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decodes, transforms, validates and encodes one edit as the next entry. It changes none of its inputs, so it may run on
+ * any thread while its document appends nothing.
+ *
+ * @param bridge null if the edit follows no edit of its client that is logged after its {@code baseSeq}
+ */
+record EditPreparation(
+        Submission submission,
+        @Nullable Bridge bridge,
+        RecentEntries recentEntries,
+        Document content,
+        long timeMillis) {
+    /** One rope operation takes about as long as transforming this many components. */
+    private static final int ROPE_COST_PER_COMPONENT = 32;
+
+    private static final int FORMATTED_LENGTH_PER_COST = 4;
+
+    sealed interface Result {}
+
+    record Accepted(Delta delta, byte[] entry, Document content, Bridge bridge, long cost) implements Result {}
+
+    record Invalid(ClientRecord.Rejection rejection) implements Result {}
+
+    record TooCostly() implements Result {}
+
+    /** Gives up before any long work if that would cost more than {@code maxCost}. */
+    Result prepareEdit(long maxCost) {
+        if (submission.delta().length > maxCost) {
+            return new TooCostly();
+        }
+        try {
+            Delta edit = Edits.decodeEdit(submission.delta());
+            long cost = estimateCost(edit);
+            return cost > maxCost ? new TooCostly() : transformAndApply(edit, cost);
+        } catch (InvalidDeltaException exception) {
+            return new Invalid(Edits.createRejection(exception));
+        }
+    }
+
+    private Accepted transformAndApply(Delta edit, long cost) {
+        long seq = recentEntries.getHeadSeq() + 1;
+        Bridge newBridge = bridge == null
+                ? Bridge.createFirst(submission.baseSeq(), edit, seq)
+                : bridge.addEdit(submission.baseSeq(), edit, seq, recentEntries);
+        Delta delta = recentEntries.transformToHead(newBridge.lastEdit(), newBridge.deferredAfterSeq());
+        Document newContent = content.createSnapshot();
+        newContent.apply(delta);
+        ClientKey client = submission.client();
+        var entry = new Entry(
+                client.user(), client.clientId(), submission.clientSeq(), timeMillis, DeltaCodec.encode(delta));
+        return new Accepted(delta, entry.toBytes(), newContent, newBridge, cost);
+    }
+
+    private long estimateCost(Delta edit) {
+        int componentCount = edit.getComponentCount();
+        long transformCost = bridge == null
+                ? recentEntries.estimateCost(submission.baseSeq(), componentCount)
+                : bridge.estimateCost(submission.baseSeq(), componentCount, recentEntries);
+        return submission.delta().length
+                + transformCost
+                + (long) componentCount * ROPE_COST_PER_COMPONENT
+                + Math.min(computeFormattedLength(edit), content.getLength()) / FORMATTED_LENGTH_PER_COST;
+    }
+
+    private static int computeFormattedLength(Delta edit) {
+        int length = 0;
+        for (int index = 0; index < edit.getComponentCount(); index++) {
+            Component component = edit.getComponent(index);
+            if (component.isRetain() && !component.attributes().isEmpty()) {
+                length += component.length();
+            }
+        }
+        return length;
+    }
+}

@@ -1,0 +1,66 @@
+package dev.lattice.sequencer.document;
+
+import dev.lattice.ot.Delta;
+import dev.lattice.ot.InvalidDeltaException;
+import dev.lattice.ot.Schema;
+import dev.lattice.protocol.ErrorCode;
+import dev.lattice.protocol.Limits;
+import dev.lattice.protocol.codec.DeltaCodec;
+import dev.lattice.sequencer.store.ClientRecord;
+import dev.lattice.sequencer.store.DocumentReader;
+import java.util.Objects;
+import java.util.Optional;
+
+/** Validation and transformation of edits that need no active document. */
+public final class Edits {
+    /** About ten seconds of one background thread. */
+    private static final long MAX_REBASE_COST = 500_000_000;
+
+    private Edits() {}
+
+    public static ClientRecord.Rejection createRejection(InvalidDeltaException exception) {
+        return new ClientRecord.Rejection(
+                ErrorCode.valueOf(exception.getReason().name()), Objects.requireNonNull(exception.getMessage()));
+    }
+
+    /**
+     * Transforms an encoded edit past the entries in {@code (baseSeq, lastSeq]}, one by one. An invalid edit is returned
+     * unchanged, for its sequencer to reject. The result is empty if the transformation would take too long.
+     */
+    public static Optional<byte[]> rebaseEdit(DocumentReader reader, byte[] encodedEdit, long baseSeq, long lastSeq) {
+        var state = new Object() {
+            Delta edit = Delta.EMPTY;
+            long cost;
+        };
+        try {
+            state.edit = decodeEdit(encodedEdit);
+        } catch (InvalidDeltaException exception) {
+            return Optional.of(encodedEdit);
+        }
+        reader.visitEntries(baseSeq, lastSeq, (seq, entry) -> {
+            Delta logged = DeltaCodec.decode(entry.delta());
+            state.edit = logged.transform(state.edit, true);
+            state.cost += logged.getComponentCount() + state.edit.getComponentCount();
+            return state.cost <= MAX_REBASE_COST;
+        });
+        return state.cost > MAX_REBASE_COST ? Optional.empty() : Optional.of(DeltaCodec.encode(state.edit));
+    }
+
+    /** Applies the checks that do not depend on content, before a transformation could hide a violation. */
+    static Delta decodeEdit(byte[] encodedEdit) {
+        if (encodedEdit.length > Limits.MAX_EDIT_BYTES) {
+            throw new InvalidDeltaException(
+                    InvalidDeltaException.Reason.EDIT_TOO_LARGE,
+                    "editBytes=" + encodedEdit.length + " exceeds the limit of " + Limits.MAX_EDIT_BYTES);
+        }
+        Delta edit = DeltaCodec.decode(encodedEdit);
+        Schema.validateEdit(edit);
+        // Keeps positions far from overflow during transformation. A copy with pending edits may exceed the length
+        // limit.
+        if (edit.getBaseLength() > 2 * Schema.MAX_DOCUMENT_LENGTH) {
+            throw InvalidDeltaException.createInvalidDelta(
+                    "The edit reaches index=" + edit.getBaseLength() + ", which exceeds every document's length");
+        }
+        return edit;
+    }
+}

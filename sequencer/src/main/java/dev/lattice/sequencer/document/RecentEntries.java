@@ -1,0 +1,91 @@
+package dev.lattice.sequencer.document;
+
+import dev.lattice.ot.Delta;
+import dev.lattice.ot.TransformBuffer;
+import java.util.ArrayDeque;
+
+/** A document's latest entries, uncommitted ones included, in the form that transformation needs. */
+final class RecentEntries {
+    private static final long MAX_LARGE_ENTRY_BYTES = 32 << 20;
+    private static final int MAX_SMALL_ENTRY_BYTES = 1024;
+    private static final int MAX_SMALL_COMPONENT_COUNT = 4;
+    private static final int HEAP_BYTES_PER_ENTRY = 48;
+
+    /** An entry whose memory and cost of transformation are accounted for by itself. */
+    private record LargeEntry(long seq, long cost, long heapBytes) {}
+
+    private final TransformBuffer entries = new TransformBuffer();
+    private final ArrayDeque<LargeEntry> largeEntries = new ArrayDeque<>(1);
+    private final int maxCount;
+    private long largeEntryBytes;
+    private long startSeq;
+    private long headSeq;
+
+    RecentEntries(long headSeq, int maxCount) {
+        this.startSeq = headSeq;
+        this.headSeq = headSeq;
+        this.maxCount = maxCount;
+    }
+
+    long getHeadSeq() {
+        return headSeq;
+    }
+
+    boolean containsEntriesAfter(long seq) {
+        return seq >= startSeq;
+    }
+
+    /** Transforms {@code edit}, which applies to version {@code seq}, past each later entry in turn. */
+    Delta transformToHead(Delta edit, long seq) {
+        return entries.transformAfter(seq, edit);
+    }
+
+    /** Appends the entries in {@code (afterSeq, lastSeq]} to {@code target}. */
+    void copyEntries(long afterSeq, long lastSeq, TransformBuffer target) {
+        target.addEntriesInRange(entries, afterSeq, lastSeq);
+    }
+
+    /** Returns the work of transforming a delta of {@code editComponentCount} components past the entries after {@code seq}. */
+    long estimateCost(long seq, int editComponentCount) {
+        long cost = (headSeq - seq) * editComponentCount;
+        for (var iterator = largeEntries.descendingIterator(); iterator.hasNext(); ) {
+            LargeEntry entry = iterator.next();
+            if (entry.seq() <= seq) {
+                break;
+            }
+            cost += entry.cost();
+        }
+        return cost;
+    }
+
+    long estimateHeapBytes() {
+        return (headSeq - startSeq) * HEAP_BYTES_PER_ENTRY + largeEntryBytes;
+    }
+
+    void addEntry(Delta delta, int encodedBytes) {
+        dropEntriesThrough(headSeq + 1 - maxCount);
+        while (largeEntryBytes > MAX_LARGE_ENTRY_BYTES) {
+            dropEntriesThrough(largeEntries.element().seq());
+        }
+        entries.add(++headSeq, delta);
+        int componentCount = delta.getComponentCount();
+        if (componentCount > MAX_SMALL_COMPONENT_COUNT || encodedBytes > MAX_SMALL_ENTRY_BYTES) {
+            var entry = new LargeEntry(
+                    headSeq,
+                    componentCount + encodedBytes / MAX_SMALL_ENTRY_BYTES,
+                    2L * encodedBytes + (long) componentCount * HEAP_BYTES_PER_ENTRY);
+            largeEntries.add(entry);
+            largeEntryBytes += entry.heapBytes();
+        }
+    }
+
+    void dropEntriesThrough(long seq) {
+        if (seq > startSeq) {
+            startSeq = seq;
+            entries.removeThrough(seq);
+            while (!largeEntries.isEmpty() && largeEntries.element().seq() <= seq) {
+                largeEntryBytes -= largeEntries.remove().heapBytes();
+            }
+        }
+    }
+}

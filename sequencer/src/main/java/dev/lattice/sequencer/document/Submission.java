@@ -1,0 +1,43 @@
+package dev.lattice.sequencer.document;
+
+import dev.lattice.protocol.link.DocumentResponse.Failure;
+import dev.lattice.sequencer.store.ClientKey;
+import dev.lattice.sequencer.store.ClientRecord;
+
+/**
+ * An edit that a client sent.
+ *
+ * @param delta encoded and not yet validated
+ * @param pipelined whether the delta may follow edits of its client that are logged after {@code baseSeq}
+ */
+public record Submission(
+        ClientKey client, long clientSeq, long baseSeq, byte[] delta, boolean pipelined, Listener listener) {
+    /** Why an edit cannot be appended as it was sent, although its client ID stays open. */
+    public enum Refusal {
+        /** An earlier edit of the client is missing. */
+        CLIENT_SEQ_GAP,
+        /** {@code baseSeq} precedes the client's last edit, and no bridge covers the entries between them. */
+        MISSING_BRIDGE,
+        /** {@code baseSeq} is too far behind to transform the edit without delaying others. */
+        BASE_TOO_OLD
+    }
+
+    /**
+     * Receives exactly one outcome. Except in {@link #onRejected}, the outcome may rest on uncommitted records, so a
+     * listener must wait for them before it reveals a number.
+     */
+    public interface Listener {
+        void onAppended(long seq);
+
+        /** The edit is already in the log. */
+        void onDuplicate(ClientRecord record);
+
+        void onRefused(Refusal refusal);
+
+        /** The closure of the client ID has committed. {@code isCause} tells whether this submission led to it. */
+        void onRejected(ClientRecord finalRecord, ClientRecord.Rejection rejection, boolean isCause);
+
+        /** This submission was not appended, because of overload, a read error or the loss of ownership. */
+        void onFailure(Failure failure);
+    }
+}

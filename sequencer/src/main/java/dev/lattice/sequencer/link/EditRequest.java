@@ -1,0 +1,170 @@
+package dev.lattice.sequencer.link;
+
+import dev.lattice.protocol.ErrorCode;
+import dev.lattice.protocol.link.DocumentRequest;
+import dev.lattice.protocol.link.DocumentResponse;
+import dev.lattice.protocol.link.DocumentResponse.Failure;
+import dev.lattice.sequencer.document.ByteBudget;
+import dev.lattice.sequencer.document.Edits;
+import dev.lattice.sequencer.document.Submission;
+import dev.lattice.sequencer.shard.DocumentLog;
+import dev.lattice.sequencer.shard.Failures;
+import dev.lattice.sequencer.shard.TaskClass;
+import dev.lattice.sequencer.store.ClientKey;
+import dev.lattice.sequencer.store.ClientRecord;
+import java.util.function.Consumer;
+
+/**
+ * An edit that is answered with its number. Its sender cannot rebase it, so an edit that is too far behind is transformed
+ * through stored history off the event loop, and submitted again.
+ */
+final class EditRequest implements Submission.Listener {
+    /** Each round covers only what was appended during the previous one. */
+    private static final int MAX_REBASE_ROUNDS = 8;
+
+    private final ServiceContext context;
+    private final DocumentLog document;
+    private final Consumer<DocumentResponse> respond;
+    private final ClientKey client;
+    private final long clientSeq;
+    private long baseSeq;
+    private byte[] delta;
+    private int rebaseRoundCount;
+
+    private EditRequest(
+            ServiceContext context,
+            DocumentLog document,
+            DocumentRequest.SubmitEdit request,
+            Consumer<DocumentResponse> respond) {
+        this.context = context;
+        this.document = document;
+        this.respond = respond;
+        client = new ClientKey(request.user(), request.clientId());
+        clientSeq = request.clientSeq();
+        baseSeq = request.baseSeq();
+        delta = request.delta();
+    }
+
+    static void handleRequest(
+            ServiceContext context,
+            String documentId,
+            DocumentRequest.SubmitEdit request,
+            Consumer<DocumentResponse> respond) {
+        // The request holds its delta until it is answered, also while it is in no sequencer's queue.
+        int byteCount = request.delta().length;
+        ByteBudget budget = context.activeDocuments().getWaitingBytes();
+        if (!budget.tryReserve(byteCount)) {
+            respond.accept(Failures.createOverloaded("too many edits are waiting"));
+            return;
+        }
+        Consumer<DocumentResponse> finish = response -> {
+            budget.releaseBytes(byteCount);
+            respond.accept(response);
+        };
+        context.shards()
+                .openExistingDocument(
+                        documentId,
+                        document -> new EditRequest(context, document, request, finish).submitEdit(),
+                        finish::accept);
+    }
+
+    @Override
+    public void onAppended(long seq) {
+        document.awaitCommit(() -> respond.accept(new DocumentResponse.Committed(seq)), respond::accept);
+    }
+
+    @Override
+    public void onDuplicate(ClientRecord record) {
+        if (clientSeq == record.lastClientSeq()) {
+            onAppended(record.lastSeq());
+        } else {
+            document.awaitCommit(() -> findOriginal(record.lastSeq()), respond::accept);
+        }
+    }
+
+    @Override
+    public void onRefused(Submission.Refusal refusal) {
+        switch (refusal) {
+            case CLIENT_SEQ_GAP ->
+                refuseOnceConfirmed(
+                        ErrorCode.CLIENT_SEQ_GAP,
+                        "clientSeq=" + clientSeq + " does not follow this client's last edit");
+            case MISSING_BRIDGE ->
+                refuseOnceConfirmed(
+                        ErrorCode.STALE_BASE_SEQ, "baseSeq=" + baseSeq + " precedes this client's previous edit");
+            case BASE_TOO_OLD -> rebaseEdit();
+        }
+    }
+
+    @Override
+    public void onRejected(ClientRecord finalRecord, ClientRecord.Rejection rejection, boolean isCause) {
+        onFailure(
+                isCause
+                        ? Failures.createPermanent(rejection.code(), rejection.message())
+                        : Failures.createPermanent(
+                                ErrorCode.CLIENT_CLOSED,
+                                "clientId=%s was closed after lastClientSeq=%d: %s"
+                                        .formatted(
+                                                client.clientId(), finalRecord.lastClientSeq(), rejection.message())));
+    }
+
+    @Override
+    public void onFailure(Failure failure) {
+        context.metrics().recordRefusal(failure.code());
+        respond.accept(failure);
+    }
+
+    private void submitEdit() {
+        context.activeDocuments().submitEdit(document, new Submission(client, clientSeq, baseSeq, delta, false, this));
+    }
+
+    /** A deposed owner's table may lack edits that its successor has logged, or hold some that were lost. */
+    private void refuseOnceConfirmed(ErrorCode code, String message) {
+        document.awaitCommit(
+                () -> document.confirmEpoch(() -> onFailure(Failures.createPermanent(code, message)), this::onFailure),
+                this::onFailure);
+    }
+
+    private void findOriginal(long lastSeq) {
+        // An unchanged resend was logged after its baseSeq, usually just after.
+        long splitSeq = Math.max(1, Math.min(baseSeq, lastSeq));
+        document.readCommitted(
+                TaskClass.HISTORY,
+                reader -> {
+                    long seq = reader.findEdit(client, clientSeq, splitSeq, lastSeq);
+                    seq = seq != 0 ? seq : reader.findEdit(client, clientSeq, 1, splitSeq);
+                    if (seq == 0) {
+                        throw new IllegalStateException(
+                                "No entry through lastSeq=" + lastSeq + " has clientSeq=" + clientSeq);
+                    }
+                    return new DocumentResponse.Committed(seq);
+                },
+                respond,
+                respond::accept);
+    }
+
+    private void rebaseEdit() {
+        if (++rebaseRoundCount > MAX_REBASE_ROUNDS) {
+            onFailure(Failures.createOverloaded("the document changes faster than this edit can be transformed"));
+            return;
+        }
+        long newBaseSeq = document.getCommittedSeq();
+        document.readCommitted(
+                newBaseSeq - baseSeq <= context.settings().maxTransformEntries()
+                        ? TaskClass.CONTENT
+                        : TaskClass.HISTORY,
+                reader -> Edits.rebaseEdit(reader, delta, baseSeq, newBaseSeq),
+                rebased -> {
+                    if (rebased.isEmpty()) {
+                        onFailure(Failures.createPermanent(
+                                ErrorCode.STALE_BASE_SEQ,
+                                "baseSeq=" + baseSeq + " is too far behind for an edit of this size"));
+                        return;
+                    }
+                    delta = rebased.get();
+                    baseSeq = newBaseSeq;
+                    submitEdit();
+                },
+                this::onFailure);
+    }
+}

@@ -1,0 +1,66 @@
+package dev.lattice.sequencer.link;
+
+import dev.lattice.log.ReplicatedLog;
+import dev.lattice.runtime.Network;
+import dev.lattice.sequencer.shard.DocumentLog;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+
+/** Accepts the live links of gateways, and keeps them supplied with heartbeats and the shard map. */
+public final class LiveService {
+    static final long TICK_MILLIS = 125;
+
+    final ServiceContext context;
+    final ReplicatedLog log;
+    private final Set<LiveSession> sessions = new LinkedHashSet<>();
+    private final Map<DocumentLog, Topic> topics = new HashMap<>();
+
+    public LiveService(ServiceContext context, ReplicatedLog log) {
+        this.context = context;
+        this.log = log;
+    }
+
+    public void start(Network network) {
+        context.directory().startWatching(change -> sessions.forEach(session -> session.sendMessage(change)));
+        network.listen(Network.Service.LIVE, link -> new LiveSession(this, link));
+        scheduleTick();
+    }
+
+    void addSession(LiveSession session) {
+        sessions.add(session);
+    }
+
+    void removeSession(LiveSession session) {
+        sessions.remove(session);
+        reportGatewayCount();
+    }
+
+    void reportGatewayCount() {
+        log.setConnectedGatewayCount((int) sessions.stream()
+                .map(LiveSession::getGatewayId)
+                .filter(Objects::nonNull)
+                .distinct()
+                .count());
+    }
+
+    Topic getTopic(DocumentLog document) {
+        return topics.computeIfAbsent(document, key -> {
+            var topic = new Topic(document, context.settings().maxLiveFrameBytes(), () -> topics.remove(document));
+            document.addListener(topic);
+            return topic;
+        });
+    }
+
+    private void scheduleTick() {
+        context.loop().schedule(TimeUnit.MILLISECONDS.toNanos(TICK_MILLIS), () -> {
+            context.directory().refreshServedRoutes();
+            List.copyOf(sessions).forEach(LiveSession::handleTick);
+            scheduleTick();
+        });
+    }
+}

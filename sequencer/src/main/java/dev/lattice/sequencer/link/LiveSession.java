@@ -1,0 +1,183 @@
+package dev.lattice.sequencer.link;
+
+import dev.lattice.protocol.codec.ByteReader;
+import dev.lattice.protocol.codec.MalformedDataException;
+import dev.lattice.protocol.link.DocumentResponse.Failure;
+import dev.lattice.protocol.link.GatewayMessage;
+import dev.lattice.protocol.link.OwnerMessage;
+import dev.lattice.runtime.Link;
+import dev.lattice.runtime.LinkListener;
+import dev.lattice.sequencer.document.Submission;
+import dev.lattice.sequencer.shard.DocumentLog;
+import dev.lattice.sequencer.shard.Failures;
+import dev.lattice.sequencer.store.ClientKey;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** One live link of a gateway, and its subscriptions. */
+final class LiveSession implements LinkListener {
+    /** Silence is counted in ticks, not time, so that a pause of this process is not mistaken for a silent gateway. */
+    private static final long SILENCE_TIMEOUT_TICKS = 15_000 / LiveService.TICK_MILLIS;
+
+    private static final long HEARTBEAT_TICKS = 250 / LiveService.TICK_MILLIS;
+    private static final int MAX_SUBSCRIPTION_COUNT = 100_000;
+
+    private final LiveService service;
+    private final ServiceContext context;
+    private final GatewayLink link;
+    private final Map<Integer, Subscription> subscriptions = new HashMap<>();
+    private final Set<Subscription> laggingSubscriptions = new LinkedHashSet<>();
+    private @Nullable String gatewayId;
+    private int ticksSinceReceive;
+    private int ticksSinceSend;
+
+    LiveSession(LiveService service, Link link) {
+        this.service = service;
+        this.context = service.context;
+        this.link = new GatewayLink(link, context.loop(), this::releaseState);
+    }
+
+    @Override
+    public void onOpen(Link openedLink) {
+        service.addSession(this);
+        sendMessage(context.directory().createFullMap());
+    }
+
+    @Override
+    public void onFrame(Link sourceLink, ByteReader frame) {
+        ticksSinceReceive = 0;
+        GatewayMessage message = GatewayMessage.readFrom(frame);
+        if (message instanceof GatewayMessage.Submit submit) {
+            handleSubmit(submit);
+        } else if (message instanceof GatewayMessage.Presence presence) {
+            Subscription subscription = subscriptions.get(presence.subscriptionId());
+            if (subscription != null && subscription.topic != null) {
+                subscription.topic.relayPresence(subscription, presence.participants());
+            }
+        } else if (message instanceof GatewayMessage.Subscribe subscribe) {
+            handleSubscribe(subscribe);
+        } else if (message instanceof GatewayMessage.Unsubscribe unsubscribe) {
+            removeSubscription(unsubscribe.subscriptionId());
+        } else if (message instanceof GatewayMessage.Hello hello) {
+            gatewayId = hello.gatewayId();
+            service.reportGatewayCount();
+        } else if (message instanceof GatewayMessage.NodeUnreachable report && gatewayId != null) {
+            service.log.reportUnreachableNode(gatewayId, report.nodeId());
+        }
+    }
+
+    @Override
+    public void onWritable(Link writableLink) {
+        while (link.isWritable() && !laggingSubscriptions.isEmpty()) {
+            Subscription subscription = laggingSubscriptions.iterator().next();
+            laggingSubscriptions.remove(subscription);
+            Objects.requireNonNull(subscription.topic).advanceSubscription(subscription);
+        }
+    }
+
+    @Override
+    public void onClose(Link closedLink) {
+        releaseState();
+    }
+
+    @Nullable
+    String getGatewayId() {
+        return gatewayId;
+    }
+
+    boolean isWritable() {
+        return link.isWritable();
+    }
+
+    void sendMessage(OwnerMessage message) {
+        ticksSinceSend = 0;
+        link.sendFrame(message);
+    }
+
+    /** Remembers to advance {@code subscription} once the link is writable. */
+    void addLaggingSubscription(Subscription subscription) {
+        laggingSubscriptions.add(subscription);
+    }
+
+    void endSubscription(Subscription subscription, Failure failure) {
+        if (isCurrent(subscription)) {
+            removeSubscription(subscription.id);
+            sendMessage(new OwnerMessage.SubscriptionEnded(subscription.id, failure.code(), failure.message()));
+        }
+    }
+
+    boolean isCurrent(Subscription subscription) {
+        return subscriptions.get(subscription.id) == subscription;
+    }
+
+    void handleTick() {
+        if (++ticksSinceReceive > SILENCE_TIMEOUT_TICKS) {
+            link.close();
+            releaseState();
+        } else if (++ticksSinceSend >= HEARTBEAT_TICKS && link.isWritable()) {
+            sendMessage(new OwnerMessage.Heartbeat());
+        }
+    }
+
+    private void handleSubscribe(GatewayMessage.Subscribe message) {
+        var subscription = new Subscription(this, message.subscriptionId());
+        if (subscriptions.putIfAbsent(subscription.id, subscription) != null) {
+            throw new MalformedDataException("subscriptionId=" + subscription.id + " is already in use on this link");
+        }
+        Consumer<Failure> onFailure = failure -> endSubscription(subscription, failure);
+        if (subscriptions.size() > MAX_SUBSCRIPTION_COUNT) {
+            onFailure.accept(Failures.createOverloaded("the link has too many subscriptions"));
+            return;
+        }
+        context.shards()
+                .openDocument(
+                        message.documentId(),
+                        document -> document.confirmEpoch(() -> startSubscription(subscription, document), onFailure),
+                        onFailure);
+    }
+
+    private void startSubscription(Subscription subscription, DocumentLog document) {
+        long headSeq = document.getCommittedSeq();
+        if (headSeq == 0) {
+            endSubscription(subscription, Failures.createNotFound(document.getDocumentId()));
+        } else if (isCurrent(subscription)) {
+            sendMessage(new OwnerMessage.Subscribed(
+                    subscription.id, document.getEpoch(), document.getGeneration(), headSeq));
+            service.getTopic(document).addSubscription(subscription);
+        }
+    }
+
+    private void handleSubmit(GatewayMessage.Submit message) {
+        Subscription subscription = subscriptions.get(message.subscriptionId());
+        // The edit may have crossed a SubscriptionEnded, after which the gateway has its clients resend.
+        if (subscription != null && subscription.topic != null) {
+            DocumentLog document = subscription.topic.document;
+            var listener = new StreamEditListener(subscription, document, message, context.metrics());
+            var client = new ClientKey(message.user(), message.clientId());
+            context.activeDocuments()
+                    .submitEdit(
+                            document,
+                            new Submission(
+                                    client, message.clientSeq(), message.baseSeq(), message.delta(), true, listener));
+        }
+    }
+
+    private void removeSubscription(int subscriptionId) {
+        Subscription subscription = subscriptions.remove(subscriptionId);
+        if (subscription != null && subscription.topic != null) {
+            laggingSubscriptions.remove(subscription);
+            subscription.topic.removeSubscription(subscription);
+        }
+    }
+
+    private void releaseState() {
+        List.copyOf(subscriptions.keySet()).forEach(this::removeSubscription);
+        service.removeSession(this);
+    }
+}

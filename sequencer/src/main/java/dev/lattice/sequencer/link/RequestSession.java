@@ -1,0 +1,105 @@
+package dev.lattice.sequencer.link;
+
+import dev.lattice.protocol.codec.ByteReader;
+import dev.lattice.protocol.link.DocumentRequest;
+import dev.lattice.protocol.link.DocumentResponse;
+import dev.lattice.runtime.Link;
+import dev.lattice.runtime.LinkListener;
+import dev.lattice.sequencer.shard.Failures;
+import java.util.ArrayDeque;
+import java.util.function.Consumer;
+
+/**
+ * One request link. Reads, whose answers may be large, start only while the link is writable and a few at a time, which
+ * bounds the memory that a slow gateway can hold.
+ */
+public final class RequestSession implements LinkListener {
+    private static final int MAX_UNANSWERED_COUNT = 32_768;
+    private static final int MAX_RUNNING_CONTENT_READS = 16;
+    private static final int MAX_RUNNING_ENTRY_READS = 128;
+
+    private final ServiceContext context;
+    private final GatewayLink link;
+    private final ReadQueue contentReads = new ReadQueue(MAX_RUNNING_CONTENT_READS);
+    private final ReadQueue entryReads = new ReadQueue(MAX_RUNNING_ENTRY_READS);
+    private int unansweredCount;
+
+    public RequestSession(ServiceContext context, Link link) {
+        this.context = context;
+        this.link = new GatewayLink(link, context.loop(), () -> {});
+    }
+
+    @Override
+    public void onFrame(Link sourceLink, ByteReader frame) {
+        long requestId = frame.readVarint();
+        String documentId = frame.readString();
+        DocumentRequest request = DocumentRequest.readFrom(frame);
+        Consumer<DocumentResponse> respond = response -> {
+            unansweredCount--;
+            link.sendFrame(writer -> response.writeTo(writer.writeVarint(requestId)));
+        };
+        if (++unansweredCount > MAX_UNANSWERED_COUNT) {
+            respond.accept(Failures.createOverloaded("the link has too many unanswered requests"));
+        } else if (request instanceof DocumentRequest.Create create) {
+            CreateRequest.handleRequest(context, documentId, create, respond);
+        } else if (request instanceof DocumentRequest.SubmitEdit submit) {
+            EditRequest.handleRequest(context, documentId, submit, respond);
+        } else if (request instanceof DocumentRequest.ReadContent read) {
+            contentReads.addRead(documentId, respond, reads -> reads.readContent(read.seq()));
+        } else if (request instanceof DocumentRequest.ReadEntries read) {
+            entryReads.addRead(documentId, respond, reads -> reads.readEntries(read.afterSeq(), read.maxCount()));
+        } else if (request instanceof DocumentRequest.ReadPlacement) {
+            entryReads.addRead(documentId, respond, ReadRequest::readPlacement);
+        } else {
+            throw new IllegalStateException("No handler for request type=" + request.getType());
+        }
+    }
+
+    @Override
+    public void onWritable(Link writableLink) {
+        entryReads.startReads();
+        contentReads.startReads();
+    }
+
+    /** A closed link is never writable, so its queued reads never start and are collected with this session. */
+    @Override
+    public void onClose(Link closedLink) {}
+
+    private final class ReadQueue {
+        private final ArrayDeque<Runnable> queuedReads = new ArrayDeque<>();
+        private final int maxRunningCount;
+        private int runningCount;
+        private boolean starting;
+
+        ReadQueue(int maxRunningCount) {
+            this.maxRunningCount = maxRunningCount;
+        }
+
+        void addRead(String documentId, Consumer<DocumentResponse> respond, Consumer<ReadRequest> read) {
+            Consumer<DocumentResponse> finish = response -> {
+                respond.accept(response);
+                runningCount--;
+                startReads();
+            };
+            queuedReads.add(() -> context.shards()
+                    .openExistingDocument(
+                            documentId,
+                            document -> read.accept(new ReadRequest(context, document, finish)),
+                            finish::accept));
+            startReads();
+        }
+
+        void startReads() {
+            // A read from memory finishes at once and calls this method again.
+            if (starting) {
+                return;
+            }
+            starting = true;
+            while (runningCount < maxRunningCount && link.isWritable() && !queuedReads.isEmpty()) {
+                runningCount++;
+                queuedReads.remove().run();
+            }
+            starting = false;
+        }
+    }
+}

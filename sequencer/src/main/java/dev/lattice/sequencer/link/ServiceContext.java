@@ -1,0 +1,17 @@
+package dev.lattice.sequencer.link;
+
+import dev.lattice.runtime.EventLoop;
+import dev.lattice.sequencer.SequencerSettings;
+import dev.lattice.sequencer.document.ActiveDocuments;
+import dev.lattice.sequencer.shard.SequencerMetrics;
+import dev.lattice.sequencer.shard.ServedShards;
+
+/** What the handlers of gateway links work with. */
+public record ServiceContext(
+        String nodeId,
+        EventLoop loop,
+        SequencerSettings settings,
+        ServedShards shards,
+        ActiveDocuments activeDocuments,
+        ShardDirectory directory,
+        SequencerMetrics metrics) {}

@@ -1,0 +1,23 @@
+package dev.lattice.sequencer.link;
+
+import org.jspecify.annotations.Nullable;
+
+/** One gateway link's cursor into a document's log. */
+final class Subscription {
+    final LiveSession session;
+    final int id;
+
+    /** Null until the subscription is accepted. */
+    @Nullable
+    Topic topic;
+
+    /** The last entry that was sent, or skipped for the gateway to read. */
+    long sentSeq;
+
+    long checksumSeq;
+
+    Subscription(LiveSession session, int id) {
+        this.session = session;
+        this.id = id;
+    }
+}

@@ -1,0 +1,86 @@
+package dev.lattice.sequencer.link;
+
+import dev.lattice.protocol.link.DocumentResponse.Failure;
+import dev.lattice.protocol.link.OwnerMessage;
+import dev.lattice.sequencer.shard.DocumentLog;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Sends a document's committed entries, checksums and presence to its subscriptions. Nothing is queued for an unwritable
+ * link: its subscription continues from its cursor later, and skips what is no longer in memory or does not fit a frame.
+ */
+final class Topic implements DocumentLog.Listener {
+    final DocumentLog document;
+    private final int maxFrameBytes;
+    private final Runnable onEmpty;
+    private final List<Subscription> subscriptions = new ArrayList<>(2);
+    private long checksumSeq;
+    private int checksum;
+
+    Topic(DocumentLog document, int maxFrameBytes, Runnable onEmpty) {
+        this.document = document;
+        this.maxFrameBytes = maxFrameBytes;
+        this.onEmpty = onEmpty;
+    }
+
+    @Override
+    public void onCommitted() {
+        for (Subscription subscription : subscriptions) {
+            advanceSubscription(subscription);
+        }
+    }
+
+    @Override
+    public void onChecksum(int newChecksum) {
+        checksumSeq = document.getCommittedSeq();
+        checksum = newChecksum;
+        onCommitted();
+    }
+
+    @Override
+    public void onClosed(Failure failure) {
+        List.copyOf(subscriptions).forEach(subscription -> subscription.session.endSubscription(subscription, failure));
+    }
+
+    void addSubscription(Subscription subscription) {
+        subscription.topic = this;
+        subscription.sentSeq = document.getCommittedSeq();
+        subscriptions.add(subscription);
+        advanceSubscription(subscription);
+    }
+
+    void removeSubscription(Subscription subscription) {
+        subscriptions.remove(subscription);
+        if (subscriptions.isEmpty()) {
+            onEmpty.run();
+            document.removeListener(this);
+        }
+    }
+
+    void advanceSubscription(Subscription subscription) {
+        LiveSession session = subscription.session;
+        if (!session.isWritable()) {
+            session.addLaggingSubscription(subscription);
+            return;
+        }
+        long committedSeq = document.getCommittedSeq();
+        if (subscription.sentSeq < committedSeq) {
+            List<byte[]> entries = document.getLatestEntries(subscription.sentSeq, maxFrameBytes);
+            session.sendMessage(new OwnerMessage.Entries(subscription.id, committedSeq - entries.size() + 1, entries));
+            subscription.sentSeq = committedSeq;
+        }
+        if (checksumSeq == committedSeq && subscription.checksumSeq < checksumSeq) {
+            session.sendMessage(new OwnerMessage.Checksum(subscription.id, checksumSeq, checksum));
+            subscription.checksumSeq = checksumSeq;
+        }
+    }
+
+    void relayPresence(Subscription source, List<byte[]> participants) {
+        for (Subscription subscription : subscriptions) {
+            if (subscription != source && subscription.session.isWritable()) {
+                subscription.session.sendMessage(new OwnerMessage.Presence(subscription.id, participants));
+            }
+        }
+    }
+}

@@ -1,0 +1,350 @@
+package dev.lattice.sequencer.shard;
+
+import dev.lattice.protocol.link.DocumentResponse.Failure;
+import dev.lattice.runtime.storage.KeyValueStore;
+import dev.lattice.runtime.storage.StorageException;
+import dev.lattice.sequencer.store.ClientKey;
+import dev.lattice.sequencer.store.ClientRecord;
+import dev.lattice.sequencer.store.DocumentHead;
+import dev.lattice.sequencer.store.DocumentReader;
+import dev.lattice.sequencer.store.LogRecord;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The owner's access to one document's log during one epoch: appends, commit positions and reads. It holds no content,
+ * only the head and the committed records that the store may not reflect yet.
+ *
+ * <p>Each asynchronous method calls exactly one of its callbacks. The object leaves its shard once it has no listener, no
+ * unapplied record and no unfinished operation.
+ */
+public final class DocumentLog {
+    private static final Logger LOGGER = LoggerFactory.getLogger(DocumentLog.class);
+    private static final int MAX_WAITER_COUNT = 16_384;
+
+    /** Observes a document, and keeps it open. */
+    public interface Listener {
+        /** {@link #getCommittedSeq} may have advanced. */
+        default void onCommitted() {}
+
+        /** The content at {@link #getCommittedSeq} has {@code checksum}. */
+        default void onChecksum(int checksum) {}
+
+        /** This node no longer serves the document. */
+        void onClosed(Failure failure);
+    }
+
+    private record Waiter(long index, Runnable onSuccess, Consumer<Failure> onFailure) {}
+
+    private final ServedShard shard;
+    private final String documentId;
+    private final List<Listener> listeners = new ArrayList<>(2);
+    private final ArrayDeque<LogRecord> overlay = new ArrayDeque<>(1);
+    private final ArrayDeque<Waiter> commitWaiters = new ArrayDeque<>(1);
+    private @Nullable List<Waiter> openWaiters;
+    private @Nullable DocumentHead committedHead;
+    private long assignedSeq;
+    private long lastAppendedIndex;
+    private int uncommittedCount;
+    private long uncommittedBytes;
+    private long appliedRecordCount;
+    private boolean hasUnannouncedCommit;
+    private int operationCount;
+
+    DocumentLog(ServedShard shard, String documentId) {
+        this.shard = shard;
+        this.documentId = documentId;
+    }
+
+    public String getDocumentId() {
+        return documentId;
+    }
+
+    public int getShard() {
+        return shard.shard;
+    }
+
+    public long getEpoch() {
+        return shard.epoch;
+    }
+
+    public long getGeneration() {
+        return getCommittedHead().computeGeneration(shard.node.config.clusterId());
+    }
+
+    /** Returns the last number that may be revealed, or 0 if the document does not exist. */
+    public long getCommittedSeq() {
+        return getCommittedHead().seq();
+    }
+
+    /** Returns the last assigned number, which nobody outside this node may learn before it commits. */
+    public long getAssignedSeq() {
+        return assignedSeq;
+    }
+
+    public int getUncommittedCount() {
+        return uncommittedCount;
+    }
+
+    public long getUncommittedBytes() {
+        return uncommittedBytes;
+    }
+
+    /** Returns the position of the latest record, for {@link #isApplied}. */
+    public long getRecordPosition() {
+        return appliedRecordCount + overlay.size() + uncommittedCount;
+    }
+
+    public boolean isApplied(long recordPosition) {
+        return recordPosition <= appliedRecordCount;
+    }
+
+    public void addListener(Listener listener) {
+        listeners.add(listener);
+    }
+
+    public void removeListener(Listener listener) {
+        listeners.remove(listener);
+        releaseIfUnused();
+    }
+
+    public void announceChecksum(int checksum) {
+        List.copyOf(listeners).forEach(listener -> listener.onChecksum(checksum));
+    }
+
+    /** Returns whether {@link #appendRecord} and {@link #awaitCommit} may be called. */
+    public boolean canAppend() {
+        return !shard.isClosed() && commitWaiters.size() < MAX_WAITER_COUNT && shard.node.log.canAppend(shard.shard);
+    }
+
+    public void appendRecord(LogRecord record) {
+        if (record instanceof LogRecord.Numbered numbered) {
+            if (numbered.seq() != assignedSeq + 1) {
+                throw new IllegalStateException("Cannot append to document %s: seq=%d must follow assignedSeq=%d"
+                        .formatted(documentId, numbered.seq(), assignedSeq));
+            }
+            assignedSeq++;
+            uncommittedBytes += numbered.entry().length;
+        }
+        uncommittedCount++;
+        lastAppendedIndex = shard.appendRecord(this, record);
+    }
+
+    /** Waits until every record appended so far has committed. After a failure, their outcome is unknown. */
+    public void awaitCommit(Runnable onCommitted, Consumer<Failure> onFailure) {
+        if (uncommittedCount == 0) {
+            onCommitted.run();
+        } else if (shard.isClosed() || commitWaiters.size() > MAX_WAITER_COUNT) {
+            onFailure.accept(Failures.createUnavailable(shard.shard));
+        } else {
+            commitWaiters.add(new Waiter(lastAppendedIndex, onCommitted, onFailure));
+        }
+    }
+
+    /** Waits until a quorum confirms that no other owner had committed anything when this method was called. */
+    public void confirmEpoch(Runnable onConfirmed, Consumer<Failure> onFailure) {
+        if (beginOperation(onFailure)) {
+            shard.node.log.confirmEpoch(
+                    shard.shard,
+                    confirmed -> endOperation(
+                            confirmed ? onConfirmed : () -> onFailure.accept(Failures.createUnavailable(shard.shard)),
+                            onFailure));
+        }
+    }
+
+    /**
+     * Returns the longest run of committed entries after {@code afterSeq} that is in memory, fits {@code maxBytes} and ends
+     * at {@link #getCommittedSeq}.
+     */
+    public List<byte[]> getLatestEntries(long afterSeq, int maxBytes) {
+        List<byte[]> entries = new ArrayList<>(2);
+        long byteCount = 0;
+        long missingCount = getCommittedSeq() - afterSeq;
+        for (var records = overlay.descendingIterator(); entries.size() < missingCount && records.hasNext(); ) {
+            if (records.next() instanceof LogRecord.Numbered numbered) {
+                byteCount += numbered.entry().length;
+                if (byteCount > maxBytes) {
+                    break;
+                }
+                entries.add(numbered.entry());
+            }
+        }
+        Collections.reverse(entries);
+        return entries;
+    }
+
+    /** Runs {@code query} off the event loop. It sees at least the records that are committed now. */
+    public <T> void readCommitted(
+            TaskClass taskClass,
+            Function<DocumentReader, T> query,
+            Consumer<T> onSuccess,
+            Consumer<Failure> onFailure) {
+        // The overlay is copied before the store snapshot opens, so a record that leaves it meanwhile is in the
+        // snapshot.
+        readStore(taskClass, List.copyOf(overlay), query, onSuccess, onFailure);
+    }
+
+    /** Reads the row of a client that has no unapplied record. */
+    public void readStoredClient(ClientKey client, Consumer<ClientRecord> onSuccess, Consumer<Failure> onFailure) {
+        readStore(TaskClass.LOOKUP, List.of(), reader -> reader.readStoredClient(client), onSuccess, onFailure);
+    }
+
+    /** Runs {@code task} off the event loop. Its result is discarded if this node stops serving meanwhile. */
+    public <T> void runInBackground(
+            TaskClass taskClass, Supplier<T> task, Consumer<T> onSuccess, Consumer<Failure> onFailure) {
+        if (!beginOperation(onFailure)) {
+            return;
+        }
+        TaskQueue queue = shard.node.getTaskQueue(taskClass);
+        if (queue.isFull()) {
+            Failure failure = Failures.createOverloaded("too many reads are waiting");
+            shard.node.loop.execute(() -> endOperation(() -> onFailure.accept(failure), onFailure));
+            return;
+        }
+        queue.addTask(
+                task,
+                result -> endOperation(() -> onSuccess.accept(result), onFailure),
+                exception -> endOperation(() -> onFailure.accept(reportException(exception)), onFailure));
+    }
+
+    void open(Consumer<DocumentLog> onOpened, Consumer<Failure> onFailure) {
+        if (committedHead != null) {
+            beginOperation(onFailure);
+            endOperation(() -> onOpened.accept(this), onFailure);
+            return;
+        }
+        var waiter = new Waiter(0, () -> onOpened.accept(this), onFailure);
+        if (openWaiters != null) {
+            openWaiters.add(waiter);
+            return;
+        }
+        List<Waiter> waiters = new ArrayList<>(List.of(waiter));
+        openWaiters = waiters;
+        readCommitted(
+                TaskClass.LOOKUP,
+                DocumentReader::readHead,
+                head -> {
+                    openWaiters = null;
+                    committedHead = head;
+                    assignedSeq = head.seq();
+                    waiters.forEach(each -> each.onSuccess().run());
+                },
+                failure -> {
+                    openWaiters = null;
+                    waiters.forEach(each -> each.onFailure().accept(failure));
+                });
+    }
+
+    /** Adds a record that an earlier owner appended. Called before the document is opened. */
+    void inheritRecord(LogRecord record) {
+        overlay.add(record);
+    }
+
+    /** Returns whether this is the first commit since {@link #announceCommit}. */
+    boolean commitRecord(LogRecord record) {
+        overlay.add(record);
+        committedHead = getCommittedHead().applyRecord(record);
+        uncommittedCount--;
+        if (record instanceof LogRecord.Numbered numbered) {
+            uncommittedBytes -= numbered.entry().length;
+        }
+        boolean isFirst = !hasUnannouncedCommit;
+        hasUnannouncedCommit = true;
+        return isFirst;
+    }
+
+    void announceCommit() {
+        hasUnannouncedCommit = false;
+        // Backwards, because a listener may remove itself.
+        for (int index = listeners.size() - 1; index >= 0; index--) {
+            listeners.get(index).onCommitted();
+        }
+        while (!commitWaiters.isEmpty() && commitWaiters.element().index() <= shard.getCommitIndex()) {
+            commitWaiters.remove().onSuccess().run();
+        }
+    }
+
+    void dropAppliedRecord() {
+        overlay.remove();
+        appliedRecordCount++;
+        releaseIfUnused();
+    }
+
+    void close() {
+        Failure failure = Failures.createNotOwner(shard.shard);
+        List.copyOf(listeners).forEach(listener -> listener.onClosed(failure));
+        while (!commitWaiters.isEmpty()) {
+            commitWaiters.remove().onFailure().accept(Failures.createUnavailable(shard.shard));
+        }
+    }
+
+    private DocumentHead getCommittedHead() {
+        return Objects.requireNonNull(committedHead, "The document is not open");
+    }
+
+    private <T> void readStore(
+            TaskClass taskClass,
+            List<LogRecord> records,
+            Function<DocumentReader, T> query,
+            Consumer<T> onSuccess,
+            Consumer<Failure> onFailure) {
+        runInBackground(
+                taskClass,
+                () -> {
+                    try (KeyValueStore.Snapshot snapshot = shard.node.store.openSnapshot()) {
+                        var reader = new DocumentReader(snapshot, shard.shard, documentId, records);
+                        T result = query.apply(reader);
+                        shard.node.metrics.recordReads(reader);
+                        return result;
+                    }
+                },
+                onSuccess,
+                onFailure);
+    }
+
+    private Failure reportException(RuntimeException exception) {
+        LOGGER.error("A background task of document={} in shard={} failed", documentId, shard.shard, exception);
+        shard.node.metrics.recordReadFailure();
+        // Only damage that the store's checksums detect is local to this replica. A value that does not decode may be
+        // the same on every replica, and discarding them all would take the shard's other documents with it.
+        if (exception instanceof StorageException storageException && storageException.isCorruption()) {
+            shard.node.log.reportCorruption(shard.shard);
+        }
+        return Failures.createInternalError(documentId);
+    }
+
+    private boolean beginOperation(Consumer<Failure> onFailure) {
+        if (shard.isClosed()) {
+            onFailure.accept(Failures.createNotOwner(shard.shard));
+            return false;
+        }
+        operationCount++;
+        return true;
+    }
+
+    private void endOperation(Runnable callback, Consumer<Failure> onFailure) {
+        if (shard.isClosed()) {
+            onFailure.accept(Failures.createNotOwner(shard.shard));
+            return;
+        }
+        // The operation stays counted during its callback, which may start another one or add a listener.
+        callback.run();
+        operationCount--;
+        releaseIfUnused();
+    }
+
+    private void releaseIfUnused() {
+        if (overlay.isEmpty() && listeners.isEmpty() && uncommittedCount == 0 && operationCount == 0) {
+            shard.removeDocument(this);
+        }
+    }
+}

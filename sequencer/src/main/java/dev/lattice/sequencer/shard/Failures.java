@@ -1,0 +1,44 @@
+package dev.lattice.sequencer.shard;
+
+import dev.lattice.protocol.ErrorCode;
+import dev.lattice.protocol.link.DocumentResponse.Failure;
+
+/** Creates the failures that several parts of the sequencer report. */
+public final class Failures {
+    private static final int OVERLOAD_RETRY_MILLIS = 100;
+    private static final int ERROR_RETRY_MILLIS = 1000;
+
+    private Failures() {}
+
+    public static Failure createPermanent(ErrorCode code, String message) {
+        return new Failure(code, message, 0);
+    }
+
+    public static Failure createOverloaded(String cause) {
+        return new Failure(ErrorCode.OVERLOADED, "The document's owner is overloaded: " + cause, OVERLOAD_RETRY_MILLIS);
+    }
+
+    public static Failure createBacklogFull() {
+        return createOverloaded("its log has a full backlog or is being handed over");
+    }
+
+    public static Failure createNotFound(String documentId) {
+        return createPermanent(ErrorCode.DOCUMENT_NOT_FOUND, "Document " + documentId + " does not exist");
+    }
+
+    static Failure createNotOwner(int shard) {
+        return new Failure(ErrorCode.NOT_OWNER, "This node does not serve shard=" + shard, 0);
+    }
+
+    static Failure createUnavailable(int shard) {
+        return new Failure(
+                ErrorCode.UNAVAILABLE, "The owner of shard=" + shard + " lost its quorum", OVERLOAD_RETRY_MILLIS);
+    }
+
+    static Failure createInternalError(String documentId) {
+        return new Failure(
+                ErrorCode.INTERNAL_ERROR,
+                "Cannot read or process document " + documentId + "; the owner's log has the cause",
+                ERROR_RETRY_MILLIS);
+    }
+}

@@ -1,0 +1,66 @@
+package dev.lattice.sequencer.shard;
+
+import dev.lattice.sequencer.store.DocumentReader;
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.Timer;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Locale;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+
+/** The meters that the parts of a sequencer node share. */
+public final class SequencerMetrics {
+    private final MeterRegistry registry;
+    private final Timer commitLatency;
+    private final Counter snapshotReads;
+    private final Counter storedEntriesRead;
+    private final Counter readFailures;
+    private final Map<Enum<?>, Counter> refusalsByReason = new HashMap<>();
+
+    public SequencerMetrics(MeterRegistry registry) {
+        this.registry = registry;
+        commitLatency = Timer.builder("lattice.sequencer.commit.latency")
+                .description("Time from appending a record until a quorum has fsynced it")
+                .serviceLevelObjectives(IntStream.of(1, 2, 5, 10, 20, 50, 100, 200, 500, 1000, 5000)
+                        .mapToObj(Duration::ofMillis)
+                        .toArray(Duration[]::new))
+                .register(registry);
+        snapshotReads = registry.counter("lattice.sequencer.snapshot.reads");
+        storedEntriesRead = registry.counter("lattice.sequencer.storage.entries.read");
+        readFailures = registry.counter("lattice.sequencer.storage.read.failures");
+    }
+
+    /** Counts an edit that was not appended. */
+    public void recordRefusal(Enum<?> reason) {
+        refusalsByReason
+                .computeIfAbsent(
+                        reason,
+                        key -> registry.counter(
+                                "lattice.sequencer.refusals",
+                                "reason",
+                                key.name().toLowerCase(Locale.ROOT)))
+                .increment();
+    }
+
+    /** Counts content that was read from an active document, so that the counter covers every snapshot served. */
+    public void recordSnapshotRead() {
+        snapshotReads.increment();
+    }
+
+    void recordCommit(long latencyNanos) {
+        commitLatency.record(latencyNanos, TimeUnit.NANOSECONDS);
+    }
+
+    /** Thread-safe. */
+    void recordReads(DocumentReader reader) {
+        snapshotReads.increment(reader.getSnapshotReadCount());
+        storedEntriesRead.increment((double) reader.getStoredEntryCount());
+    }
+
+    void recordReadFailure() {
+        readFailures.increment();
+    }
+}

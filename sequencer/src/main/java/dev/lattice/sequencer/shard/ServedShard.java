@@ -1,0 +1,83 @@
+package dev.lattice.sequencer.shard;
+
+import dev.lattice.log.LogEntry;
+import dev.lattice.sequencer.store.LogRecord;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** One shard during one epoch. Routes the log's commit and apply positions to the documents that they affect. */
+final class ServedShard {
+    private record AppendedRecord(long index, DocumentLog document, LogRecord record, long appendedAtNanos) {}
+
+    final ServedShards node;
+    final int shard;
+    final long epoch;
+    private final Map<String, DocumentLog> documents = new HashMap<>();
+    private final ArrayDeque<AppendedRecord> uncommittedRecords = new ArrayDeque<>();
+    private final ArrayDeque<AppendedRecord> unappliedRecords = new ArrayDeque<>();
+    private long commitIndex;
+    private boolean closed;
+
+    ServedShard(ServedShards node, int shard, long epoch, List<LogEntry> unappliedEntries) {
+        this.node = node;
+        this.shard = shard;
+        this.epoch = epoch;
+        for (LogEntry entry : unappliedEntries) {
+            LogRecord record = LogRecord.decode(entry.payload());
+            DocumentLog document = getDocument(record.documentId());
+            document.inheritRecord(record);
+            unappliedRecords.add(new AppendedRecord(entry.index(), document, record, 0));
+        }
+    }
+
+    DocumentLog getDocument(String documentId) {
+        return documents.computeIfAbsent(documentId, key -> new DocumentLog(this, key));
+    }
+
+    void removeDocument(DocumentLog document) {
+        documents.remove(document.getDocumentId(), document);
+    }
+
+    long appendRecord(DocumentLog document, LogRecord record) {
+        long index = node.log.append(shard, record.encode());
+        uncommittedRecords.add(new AppendedRecord(index, document, record, node.loop.getNanoTime()));
+        return index;
+    }
+
+    long getCommitIndex() {
+        return commitIndex;
+    }
+
+    boolean isClosed() {
+        return closed;
+    }
+
+    void handleCommit(long newCommitIndex) {
+        commitIndex = newCommitIndex;
+        long nowNanos = node.loop.getNanoTime();
+        List<DocumentLog> changedDocuments = new ArrayList<>(1);
+        while (!uncommittedRecords.isEmpty() && uncommittedRecords.element().index() <= commitIndex) {
+            AppendedRecord appended = uncommittedRecords.remove();
+            unappliedRecords.add(appended);
+            node.metrics.recordCommit(nowNanos - appended.appendedAtNanos());
+            if (appended.document().commitRecord(appended.record())) {
+                changedDocuments.add(appended.document());
+            }
+        }
+        changedDocuments.forEach(DocumentLog::announceCommit);
+    }
+
+    void handleApply(long appliedIndex) {
+        while (!unappliedRecords.isEmpty() && unappliedRecords.element().index() <= appliedIndex) {
+            unappliedRecords.remove().document().dropAppliedRecord();
+        }
+    }
+
+    void close() {
+        closed = true;
+        List.copyOf(documents.values()).forEach(DocumentLog::close);
+    }
+}

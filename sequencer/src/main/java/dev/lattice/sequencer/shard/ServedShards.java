@@ -1,0 +1,127 @@
+package dev.lattice.sequencer.shard;
+
+import dev.lattice.log.LogEntry;
+import dev.lattice.log.LogEnvironment;
+import dev.lattice.log.ReplicatedLog;
+import dev.lattice.protocol.ErrorCode;
+import dev.lattice.protocol.Limits;
+import dev.lattice.protocol.cluster.ClusterConfig;
+import dev.lattice.protocol.link.DocumentResponse.Failure;
+import dev.lattice.runtime.EventLoop;
+import dev.lattice.runtime.storage.KeyValueStore;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** The shards that this node serves, and the resources that their documents share. */
+public final class ServedShards {
+    final EventLoop loop;
+    final KeyValueStore store;
+    final ReplicatedLog log;
+    final SequencerMetrics metrics;
+    final ClusterConfig config;
+    private final Map<TaskClass, TaskQueue> taskQueues = new EnumMap<>(TaskClass.class);
+    private final @Nullable ServedShard[] shards;
+
+    public ServedShards(LogEnvironment environment, ReplicatedLog log, ClusterConfig config, SequencerMetrics metrics) {
+        this.loop = environment.loop();
+        this.store = environment.store();
+        this.log = log;
+        this.metrics = metrics;
+        this.config = config;
+        this.shards = new ServedShard[config.shardCount()];
+        for (TaskClass taskClass : TaskClass.values()) {
+            taskQueues.put(taskClass, new TaskQueue(taskClass, environment.readExecutor()));
+        }
+    }
+
+    public void startServing(int shard, long epoch, List<LogEntry> unappliedEntries) {
+        shards[shard] = new ServedShard(this, shard, epoch, unappliedEntries);
+    }
+
+    public void handleCommit(int shard, long commitIndex) {
+        requireShard(shard).handleCommit(commitIndex);
+    }
+
+    public void handleApply(int shard, long appliedIndex) {
+        requireShard(shard).handleApply(appliedIndex);
+    }
+
+    /** Stops serving the shard, calls {@code onStopped}, then fails everything that waits for the shard. */
+    public void stopServing(int shard, Runnable onStopped) {
+        ServedShard stoppedShard = requireShard(shard);
+        shards[shard] = null;
+        onStopped.run();
+        stoppedShard.close();
+    }
+
+    /** Returns the epoch at which this node serves {@code shard}, or 0 if it does not. */
+    public long getServingEpoch(int shard) {
+        ServedShard servedShard = shards[shard];
+        return servedShard == null ? 0 : servedShard.epoch;
+    }
+
+    public List<Integer> listShards() {
+        return IntStream.range(0, shards.length)
+                .filter(shard -> shards[shard] != null)
+                .boxed()
+                .toList();
+    }
+
+    /**
+     * Loads the head of a document, which need not exist, and reads no snapshot. The {@link DocumentLog} stays valid after
+     * {@code onOpened} only while it has a listener or an unfinished operation.
+     */
+    public void openDocument(String documentId, Consumer<DocumentLog> onOpened, Consumer<Failure> onFailure) {
+        if (!Limits.isValidDocumentId(documentId)) {
+            onFailure.accept(
+                    Failures.createPermanent(ErrorCode.MALFORMED_REQUEST, "documentId is not a valid document ID"));
+            return;
+        }
+        int shard = ClusterConfig.getShard(documentId, config.shardCount());
+        ServedShard servedShard = shards[shard];
+        if (servedShard == null) {
+            onFailure.accept(Failures.createNotOwner(shard));
+        } else {
+            servedShard.getDocument(documentId).open(onOpened, onFailure);
+        }
+    }
+
+    /** Like {@link #openDocument}, but confirms the absence of a document with a quorum and reports it as a failure. */
+    public void openExistingDocument(String documentId, Consumer<DocumentLog> onOpened, Consumer<Failure> onFailure) {
+        openDocument(
+                documentId,
+                document -> {
+                    if (document.getCommittedSeq() > 0) {
+                        onOpened.accept(document);
+                        return;
+                    }
+                    document.confirmEpoch(
+                            () -> {
+                                if (document.getCommittedSeq() > 0) {
+                                    onOpened.accept(document);
+                                } else {
+                                    onFailure.accept(Failures.createNotFound(documentId));
+                                }
+                            },
+                            onFailure);
+                },
+                onFailure);
+    }
+
+    TaskQueue getTaskQueue(TaskClass taskClass) {
+        return Objects.requireNonNull(taskQueues.get(taskClass));
+    }
+
+    private ServedShard requireShard(int shard) {
+        ServedShard servedShard = shards[shard];
+        if (servedShard == null) {
+            throw new IllegalStateException("The log reported an event of shard=" + shard + ", which is not served");
+        }
+        return servedShard;
+    }
+}

@@ -1,0 +1,22 @@
+package dev.lattice.sequencer.shard;
+
+/**
+ * How long a background task takes. Each class has its own limit on submitted tasks, so a backlog of slow ones never
+ * stands in front of a fast one.
+ */
+public enum TaskClass {
+    /** A point read or one page of history. */
+    LOOKUP(64, 65_536),
+    /** Work in proportion to the size of a document or an edit. */
+    CONTENT(6, 65_536),
+    /** Work in proportion to a span of history. */
+    HISTORY(1, 1024);
+
+    final int maxRunningCount;
+    final int maxQueuedCount;
+
+    TaskClass(int maxRunningCount, int maxQueuedCount) {
+        this.maxRunningCount = maxRunningCount;
+        this.maxQueuedCount = maxQueuedCount;
+    }
+}

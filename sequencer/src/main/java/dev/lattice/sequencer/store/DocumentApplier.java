@@ -1,0 +1,130 @@
+package dev.lattice.sequencer.store;
+
+import dev.lattice.log.EntryApplier;
+import dev.lattice.log.LogEntry;
+import dev.lattice.ot.InvalidDeltaException;
+import dev.lattice.protocol.Entry;
+import dev.lattice.protocol.codec.MalformedDataException;
+import dev.lattice.runtime.storage.KeyValueReader;
+import dev.lattice.runtime.storage.StorageException;
+import dev.lattice.runtime.storage.WriteBatch;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Stores the history, the deduplication table and the snapshots of a shard's documents. It reads one small value per
+ * edited document, and loads content only when a snapshot is due.
+ */
+public final class DocumentApplier implements EntryApplier {
+    private static final Logger LOGGER = LoggerFactory.getLogger(DocumentApplier.class);
+
+    @Override
+    public void applyEntries(int shard, List<LogEntry> entries, KeyValueReader store, WriteBatch batch) {
+        try {
+            Map<String, List<LogRecord>> recordsByDocument = new LinkedHashMap<>();
+            for (LogEntry entry : entries) {
+                LogRecord record = LogRecord.decode(entry.payload());
+                recordsByDocument
+                        .computeIfAbsent(record.documentId(), documentId -> new ArrayList<>())
+                        .add(record);
+            }
+            recordsByDocument.forEach(
+                    (documentId, records) -> new DocumentUpdate(shard, documentId, store, batch).applyRecords(records));
+        } catch (MalformedDataException exception) {
+            throw new StorageException(
+                    "Cannot apply entries to shard=" + shard + ": " + exception.getMessage(), true, exception);
+        }
+    }
+
+    /** The changes to one document in one batch. */
+    private static final class DocumentUpdate {
+        private final int shard;
+        private final String documentId;
+        private final DocumentKeys keys;
+        private final KeyValueReader store;
+        private final WriteBatch batch;
+        private final List<Entry> chunk = new ArrayList<>();
+        private long chunkDeltaBytes;
+        private DocumentHead head;
+        private SnapshotSchedule schedule;
+
+        DocumentUpdate(int shard, String documentId, KeyValueReader store, WriteBatch batch) {
+            this.shard = shard;
+            this.documentId = documentId;
+            this.keys = new DocumentKeys(shard, documentId);
+            this.store = store;
+            this.batch = batch;
+            var metadata = DocumentMetadata.load(store, keys);
+            head = metadata.head();
+            schedule = metadata.schedule();
+        }
+
+        void applyRecords(List<LogRecord> records) {
+            var clientChanges = new ClientChanges();
+            for (LogRecord record : records) {
+                if (record instanceof LogRecord.Numbered numbered) {
+                    addToHistory(numbered, clientChanges);
+                } else if (record instanceof LogRecord.ClientClosure closure) {
+                    clientChanges.addClosure(closure);
+                }
+            }
+            writeChunk();
+            clientChanges
+                    .getRecords()
+                    .forEach((client, record) ->
+                            batch.put(keys.createClientKey(client), StoredFormat.encodeValue(record)));
+            if (schedule.isSnapshotDue(head.nonce())) {
+                writeSnapshot(records);
+            }
+            batch.put(keys.createMetadataKey(), StoredFormat.encodeValue(new DocumentMetadata(head, schedule)));
+        }
+
+        private void addToHistory(LogRecord.Numbered record, ClientChanges clientChanges) {
+            if (record.seq() != head.seq() + 1) {
+                throw new MalformedDataException(
+                        "Document %s has seq=%d after headSeq=%d".formatted(documentId, record.seq(), head.seq()));
+            }
+            head = head.applyRecord(record);
+            Entry entry = DocumentReader.decodeEntry(record);
+            if (record instanceof LogRecord.Edit) {
+                clientChanges.addEdit(record.seq(), entry);
+            }
+            schedule = schedule.addEntry(record.seq(), entry.delta().length);
+            chunk.add(entry);
+            chunkDeltaBytes += entry.delta().length;
+            if (chunk.size() == HistoryChunk.MAX_ENTRIES || chunkDeltaBytes >= HistoryChunk.TARGET_DELTA_BYTES) {
+                writeChunk();
+            }
+        }
+
+        private void writeChunk() {
+            if (!chunk.isEmpty()) {
+                batch.put(keys.createHistoryKey(head.seq()), HistoryChunk.encode(chunk));
+                chunk.clear();
+                chunkDeltaBytes = 0;
+            }
+        }
+
+        private void writeSnapshot(List<LogRecord> records) {
+            byte[] snapshot;
+            try {
+                snapshot = SnapshotCodec.encode(
+                        new DocumentReader(store, shard, documentId, records).readContent(head.seq()));
+            } catch (MalformedDataException | InvalidDeltaException exception) {
+                // A snapshot only shortens reads, so an unreadable document must not stop the rest of its shard.
+                LOGGER.error("Cannot build a snapshot of document={} at seq={}", documentId, head.seq(), exception);
+                schedule = schedule.postponeSnapshot();
+                return;
+            }
+            if (!schedule.isLatestRetained()) {
+                batch.delete(keys.createSnapshotKey(schedule.latestSeq()));
+            }
+            batch.put(keys.createSnapshotKey(head.seq()), snapshot);
+            schedule = schedule.addSnapshot(head.seq(), snapshot.length);
+        }
+    }
+}

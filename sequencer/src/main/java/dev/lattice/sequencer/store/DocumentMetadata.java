@@ -1,0 +1,24 @@
+package dev.lattice.sequencer.store;
+
+import dev.lattice.protocol.codec.ByteReader;
+import dev.lattice.protocol.codec.ByteWriter;
+import dev.lattice.protocol.codec.Encodable;
+import dev.lattice.runtime.storage.KeyValueReader;
+
+/** The one stored value per document that every apply rewrites. */
+record DocumentMetadata(DocumentHead head, SnapshotSchedule schedule) implements Encodable {
+    static DocumentMetadata load(KeyValueReader store, DocumentKeys keys) {
+        byte[] value = store.get(keys.createMetadataKey());
+        if (value == null) {
+            return new DocumentMetadata(DocumentHead.ABSENT, SnapshotSchedule.INITIAL);
+        }
+        ByteReader reader = StoredFormat.openValue(value);
+        return new DocumentMetadata(DocumentHead.readFrom(reader), SnapshotSchedule.readFrom(reader));
+    }
+
+    @Override
+    public void writeTo(ByteWriter writer) {
+        head.writeTo(writer);
+        schedule.writeTo(writer);
+    }
+}

@@ -1,0 +1,173 @@
+package dev.lattice.sequencer.store;
+
+import dev.lattice.ot.Delta;
+import dev.lattice.ot.Document;
+import dev.lattice.protocol.Entry;
+import dev.lattice.protocol.codec.ByteReader;
+import dev.lattice.protocol.codec.DeltaCodec;
+import dev.lattice.protocol.codec.MalformedDataException;
+import dev.lattice.runtime.storage.KeyValueReader;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads one document from a view of the store, merged by {@code seq} with committed records that the store may not
+ * reflect yet. Methods block, and throw {@link MalformedDataException} if the document's values are inconsistent.
+ */
+public final class DocumentReader {
+    /** Receives entries in log order. */
+    public interface EntryVisitor {
+        /** Returns whether to continue. */
+        boolean visitEntry(long seq, Entry entry);
+    }
+
+    private final KeyValueReader store;
+    private final String documentId;
+    private final DocumentKeys keys;
+    private final List<LogRecord> overlay;
+    private int snapshotReadCount;
+    private long storedEntryCount;
+
+    /**
+     * Creates a reader for one thread.
+     *
+     * @param store must not change during a call
+     * @param overlay the document's latest records, starting no later than the first one that {@code store} lacks
+     */
+    public DocumentReader(KeyValueReader store, int shard, String documentId, List<LogRecord> overlay) {
+        this.store = store;
+        this.documentId = documentId;
+        this.keys = new DocumentKeys(shard, documentId);
+        this.overlay = overlay;
+    }
+
+    public DocumentHead readHead() {
+        DocumentHead head = DocumentMetadata.load(store, keys).head();
+        for (LogRecord record : overlay) {
+            head = head.applyRecord(record);
+        }
+        return head;
+    }
+
+    /** Returns version {@code seq}, from the nearest earlier snapshot and the entries after it. */
+    public Document readContent(long seq) {
+        snapshotReadCount++;
+        KeyValueReader.KeyValue snapshot = store.findLast(keys.createSnapshotKey(0), keys.createSnapshotKey(seq + 1));
+        var replay = new Object() {
+            @Nullable
+            Document content = snapshot == null ? null : SnapshotCodec.decode(snapshot.value());
+        };
+        visitEntries(snapshot == null ? 0 : DocumentKeys.parseSeq(snapshot.key()), seq, (entrySeq, entry) -> {
+            Delta delta = DeltaCodec.decode(entry.delta());
+            if (replay.content == null) {
+                replay.content = Document.fromContent(delta);
+            } else {
+                replay.content.applyAccepted(delta);
+            }
+            return true;
+        });
+        return Objects.requireNonNull(replay.content, "seq must be positive");
+    }
+
+    /** Visits the entries in {@code (afterSeq, lastSeq]}, all of which must exist. */
+    public void visitEntries(long afterSeq, long lastSeq, EntryVisitor visitor) {
+        var cursor = new EntryCursor(afterSeq, visitor);
+        long lastStoredSeq = Math.min(lastSeq, findFirstOverlaySeq() - 1);
+        if (afterSeq < lastStoredSeq) {
+            store.scanRange(keys.createHistoryKey(afterSeq + 1), keys.createHistoryKey(Long.MAX_VALUE), chunk -> {
+                List<Entry> entries = HistoryChunk.decode(chunk.value());
+                storedEntryCount += entries.size();
+                long seq = DocumentKeys.parseSeq(chunk.key()) - entries.size();
+                for (Entry entry : entries) {
+                    if (cursor.needsEntry(++seq, lastStoredSeq)) {
+                        cursor.visitEntry(entry);
+                    }
+                }
+                return cursor.needsEntry(seq + 1, lastStoredSeq);
+            });
+        }
+        for (LogRecord record : overlay) {
+            if (record instanceof LogRecord.Numbered numbered && cursor.needsEntry(numbered.seq(), lastSeq)) {
+                cursor.visitEntry(decodeEntry(numbered));
+            }
+        }
+        if (!cursor.stopped && cursor.visitedSeq < lastSeq) {
+            throw new MalformedDataException("Document %s lacks the entry with seq=%d, although lastSeq=%d"
+                    .formatted(documentId, cursor.visitedSeq + 1, lastSeq));
+        }
+    }
+
+    /** Returns the stored row of {@code client}. The overlay supersedes it; see {@link #readOverlayClients}. */
+    public ClientRecord readStoredClient(ClientKey client) {
+        byte[] value = store.get(keys.createClientKey(client));
+        return value == null ? ClientRecord.INITIAL : ClientRecord.readFrom(StoredFormat.openValue(value));
+    }
+
+    /** Returns the rows of the deduplication table that the overlay changes. */
+    public Map<ClientKey, ClientRecord> readOverlayClients() {
+        var changes = new ClientChanges();
+        for (LogRecord record : overlay) {
+            if (record instanceof LogRecord.Edit edit) {
+                changes.addEdit(edit.seq(), decodeEntry(edit));
+            } else if (record instanceof LogRecord.ClientClosure closure) {
+                changes.addClosure(closure);
+            }
+        }
+        return changes.getRecords();
+    }
+
+    /** Returns the number of edit {@code clientSeq} of {@code client} if it is in {@code (afterSeq, lastSeq]}, else 0. */
+    public long findEdit(ClientKey client, long clientSeq, long afterSeq, long lastSeq) {
+        long[] foundSeq = {0};
+        visitEntries(afterSeq, lastSeq, (seq, entry) -> {
+            if (entry.clientSeq() == clientSeq && client.equals(new ClientKey(entry.user(), entry.clientId()))) {
+                foundSeq[0] = seq;
+            }
+            return foundSeq[0] == 0;
+        });
+        return foundSeq[0];
+    }
+
+    public int getSnapshotReadCount() {
+        return snapshotReadCount;
+    }
+
+    public long getStoredEntryCount() {
+        return storedEntryCount;
+    }
+
+    static Entry decodeEntry(LogRecord.Numbered record) {
+        return Entry.readFrom(new ByteReader(record.entry()));
+    }
+
+    private long findFirstOverlaySeq() {
+        for (LogRecord record : overlay) {
+            if (record instanceof LogRecord.Numbered numbered) {
+                return numbered.seq();
+            }
+        }
+        return Long.MAX_VALUE;
+    }
+
+    /** Passes on consecutive entries only, so a gap ends the visit short of its last entry. */
+    private static final class EntryCursor {
+        final EntryVisitor visitor;
+        long visitedSeq;
+        boolean stopped;
+
+        EntryCursor(long afterSeq, EntryVisitor visitor) {
+            this.visitedSeq = afterSeq;
+            this.visitor = visitor;
+        }
+
+        boolean needsEntry(long seq, long lastSeq) {
+            return !stopped && seq == visitedSeq + 1 && seq <= lastSeq;
+        }
+
+        void visitEntry(Entry entry) {
+            stopped = !visitor.visitEntry(++visitedSeq, entry);
+        }
+    }
+}

@@ -1,0 +1,87 @@
+package dev.lattice.sequencer.store;
+
+import dev.lattice.protocol.codec.ByteReader;
+import dev.lattice.protocol.codec.ByteWriter;
+import dev.lattice.protocol.codec.MalformedDataException;
+
+/** The payload of a shard log entry: a format version, a kind, the document ID, then the fields of that kind. */
+public sealed interface LogRecord {
+    String documentId();
+
+    byte[] encode();
+
+    static LogRecord decode(byte[] payload) {
+        ByteReader reader = StoredFormat.openValue(payload);
+        int kind = reader.readByte();
+        String documentId = reader.readString();
+        return switch (kind) {
+            case Creation.KIND -> new Creation(documentId, reader.readInt64(), reader.readBytes());
+            case Edit.KIND -> new Edit(documentId, reader.readVarint(), reader.readBytes());
+            case ClientClosure.KIND ->
+                new ClientClosure(
+                        documentId,
+                        new ClientKey(reader.readString(), reader.readString()),
+                        ClientRecord.readFrom(reader));
+            default -> throw new MalformedDataException("Unknown log record kind=" + kind);
+        };
+    }
+
+    private static ByteWriter startRecord(int kind, String documentId, int variableBytes) {
+        return StoredFormat.startValue(32 + documentId.length() + variableBytes)
+                .writeByte(kind)
+                .writeString(documentId);
+    }
+
+    /** A record that takes a number in its document's log. */
+    sealed interface Numbered extends LogRecord {
+        long seq();
+
+        /** The encoded {@link Entry}. */
+        byte[] entry();
+    }
+
+    /** Entry 1. The random {@code nonce} distinguishes this document from any other that has had its ID. */
+    record Creation(String documentId, long nonce, byte[] entry) implements Numbered {
+        private static final int KIND = 1;
+
+        @Override
+        public long seq() {
+            return 1;
+        }
+
+        @Override
+        public byte[] encode() {
+            return startRecord(KIND, documentId, entry.length)
+                    .writeInt64(nonce)
+                    .writeBytes(entry)
+                    .toByteArray();
+        }
+    }
+
+    /** A transformed edit. It also advances its author's row of the deduplication table. */
+    record Edit(String documentId, long seq, byte[] entry) implements Numbered {
+        private static final int KIND = 2;
+
+        @Override
+        public byte[] encode() {
+            return startRecord(KIND, documentId, entry.length)
+                    .writeVarint(seq)
+                    .writeBytes(entry)
+                    .toByteArray();
+        }
+    }
+
+    /** Closes a client ID after a permanent rejection. */
+    record ClientClosure(String documentId, ClientKey client, ClientRecord finalRecord) implements LogRecord {
+        private static final int KIND = 3;
+
+        @Override
+        public byte[] encode() {
+            ByteWriter writer = startRecord(KIND, documentId, 256)
+                    .writeString(client.user())
+                    .writeString(client.clientId());
+            finalRecord.writeTo(writer);
+            return writer.toByteArray();
+        }
+    }
+}
