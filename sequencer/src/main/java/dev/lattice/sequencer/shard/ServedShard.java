@@ -37,6 +37,10 @@ final class ServedShard {
         return documents.computeIfAbsent(documentId, key -> new DocumentLog(this, key));
     }
 
+    int getDocumentCount() {
+        return documents.size();
+    }
+
     void removeDocument(DocumentLog document) {
         documents.remove(document.getDocumentId(), document);
     }

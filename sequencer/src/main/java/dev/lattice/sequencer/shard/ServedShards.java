@@ -9,6 +9,7 @@ import dev.lattice.protocol.cluster.ClusterConfig;
 import dev.lattice.protocol.link.DocumentResponse.Failure;
 import dev.lattice.runtime.EventLoop;
 import dev.lattice.runtime.storage.KeyValueStore;
+import java.util.Arrays;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
@@ -37,6 +38,7 @@ public final class ServedShards {
         for (TaskClass taskClass : TaskClass.values()) {
             taskQueues.put(taskClass, new TaskQueue(taskClass, environment.readExecutor()));
         }
+        environment.metrics().gauge("lattice.sequencer.open.documents", this, ServedShards::countOpenDocuments);
     }
 
     public void startServing(int shard, long epoch, List<LogEntry> unappliedEntries) {
@@ -115,6 +117,13 @@ public final class ServedShards {
 
     TaskQueue getTaskQueue(TaskClass taskClass) {
         return Objects.requireNonNull(taskQueues.get(taskClass));
+    }
+
+    private int countOpenDocuments() {
+        return Arrays.stream(shards)
+                .filter(Objects::nonNull)
+                .mapToInt(ServedShard::getDocumentCount)
+                .sum();
     }
 
     private ServedShard requireShard(int shard) {

@@ -1,0 +1,222 @@
+package dev.lattice.sequencer;
+
+import static dev.lattice.sequencer.FakeGateway.createEdit;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.lattice.ot.Delta;
+import dev.lattice.ot.Document;
+import dev.lattice.protocol.Entry;
+import dev.lattice.protocol.ErrorCode;
+import dev.lattice.protocol.Participant;
+import dev.lattice.protocol.cluster.MetadataTable;
+import dev.lattice.protocol.cluster.NodeRecord;
+import dev.lattice.protocol.cluster.NodeStatus;
+import dev.lattice.protocol.cluster.ShardRecord;
+import dev.lattice.protocol.link.DocumentRequest;
+import dev.lattice.protocol.link.DocumentResponse;
+import dev.lattice.protocol.link.GatewayMessage;
+import dev.lattice.protocol.link.NodeAddress;
+import dev.lattice.protocol.link.OwnerMessage;
+import dev.lattice.protocol.link.OwnerMessage.Entries;
+import dev.lattice.protocol.link.OwnerMessage.ShardMap;
+import dev.lattice.protocol.link.ShardRoute;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class LiveLinkTest {
+    private static final String DOCUMENT_ID = "contract";
+
+    private final SequencerFixture fixture = new SequencerFixture();
+    private final FakeGateway gateway = fixture.gateway;
+    private final FakeGateway reader = new FakeGateway(fixture.simulation, fixture.network, "reader");
+
+    @BeforeEach
+    void createDocument() {
+        gateway.createDocument(DOCUMENT_ID, "ab\n");
+    }
+
+    @Test
+    void resumesWithoutSnapshotOrActivation() {
+        gateway.call(DOCUMENT_ID, createEdit("typist", 1, 1, Delta.insertAt(0, "x")));
+        fixture.runForMillis(1000);
+        fixture.log.failOver(0);
+        long snapshotReadCount = fixture.getMetric("snapshot.reads");
+
+        assertThat(reader.subscribe(DOCUMENT_ID).headSeq()).isEqualTo(2);
+        assertThat(((DocumentResponse.Entries) reader.call(DOCUMENT_ID, new DocumentRequest.ReadEntries(1, 10)))
+                        .entries())
+                .hasSize(1);
+
+        assertThat(fixture.getMetric("snapshot.reads"))
+                .isEqualTo(snapshotReadCount)
+                .isPositive();
+        assertThat(fixture.getMetric("active.documents")).isZero();
+    }
+
+    @Test
+    void refusesSubscriptionToAbsentDocument() {
+        reader.requestSubscription("absent");
+
+        assertThat(reader.takeMessage(OwnerMessage.SubscriptionEnded.class).code())
+                .isEqualTo(ErrorCode.DOCUMENT_NOT_FOUND);
+    }
+
+    @Test
+    void sendsChecksumOnceAfterTypingPauses() {
+        reader.subscribe(DOCUMENT_ID);
+        for (int clientSeq = 1; clientSeq <= 5; clientSeq++) {
+            gateway.call(DOCUMENT_ID, createEdit("typist", clientSeq, clientSeq, Delta.insertAt(0, "x")));
+            fixture.runForMillis(300);
+        }
+        fixture.runForMillis(2000);
+
+        assertThat(reader.listMessages(OwnerMessage.Checksum.class))
+                .containsExactly(new OwnerMessage.Checksum(
+                        1, 6, Document.fromText("xxxxxab\n").getChecksum()));
+    }
+
+    @Test
+    void queuesNothingForStalledGatewayAndThenSkipsItsCursorAhead() {
+        fixture.network.setSendBufferBytes(200);
+        reader.subscribe(DOCUMENT_ID);
+        gateway.subscribe(DOCUMENT_ID);
+        reader.process.pause();
+        for (int clientSeq = 1; clientSeq <= 200; clientSeq++) {
+            gateway.call(DOCUMENT_ID, createEdit("typist", clientSeq, clientSeq, Delta.insertAt(0, "x")));
+        }
+        fixture.runForMillis(1000);
+        assertThat(gateway.listStreamedEntries()).hasSize(200);
+
+        reader.process.resume();
+
+        assertThat(reader.takeMessage(OwnerMessage.Checksum.class).seq()).isEqualTo(201);
+        assertThat(reader.listStreamedEntries()).hasSizeLessThan(10);
+        assertThat(reader.listMessages(Entries.class)).last().isEqualTo(new Entries(1, 202, List.of()));
+    }
+
+    @Test
+    void continuesCursorFromMemoryAfterShortStall() {
+        fixture.network.setSendBufferBytes(200);
+        fixture.log.appliesEntries = false;
+        reader.subscribe(DOCUMENT_ID);
+        reader.process.pause();
+        for (int clientSeq = 1; clientSeq <= 50; clientSeq++) {
+            gateway.call(DOCUMENT_ID, createEdit("typist", clientSeq, clientSeq, Delta.insertAt(0, "x")));
+        }
+
+        reader.process.resume();
+        fixture.runForMillis(100);
+
+        assertThat(reader.listStreamedEntries())
+                .extracting(Entry::clientSeq)
+                .hasSize(50)
+                .isSorted()
+                .doesNotHaveDuplicates();
+    }
+
+    @Test
+    void keepsLargeEntryOffLiveLink() {
+        reader.subscribe(DOCUMENT_ID);
+
+        gateway.call(DOCUMENT_ID, createEdit("typist", 1, 1, Delta.insertAt(0, "x".repeat(2_000_000))));
+
+        assertThat(reader.takeMessage(Entries.class)).isEqualTo(new Entries(1, 3, List.of()));
+    }
+
+    @Test
+    void relaysPresenceToOtherSubscribersOnly() {
+        gateway.subscribe(DOCUMENT_ID);
+        reader.subscribe(DOCUMENT_ID);
+        byte[] participant = new Participant("user", "typist", "Ada", true, 1, 0, 0).toBytes();
+
+        gateway.sendMessage(new GatewayMessage.Presence(1, List.of(participant)));
+        fixture.runForMillis(50);
+
+        assertThat(reader.takeMessage(OwnerMessage.Presence.class).participants())
+                .containsExactly(participant);
+        assertThat(gateway.listMessages(OwnerMessage.Presence.class)).isEmpty();
+        assertThat(fixture.log.getRecordCount()).isEqualTo(1);
+    }
+
+    @Test
+    void sendsNothingAfterUnsubscribe() {
+        reader.subscribe(DOCUMENT_ID);
+        reader.sendMessage(new GatewayMessage.Unsubscribe(1));
+        reader.sendMessage(new GatewayMessage.Unsubscribe(reader.requestSubscription(DOCUMENT_ID)));
+        fixture.runForMillis(50);
+
+        gateway.call(DOCUMENT_ID, createEdit("typist", 1, 1, Delta.insertAt(0, "x")));
+        fixture.runForMillis(50);
+
+        assertThat(reader.listStreamedEntries()).isEmpty();
+    }
+
+    @Test
+    void announcesQuorumLossAndNewOwner() {
+        assertThat(reader.takeMessage(ShardMap.class).routes())
+                .containsExactly(new ShardRoute(0, 1, SequencerFixture.NODE_ID, true));
+
+        fixture.log.hasQuorum = false;
+        assertThat(reader.takeMessage(ShardMap.class).routes())
+                .containsExactly(new ShardRoute(0, 1, SequencerFixture.NODE_ID, false));
+
+        fixture.coordinator.putRecord(MetadataTable.NODES, "second", new NodeRecord("second", "host:1", "zone", 1, -1));
+        assertThat(reader.takeMessage(ShardMap.class).nodes()).containsExactly(new NodeAddress("second", "host:1"));
+
+        fixture.coordinator.putRecord(
+                MetadataTable.SHARDS, "0", new ShardRecord(0, 2, "second", List.of("second"), List.of()));
+        assertThat(reader.takeMessage(ShardMap.class).routes()).containsExactly(new ShardRoute(0, 2, "second", false));
+    }
+
+    @Test
+    void closesSilentLinkAndSendsHeartbeatsOnOthers() {
+        reader.sendMessage(new GatewayMessage.NodeUnreachable("second"));
+        fixture.runForMillis(50);
+        assertThat(fixture.log.unreachableReports).containsExactly("reader>second");
+        assertThat(fixture.log.connectedGatewayCount).isEqualTo(2);
+
+        reader.process.pause();
+        fixture.runForMillis(16_000);
+
+        assertThat(fixture.log.connectedGatewayCount).isEqualTo(1);
+        assertThat(gateway.listMessages(OwnerMessage.Heartbeat.class)).hasSizeBetween(60, 66);
+        reader.process.resume();
+        fixture.runForMillis(50);
+        assertThat(reader.liveLinkClosed).isTrue();
+    }
+
+    @Test
+    void reportsLoadAndShutdownToCoordinators() {
+        fixture.coordinator.putRecord(
+                MetadataTable.NODES,
+                SequencerFixture.NODE_ID,
+                new NodeRecord(SequencerFixture.NODE_ID, "host:1", "zone", 5, -1));
+        for (int clientSeq = 1; clientSeq <= 20; clientSeq++) {
+            gateway.call(DOCUMENT_ID, createEdit("typist", clientSeq, clientSeq, Delta.insertAt(0, "x")));
+        }
+        fixture.runForMillis(2200);
+        assertThat(getStatus())
+                .extracting(
+                        NodeStatus::incarnation,
+                        NodeStatus::servingShards,
+                        NodeStatus::shardEditsPerSecond,
+                        NodeStatus::documentEditsPerSecond)
+                .containsExactly(5L, List.of(0), Map.of(0, 10), Map.of(DOCUMENT_ID, 10));
+        assertThat(fixture.node.isReady()).isTrue();
+
+        fixture.node.stop(() -> {});
+        fixture.runForMillis(200);
+
+        assertThat(getStatus().stopping()).isTrue();
+        assertThat(fixture.node.isReady()).isFalse();
+    }
+
+    private NodeStatus getStatus() {
+        return Objects.requireNonNull(
+                        fixture.coordinator.getRecords(MetadataTable.STATUSES).get(SequencerFixture.NODE_ID))
+                .value();
+    }
+}

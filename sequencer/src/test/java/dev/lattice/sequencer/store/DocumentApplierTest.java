@@ -1,0 +1,187 @@
+package dev.lattice.sequencer.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.lattice.log.LogEntry;
+import dev.lattice.ot.Attributes;
+import dev.lattice.ot.Delta;
+import dev.lattice.ot.Document;
+import dev.lattice.protocol.Entry;
+import dev.lattice.protocol.ErrorCode;
+import dev.lattice.protocol.codec.ByteReader;
+import dev.lattice.protocol.codec.DeltaCodec;
+import dev.lattice.runtime.storage.KeyValueStore;
+import dev.lattice.runtime.storage.StorageException;
+import dev.lattice.runtime.storage.WriteBatch;
+import dev.lattice.testkit.SimulatedDisk;
+import dev.lattice.testkit.Simulation;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+
+class DocumentApplierTest {
+    private static final int SHARD = 3;
+    private static final String DOCUMENT_ID = "contract";
+
+    private final KeyValueStore store = new SimulatedDisk(new Simulation(1)).getStore();
+    private final SplittableRandom random = new SplittableRandom(1);
+    private final List<byte[]> entries = new ArrayList<>();
+    private final List<Integer> checksums = new ArrayList<>();
+    private final List<LogRecord> unappliedRecords = new ArrayList<>();
+    private final int[] positions = new int[3];
+    private final int[] clientSeqs = new int[3];
+    private Document content = Document.fromText("\n");
+    private long timeMillis = 1_800_000_000_000L;
+
+    @Test
+    void returnsEveryEntryByteForByteAndEveryVersion() {
+        createDocument(100);
+        for (int batchCount = 0; batchCount < 20; batchCount++) {
+            applyRecords();
+            typeEdits(random.nextInt(1, 1200));
+        }
+        DocumentReader reader = createReader();
+
+        List<byte[]> actualEntries = new ArrayList<>();
+        reader.visitEntries(0, entries.size(), (seq, entry) -> actualEntries.add(entry.toBytes()));
+
+        assertThat(actualEntries.toArray()).isEqualTo(entries.toArray());
+        assertThat(reader.readHead().seq()).isEqualTo(entries.size());
+        for (int seq = entries.size(); seq > 0; seq -= random.nextInt(1, 200)) {
+            assertThat(reader.readContent(seq).getChecksum())
+                    .as("version %d", seq)
+                    .isEqualTo(checksums.get(seq - 1));
+        }
+    }
+
+    @Test
+    void boundsReadsAndDiskUseAsHistoryGrows() {
+        int keystrokeCount = 100_000;
+        createDocument(50_000);
+        while (entries.size() < keystrokeCount) {
+            typeEdits(100);
+            applyRecords();
+        }
+
+        DocumentReader latestReader = createReader();
+        latestReader.readContent(entries.size());
+        assertThat(latestReader.getStoredEntryCount()).isLessThan(content.getLength() / 20);
+        for (int seq = 1; seq < keystrokeCount; seq += 4999) {
+            DocumentReader pastReader = createReader();
+            pastReader.readContent(seq);
+            assertThat(pastReader.getStoredEntryCount()).isLessThan(content.getLength() / 2);
+        }
+        long[] storedBytes = {0};
+        store.scanRange(new byte[] {0}, new byte[] {-1}, row -> {
+            storedBytes[0] += row.key().length + row.value().length;
+            return true;
+        });
+        assertThat(storedBytes[0] / (double) keystrokeCount)
+                .as("bytes per keystroke before block compression")
+                .isLessThan(15);
+    }
+
+    @Test
+    void storesLastEditAndClosureOfEachClient() {
+        createDocument(10);
+        typeEdits(50);
+        var closedRecord = new ClientRecord(0, 0, new ClientRecord.Rejection(ErrorCode.INVALID_DELTA, "cause"));
+        unappliedRecords.add(new LogRecord.ClientClosure(DOCUMENT_ID, new ClientKey("user", "closed"), closedRecord));
+        applyRecords();
+        Entry lastEntry = Entry.readFrom(new ByteReader(entries.get(50)));
+
+        DocumentReader reader = createReader();
+
+        assertThat(reader.readStoredClient(new ClientKey(lastEntry.user(), lastEntry.clientId())))
+                .isEqualTo(new ClientRecord(lastEntry.clientSeq(), 51, null));
+        assertThat(reader.readStoredClient(new ClientKey("user", "closed"))).isEqualTo(closedRecord);
+        assertThat(reader.readStoredClient(new ClientKey("user", "unknown"))).isEqualTo(ClientRecord.INITIAL);
+    }
+
+    @Test
+    void keepsApplyingWhenSnapshotCannotBeBuiltButFailsReadsOfMissingHistory() {
+        createDocument(10);
+        applyRecords();
+        store.write(new WriteBatch().delete(new DocumentKeys(SHARD, DOCUMENT_ID).createHistoryKey(1)), true);
+        typeEdits(1000);
+
+        applyRecords();
+
+        assertThat(createReader().readHead().seq()).isEqualTo(1001);
+        assertThatThrownBy(() -> createReader().readContent(1001)).hasMessageContaining("lacks the entry with seq=1");
+    }
+
+    @Test
+    void reportsGapAndUnknownFormatAsCorruption() {
+        createDocument(10);
+        typeEdits(2);
+        unappliedRecords.remove(1);
+        assertThatThrownBy(this::applyRecords)
+                .isInstanceOfSatisfying(
+                        StorageException.class,
+                        exception -> assertThat(exception.isCorruption()).isTrue())
+                .hasMessageContaining("seq=3 after headSeq=1");
+
+        store.write(
+                new WriteBatch().put(new DocumentKeys(SHARD, DOCUMENT_ID).createMetadataKey(), new byte[] {9}), true);
+        assertThatThrownBy(() -> createReader().readHead()).hasMessageContaining("format version=9");
+    }
+
+    private void createDocument(int length) {
+        content = Document.fromText("a".repeat(length) + "\n");
+        byte[] entry = new Entry("creator", "", 0, timeMillis, DeltaCodec.encode(content.toDelta())).toBytes();
+        addRecord(new LogRecord.Creation(DOCUMENT_ID, random.nextLong(), entry));
+    }
+
+    private void typeEdits(int count) {
+        for (int index = 0; index < count; index++) {
+            int typist = random.nextInt(positions.length);
+            int kind = random.nextInt(100);
+            int position = kind < 2
+                    ? random.nextInt(content.getLength())
+                    : Math.min(positions[typist], content.getLength() - 1);
+            Delta delta = Delta.insertAt(position, Character.toString(kind == 3 ? 'é' : 'a' + kind % 26));
+            if (position > 0 && kind >= 80) {
+                delta = kind < 99
+                        ? Delta.deleteAt(position - 1, 1)
+                        : Delta.builder()
+                                .retain(position - 1)
+                                .retain(1, Attributes.of("bold", true))
+                                .build();
+            }
+            positions[typist] = position + delta.getLengthChange();
+            content.apply(delta);
+            // Wall clocks may step backwards.
+            timeMillis += random.nextInt(-20, 200);
+            var entry = new Entry(
+                    "typist-" + typist + "@example.com",
+                    "Zk3vQ9xLm2PaR7tY-" + typist,
+                    ++clientSeqs[typist],
+                    timeMillis,
+                    DeltaCodec.encode(delta));
+            addRecord(new LogRecord.Edit(DOCUMENT_ID, entries.size() + 1, entry.toBytes()));
+        }
+    }
+
+    private void addRecord(LogRecord.Numbered record) {
+        entries.add(record.entry());
+        checksums.add(content.getChecksum());
+        unappliedRecords.add(record);
+    }
+
+    private void applyRecords() {
+        var batch = new WriteBatch();
+        List<LogEntry> logEntries = unappliedRecords.stream()
+                .map(record -> new LogEntry(1, 1, record.encode()))
+                .toList();
+        new DocumentApplier().applyEntries(SHARD, logEntries, store, batch);
+        store.write(batch, true);
+        unappliedRecords.clear();
+    }
+
+    private DocumentReader createReader() {
+        return new DocumentReader(store, SHARD, DOCUMENT_ID, unappliedRecords);
+    }
+}
