@@ -19,6 +19,7 @@ public enum ErrorCode {
     NOT_FOUND(404, false),
     DOCUMENT_NOT_FOUND(404, false),
     METHOD_NOT_ALLOWED(405, false),
+    REQUEST_TIMEOUT(408, true),
     DOCUMENT_EXISTS(409, false),
     CLIENT_CLOSED(409, false),
     CLIENT_SEQ_GAP(409, false),

@@ -51,6 +51,11 @@ public sealed interface OwnerMessage extends TypedMessage {
         };
     }
 
+    /** A message about one subscription. */
+    sealed interface SubscriptionMessage extends OwnerMessage {
+        int subscriptionId();
+    }
+
     /** The first message, with every node and shard; later ones list only changes. {@code nodeId} is the sender. */
     record ShardMap(String nodeId, long clusterId, int shardCount, List<NodeAddress> nodes, List<ShardRoute> routes)
             implements OwnerMessage {
@@ -85,7 +90,7 @@ public sealed interface OwnerMessage extends TypedMessage {
     }
 
     /** Accepts a subscription. {@code headSeq} is linearizable, and entries follow from the next one. */
-    record Subscribed(int subscriptionId, long epoch, long generation, long headSeq) implements OwnerMessage {
+    record Subscribed(int subscriptionId, long epoch, long generation, long headSeq) implements SubscriptionMessage {
         public static final int TYPE = 3;
 
         @Override
@@ -103,7 +108,7 @@ public sealed interface OwnerMessage extends TypedMessage {
     }
 
     /** Refuses or ends a subscription. */
-    record SubscriptionEnded(int subscriptionId, ErrorCode code, String message) implements OwnerMessage {
+    record SubscriptionEnded(int subscriptionId, ErrorCode code, String message) implements SubscriptionMessage {
         public static final int TYPE = 4;
 
         @Override
@@ -118,7 +123,7 @@ public sealed interface OwnerMessage extends TypedMessage {
     }
 
     /** Committed entries. After the link was unwritable, {@code firstSeq} may skip ahead, with or without entries; the gateway then reads the gap with a request. */
-    record Entries(int subscriptionId, long firstSeq, List<byte[]> entries) implements OwnerMessage {
+    record Entries(int subscriptionId, long firstSeq, List<byte[]> entries) implements SubscriptionMessage {
         public static final int TYPE = 5;
 
         @Override
@@ -133,7 +138,7 @@ public sealed interface OwnerMessage extends TypedMessage {
     }
 
     /** The checksum of the content at a committed {@code seq}, sent when editing has paused for 500 ms. */
-    record Checksum(int subscriptionId, long seq, int checksum) implements OwnerMessage {
+    record Checksum(int subscriptionId, long seq, int checksum) implements SubscriptionMessage {
         public static final int TYPE = 6;
 
         @Override
@@ -149,7 +154,7 @@ public sealed interface OwnerMessage extends TypedMessage {
 
     /** Refuses an edit for now. */
     record Resend(int subscriptionId, long connectionId, long attempt, long minBaseSeq, int retryAfterMillis)
-            implements OwnerMessage {
+            implements SubscriptionMessage {
         public static final int TYPE = 7;
 
         @Override
@@ -176,7 +181,7 @@ public sealed interface OwnerMessage extends TypedMessage {
             String clientId,
             long lastClientSeq,
             long lastSeq)
-            implements OwnerMessage {
+            implements SubscriptionMessage {
         public static final int TYPE = 8;
 
         @Override
@@ -197,7 +202,7 @@ public sealed interface OwnerMessage extends TypedMessage {
     }
 
     /** Encoded participants from other subscribers. Dropped while the link is unwritable. */
-    record Presence(int subscriptionId, List<byte[]> participants) implements OwnerMessage {
+    record Presence(int subscriptionId, List<byte[]> participants) implements SubscriptionMessage {
         public static final int TYPE = 9;
 
         @Override

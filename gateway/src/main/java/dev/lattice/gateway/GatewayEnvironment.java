@@ -1,0 +1,20 @@
+package dev.lattice.gateway;
+
+import dev.lattice.gateway.common.GatewayMetrics;
+import dev.lattice.runtime.BackgroundExecutor;
+import dev.lattice.runtime.EventLoop;
+import dev.lattice.runtime.Network;
+import io.micrometer.core.instrument.MeterRegistry;
+
+/**
+ * What a {@link GatewayCore} runs on.
+ *
+ * @param tokenExecutor runs the {@link TokenVerifier}
+ */
+public record GatewayEnvironment(
+        EventLoop loop, Network network, BackgroundExecutor tokenExecutor, GatewayMetrics metrics) {
+    public GatewayEnvironment(
+            EventLoop loop, Network network, BackgroundExecutor tokenExecutor, MeterRegistry registry) {
+        this(loop, network, tokenExecutor, new GatewayMetrics(registry));
+    }
+}

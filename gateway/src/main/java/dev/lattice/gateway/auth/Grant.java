@@ -1,0 +1,40 @@
+package dev.lattice.gateway.auth;
+
+import dev.lattice.gateway.common.RefusalException;
+import dev.lattice.protocol.ErrorCode;
+
+/**
+ * The verified claims of a token.
+ *
+ * @param name the display name
+ * @param documentId one document, or {@link #ALL_DOCUMENTS}
+ */
+public record Grant(String user, String name, String documentId, Role role, boolean history, long expiresAtMillis) {
+    public static final String ALL_DOCUMENTS = "*";
+
+    public boolean canReadHistory() {
+        return history || role == Role.ADMIN;
+    }
+
+    /** Throws {@code FORBIDDEN} unless the token gives at least {@code requiredRole} on the document. */
+    public void requireRole(String requestedDocumentId, Role requiredRole) {
+        if (!documentId.equals(ALL_DOCUMENTS) && !documentId.equals(requestedDocumentId)) {
+            throw new RefusalException(
+                    ErrorCode.FORBIDDEN, "The token is not valid for document " + requestedDocumentId);
+        }
+        if (role.compareTo(requiredRole) < 0) {
+            throw new RefusalException(
+                    ErrorCode.FORBIDDEN,
+                    "The operation requires role=%s, but the token has role=%s"
+                            .formatted(requiredRole.getWireName(), role.getWireName()));
+        }
+    }
+
+    /** Throws {@code HISTORY_FORBIDDEN} unless the token permits reading past versions and the log. */
+    public void requireHistory() {
+        if (!canReadHistory()) {
+            throw new RefusalException(
+                    ErrorCode.HISTORY_FORBIDDEN, "Reading past versions or edits requires the history permission");
+        }
+    }
+}

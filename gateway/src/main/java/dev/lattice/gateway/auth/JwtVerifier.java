@@ -1,0 +1,140 @@
+package dev.lattice.gateway.auth;
+
+import com.nimbusds.jose.JOSEException;
+import com.nimbusds.jose.JOSEObjectType;
+import com.nimbusds.jose.JWSAlgorithm;
+import com.nimbusds.jose.KeySourceException;
+import com.nimbusds.jose.jwk.source.JWKSource;
+import com.nimbusds.jose.jwk.source.JWKSourceBuilder;
+import com.nimbusds.jose.proc.BadJOSEException;
+import com.nimbusds.jose.proc.DefaultJOSEObjectTypeVerifier;
+import com.nimbusds.jose.proc.JWSKeySelector;
+import com.nimbusds.jose.proc.JWSVerificationKeySelector;
+import com.nimbusds.jose.proc.SecurityContext;
+import com.nimbusds.jose.proc.SingleKeyJWSKeySelector;
+import com.nimbusds.jose.util.DefaultResourceRetriever;
+import com.nimbusds.jwt.JWTClaimsSet;
+import com.nimbusds.jwt.proc.BadJWTException;
+import com.nimbusds.jwt.proc.DefaultJWTProcessor;
+import dev.lattice.gateway.common.RefusalException;
+import dev.lattice.protocol.ErrorCode;
+import dev.lattice.protocol.Limits;
+import java.net.MalformedURLException;
+import java.net.URI;
+import java.text.ParseException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import javax.crypto.spec.SecretKeySpec;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Verifies JWTs against a shared secret or an identity provider's key set. */
+public final class JwtVerifier implements TokenVerifier {
+    private static final Duration NOT_BEFORE_TOLERANCE = Duration.ofSeconds(60);
+    private static final int KEY_SET_TIMEOUT_MILLIS = 2_000;
+    private static final int MAX_KEY_SET_BYTES = 1 << 20;
+    private static final Duration KEY_SET_MIN_FETCH_INTERVAL = Duration.ofSeconds(5);
+    private static final Duration KEY_SET_OUTAGE_TOLERANCE = Duration.ofHours(1);
+    private static final Logger LOGGER = LoggerFactory.getLogger(JwtVerifier.class);
+
+    private final DefaultJWTProcessor<SecurityContext> processor = new DefaultJWTProcessor<>();
+
+    private JwtVerifier(JWSKeySelector<SecurityContext> keySelector, String issuer, String audience) {
+        processor.setJWSKeySelector(keySelector);
+        processor.setJWSTypeVerifier(
+                new DefaultJOSEObjectTypeVerifier<>(JOSEObjectType.JWT, new JOSEObjectType("at+jwt"), null));
+        processor.setJWTClaimsSetVerifier((claims, context) -> checkRegisteredClaims(claims, issuer, audience));
+    }
+
+    /** Accepts HS256 only. */
+    public static JwtVerifier forSecret(byte[] secret, String issuer, String audience) {
+        var key = new SecretKeySpec(Secrets.requireStrongSecret("token secret", secret), "HmacSHA256");
+        return new JwtVerifier(new SingleKeyJWSKeySelector<>(JWSAlgorithm.HS256, key), issuer, audience);
+    }
+
+    /** Accepts RSA and ECDSA signatures. The key set is cached for 5 minutes, and fetched again for an unknown key ID. */
+    public static JwtVerifier forKeySet(URI keySetUrl, String issuer, String audience) {
+        boolean isLoopback = Arrays.asList("localhost", "127.0.0.1", "[::1]").contains(keySetUrl.getHost());
+        if (!"https".equals(keySetUrl.getScheme()) && !("http".equals(keySetUrl.getScheme()) && isLoopback)) {
+            throw new IllegalArgumentException("The key set URL must use https, or http on loopback: " + keySetUrl);
+        }
+        var retriever = new DefaultResourceRetriever(KEY_SET_TIMEOUT_MILLIS, KEY_SET_TIMEOUT_MILLIS, MAX_KEY_SET_BYTES);
+        JWKSource<SecurityContext> keys;
+        try {
+            keys = JWKSourceBuilder.create(keySetUrl.toURL(), retriever)
+                    .rateLimited(KEY_SET_MIN_FETCH_INTERVAL.toMillis())
+                    .outageTolerant(KEY_SET_OUTAGE_TOLERANCE.toMillis())
+                    .build();
+        } catch (MalformedURLException exception) {
+            throw new IllegalArgumentException("Invalid key set URL: " + keySetUrl, exception);
+        }
+        var algorithms = new HashSet<JWSAlgorithm>(JWSAlgorithm.Family.RSA);
+        algorithms.addAll(List.of(JWSAlgorithm.ES256, JWSAlgorithm.ES384, JWSAlgorithm.ES512));
+        return new JwtVerifier(new JWSVerificationKeySelector<>(algorithms, keys), issuer, audience);
+    }
+
+    @Override
+    public Grant verifyToken(String token) {
+        try {
+            return readGrant(processor.process(token, null));
+        } catch (KeySourceException exception) {
+            LOGGER.debug("Cannot obtain the token key set", exception);
+            throw new RefusalException(
+                    ErrorCode.UNAVAILABLE,
+                    "The token's signing key is unknown, and the key set cannot be fetched now",
+                    1_000);
+        } catch (ParseException | BadJOSEException | JOSEException exception) {
+            throw new RefusalException(ErrorCode.INVALID_TOKEN, "Invalid token: " + exception.getMessage());
+        }
+    }
+
+    /** Expiry is left to the caller, which also checks it for cached tokens and open connections. */
+    private static void checkRegisteredClaims(JWTClaimsSet claims, String issuer, String audience)
+            throws BadJWTException {
+        if (!issuer.equals(claims.getIssuer())) {
+            throw new BadJWTException("claim iss is not the configured issuer");
+        }
+        if (!claims.getAudience().contains(audience)) {
+            throw new BadJWTException("claim aud does not contain the configured audience");
+        }
+        if (claims.getExpirationTime() == null) {
+            throw new BadJWTException("claim exp is missing");
+        }
+        if (claims.getNotBeforeTime() != null
+                && claims.getNotBeforeTime().toInstant().isAfter(Instant.now().plus(NOT_BEFORE_TOLERANCE))) {
+            throw new BadJWTException("claim nbf is in the future");
+        }
+    }
+
+    private static Grant readGrant(JWTClaimsSet claims) throws ParseException, BadJWTException {
+        String user = requireText("sub", claims.getSubject());
+        String name = claims.getStringClaim(TokenClaims.NAME);
+        Role role = Role.findByWireName(claims.getStringClaim(TokenClaims.ROLE))
+                .orElseThrow(() -> new BadJWTException("claim role must be viewer, editor or admin"));
+        return new Grant(
+                user,
+                name == null || name.isEmpty() ? user : requireText(TokenClaims.NAME, name),
+                requireText(TokenClaims.DOCUMENT, claims.getStringClaim(TokenClaims.DOCUMENT)),
+                role,
+                Boolean.TRUE.equals(claims.getBooleanClaim(TokenClaims.HISTORY)),
+                claims.getExpirationTime().toInstant().toEpochMilli());
+    }
+
+    private static String requireText(String claim, @Nullable String value) throws BadJWTException {
+        // UTF-8 encodes every lone surrogate as '?', which would give different users one identity.
+        if (value == null
+                || value.isEmpty()
+                || value.length() > Limits.MAX_USER_LENGTH
+                || value.codePoints()
+                        .anyMatch(point ->
+                                Character.isISOControl(point) || Character.getType(point) == Character.SURROGATE)) {
+            throw new BadJWTException("claim %s must be 1 to %d characters without control characters"
+                    .formatted(claim, Limits.MAX_USER_LENGTH));
+        }
+        return value;
+    }
+}

@@ -1,0 +1,25 @@
+package dev.lattice.gateway.auth;
+
+import java.util.Arrays;
+import java.util.Locale;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** What a token permits on a document. Each role includes the earlier ones. */
+public enum Role {
+    VIEWER,
+    EDITOR,
+    ADMIN;
+
+    private final String wireName = name().toLowerCase(Locale.ROOT);
+
+    public static Optional<Role> findByWireName(@Nullable String wireName) {
+        return Arrays.stream(values())
+                .filter(role -> role.wireName.equals(wireName))
+                .findFirst();
+    }
+
+    public String getWireName() {
+        return wireName;
+    }
+}

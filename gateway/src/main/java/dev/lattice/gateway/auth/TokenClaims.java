@@ -1,0 +1,11 @@
+package dev.lattice.gateway.auth;
+
+/** The names of Lattice's JWT claims. */
+final class TokenClaims {
+    static final String NAME = "name";
+    static final String DOCUMENT = "doc";
+    static final String ROLE = "role";
+    static final String HISTORY = "history";
+
+    private TokenClaims() {}
+}

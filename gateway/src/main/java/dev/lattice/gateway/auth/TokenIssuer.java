@@ -1,0 +1,48 @@
+package dev.lattice.gateway.auth;
+
+import com.nimbusds.jose.JOSEException;
+import com.nimbusds.jose.JWSAlgorithm;
+import com.nimbusds.jose.JWSHeader;
+import com.nimbusds.jose.crypto.MACSigner;
+import com.nimbusds.jwt.JWTClaimsSet;
+import com.nimbusds.jwt.SignedJWT;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Date;
+
+/** Signs the HS256 tokens that {@link JwtVerifier#forSecret} accepts. Thread-safe. */
+public final class TokenIssuer {
+    private final byte[] secret;
+    private final String issuer;
+    private final String audience;
+
+    public TokenIssuer(byte[] secret, String issuer, String audience) {
+        this.secret = Secrets.requireStrongSecret("token secret", secret);
+        this.issuer = issuer;
+        this.audience = audience;
+    }
+
+    /** @param documentId one document, or {@link Grant#ALL_DOCUMENTS} */
+    public String issueToken(
+            String user, String name, String documentId, Role role, boolean history, Duration lifetime) {
+        Instant now = Instant.now();
+        JWTClaimsSet claims = new JWTClaimsSet.Builder()
+                .issuer(issuer)
+                .audience(audience)
+                .subject(user)
+                .issueTime(Date.from(now))
+                .expirationTime(Date.from(now.plus(lifetime)))
+                .claim(TokenClaims.NAME, name)
+                .claim(TokenClaims.DOCUMENT, documentId)
+                .claim(TokenClaims.ROLE, role.getWireName())
+                .claim(TokenClaims.HISTORY, history)
+                .build();
+        var token = new SignedJWT(new JWSHeader(JWSAlgorithm.HS256), claims);
+        try {
+            token.sign(new MACSigner(secret));
+        } catch (JOSEException exception) {
+            throw new IllegalStateException("Cannot sign a token with HS256", exception);
+        }
+        return token.serialize();
+    }
+}

@@ -1,0 +1,90 @@
+package dev.lattice.gateway.auth;
+
+import dev.lattice.gateway.common.RefusalException;
+import dev.lattice.gateway.common.TimerWheel;
+import dev.lattice.protocol.ErrorCode;
+import dev.lattice.runtime.EventLoop;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+
+/** Applies {@link UserLimits}. A user's state is dropped once it equals that of a new user. */
+public final class UserQuotas {
+    private static final long BURST_NANOS = TimeUnit.SECONDS.toNanos(2);
+    private static final int BYTES_PER_EDIT = 4_096;
+
+    private final EventLoop loop;
+    private final TimerWheel wheel;
+    private final UserLimits limits;
+    private final long nanosPerEdit;
+    private final Map<String, Quota> quotas = new HashMap<>();
+
+    public UserQuotas(EventLoop loop, TimerWheel wheel, UserLimits limits) {
+        this.loop = loop;
+        this.wheel = wheel;
+        this.limits = limits;
+        this.nanosPerEdit = TimeUnit.SECONDS.toNanos(1) / limits.editsPerSecond();
+    }
+
+    /** Returns the user's quota, which stays valid only while it counts a connection. */
+    public Quota getQuota(String user) {
+        Quota quota = quotas.get(user);
+        if (quota == null) {
+            quota = new Quota(user);
+            quotas.put(user, quota);
+            wheel.schedule(quota, loop.getNanoTime() + BURST_NANOS);
+        }
+        return quota;
+    }
+
+    /** One user's connection count and rate limiter (the generic cell rate algorithm). */
+    public final class Quota extends TimerWheel.Task {
+        private final String user;
+        private int connectionCount;
+        /** When the edits so far would have ended at the permitted rate. */
+        private long paidUntilNanos;
+
+        private Quota(String user) {
+            this.user = user;
+        }
+
+        public void addConnection() {
+            if (connectionCount >= limits.maxConnections()) {
+                throw new RefusalException(
+                        ErrorCode.RATE_LIMITED,
+                        "The user has reached the limit of " + limits.maxConnections() + " connections",
+                        5_000);
+            }
+            connectionCount++;
+        }
+
+        public void removeConnection() {
+            if (--connectionCount == 0) {
+                wheel.schedule(this, paidUntilNanos);
+            }
+        }
+
+        /** Charges an edit or a request and returns 0, or refuses it and returns the milliseconds to wait. */
+        public int chargeEdit(int byteCount) {
+            long nowNanos = loop.getNanoTime();
+            long excessNanos = paidUntilNanos - nowNanos - BURST_NANOS;
+            if (excessNanos > 0) {
+                return (int) TimeUnit.NANOSECONDS.toMillis(excessNanos) + 100;
+            }
+            paidUntilNanos = Math.max(paidUntilNanos, nowNanos) + nanosPerEdit * (1 + byteCount / BYTES_PER_EDIT);
+            return 0;
+        }
+
+        @Override
+        protected void handleTimer(long nowNanos) {
+            if (connectionCount > 0) {
+                return;
+            }
+            if (paidUntilNanos > nowNanos) {
+                wheel.schedule(this, paidUntilNanos);
+            } else {
+                quotas.remove(user, this);
+            }
+        }
+    }
+}

@@ -1,0 +1,67 @@
+package dev.lattice.gateway.common;
+
+import dev.lattice.runtime.EventLoop;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Coarse timers for connections and documents, driven by one event loop timer. Scheduling allocates nothing, and the
+ * tasks of one slot share one wakeup. A task may run early, so it must check its own deadlines.
+ */
+public final class TimerWheel {
+    public static final long SLOT_NANOS = TimeUnit.MILLISECONDS.toNanos(25);
+    private static final int SLOT_COUNT = 256;
+    private static final long NOT_SCHEDULED = Long.MAX_VALUE;
+
+    /** A task with at most one pending execution. */
+    public abstract static class Task {
+        private long dueTick = NOT_SCHEDULED;
+
+        protected abstract void handleTimer(long nowNanos);
+    }
+
+    private final EventLoop loop;
+    private final List<List<Task>> slots = new ArrayList<>();
+    private long completedTick;
+
+    public TimerWheel(EventLoop loop) {
+        this.loop = loop;
+        for (int index = 0; index < SLOT_COUNT; index++) {
+            slots.add(new ArrayList<>());
+        }
+        completedTick = loop.getNanoTime() / SLOT_NANOS;
+    }
+
+    public void start() {
+        loop.schedule(SLOT_NANOS, this::runNextSlot);
+    }
+
+    /** Runs {@code task} by the first slot after {@code deadlineNanos}, unless it is already scheduled earlier. */
+    public void schedule(Task task, long deadlineNanos) {
+        long tick = Math.min(Math.max(deadlineNanos / SLOT_NANOS, completedTick) + 1, completedTick + SLOT_COUNT - 1);
+        if (tick < task.dueTick) {
+            task.dueTick = tick;
+            getSlot(tick).add(task);
+        }
+    }
+
+    /** Runs one slot only, so that after a pause the loop reads its sockets between overdue slots. */
+    private void runNextSlot() {
+        long nowNanos = loop.getNanoTime();
+        long tick = ++completedTick;
+        loop.schedule(Math.max(0, (tick + 1) * SLOT_NANOS - nowNanos), this::runNextSlot);
+        List<Task> slot = getSlot(tick);
+        for (Task task : slot) {
+            if (task.dueTick == tick) {
+                task.dueTick = NOT_SCHEDULED;
+                task.handleTimer(nowNanos);
+            }
+        }
+        slot.clear();
+    }
+
+    private List<Task> getSlot(long tick) {
+        return slots.get((int) (tick % SLOT_COUNT));
+    }
+}

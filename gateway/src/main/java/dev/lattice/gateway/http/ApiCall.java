@@ -1,0 +1,102 @@
+package dev.lattice.gateway.http;
+
+import dev.lattice.gateway.auth.Grant;
+import dev.lattice.gateway.common.RefusalException;
+import dev.lattice.gateway.routing.RequestClient;
+import dev.lattice.protocol.link.DocumentRequest;
+import dev.lattice.protocol.link.DocumentResponse;
+import dev.lattice.runtime.BackgroundExecutor;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.Supplier;
+
+/** An authorized request, with what its handler needs. Its futures complete on the event loop. */
+public final class ApiCall {
+    /** Converting this much takes about as long as a handoff to another thread. */
+    private static final int MAX_INLINE_BYTES = 4 << 10;
+
+    private final RequestClient requests;
+    private final BackgroundExecutor executor;
+    private final Grant grant;
+    private final Map<String, String> pathParameters;
+    private final Map<String, List<String>> query;
+    private final byte[] body;
+
+    ApiCall(
+            RequestClient requests,
+            BackgroundExecutor executor,
+            Grant grant,
+            Map<String, String> pathParameters,
+            Map<String, List<String>> query,
+            byte[] body) {
+        this.requests = requests;
+        this.executor = executor;
+        this.grant = grant;
+        this.pathParameters = pathParameters;
+        this.query = query;
+        this.body = body;
+    }
+
+    public Grant getGrant() {
+        return grant;
+    }
+
+    public String getDocumentId() {
+        return getPathParameter("id");
+    }
+
+    public String getPathParameter(String name) {
+        return Objects.requireNonNull(pathParameters.get(name), name);
+    }
+
+    public Optional<String> findQueryParameter(String name) {
+        List<String> values = query.getOrDefault(name, List.of());
+        if (values.size() > 1) {
+            throw Json.createMalformed("Parameter " + name + " is repeated");
+        }
+        return values.stream().findFirst();
+    }
+
+    public OptionalLong findQueryNumber(String name, long minValue) {
+        Optional<String> text = findQueryParameter(name);
+        if (text.isEmpty()) {
+            return OptionalLong.empty();
+        }
+        if (!text.get().matches("[0-9]{1,18}") || Long.parseLong(text.get()) < minValue) {
+            throw Json.createMalformed("Parameter " + name + " must be an integer of at least " + minValue);
+        }
+        return OptionalLong.of(Long.parseLong(text.get()));
+    }
+
+    public <T> CompletableFuture<T> parseBody(Function<byte[], T> parser) {
+        return convert(body.length, () -> parser.apply(body));
+    }
+
+    /** Runs {@code conversion} of about {@code byteCount} bytes, off the event loop unless that is little. */
+    public <T> CompletableFuture<T> convert(long byteCount, Supplier<T> conversion) {
+        var result = new CompletableFuture<T>();
+        if (byteCount <= MAX_INLINE_BYTES) {
+            return result.completeAsync(conversion, Runnable::run);
+        }
+        executor.submit(conversion, result::complete, result::completeExceptionally);
+        return result;
+    }
+
+    /** Sends {@code request} to the document's owner. A failure response fails the future with a {@link RefusalException}. */
+    public <T extends DocumentResponse> CompletableFuture<T> requestOwner(
+            DocumentRequest request, Class<T> responseType) {
+        var result = new CompletableFuture<DocumentResponse>();
+        requests.send(getDocumentId(), request, result::complete);
+        return result.thenApply(response -> {
+            if (response instanceof DocumentResponse.Failure failure) {
+                throw new RefusalException(failure);
+            }
+            return responseType.cast(response);
+        });
+    }
+}

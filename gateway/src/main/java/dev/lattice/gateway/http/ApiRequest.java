@@ -1,0 +1,16 @@
+package dev.lattice.gateway.http;
+
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The head of an HTTP request.
+ *
+ * @param path percent-decoded
+ */
+public record ApiRequest(
+        String method,
+        String path,
+        Map<String, List<String>> query,
+        @Nullable String authorization) {}

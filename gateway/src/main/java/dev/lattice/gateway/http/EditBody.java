@@ -1,0 +1,84 @@
+package dev.lattice.gateway.http;
+
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonStreamContext;
+import dev.lattice.gateway.common.RefusalException;
+import dev.lattice.ot.Delta;
+import dev.lattice.ot.InvalidDeltaException;
+import dev.lattice.ot.Schema;
+import dev.lattice.protocol.ErrorCode;
+import dev.lattice.protocol.Limits;
+import dev.lattice.protocol.codec.DeltaCodec;
+import dev.lattice.protocol.codec.DeltaJson;
+import dev.lattice.protocol.link.DocumentRequest;
+import java.io.IOException;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** The body of a request that submits an edit. */
+final class EditBody {
+    /** No delta has this encoding, so the owner rejects it. */
+    private static final byte[] INVALID_ENCODING = {};
+
+    private String clientId = "";
+    private long clientSeq;
+    private long baseSeq;
+    private byte @Nullable [] delta;
+    private @Nullable RefusalException deltaRefusal;
+
+    private EditBody() {}
+
+    static EditBody parse(byte[] body) {
+        var edit = new EditBody();
+        Json.readObject(body, edit::readField);
+        if (edit.clientSeq == 0 || edit.baseSeq == 0 || edit.delta == null) {
+            throw Json.createMalformed("The body needs the fields clientId, clientSeq, baseSeq and delta");
+        }
+        if (!Limits.isValidClientId(edit.clientId)) {
+            throw Json.createMalformed("Field clientId must be 1 to 64 characters of A-Z a-z 0-9 _ . : -");
+        }
+        return edit;
+    }
+
+    /**
+     * An edit whose delta the gateway found invalid still goes to the owner, which alone can close the client ID or
+     * recognize a duplicate. Such a delta may have no binary form, so a placeholder stands for it.
+     */
+    DocumentRequest.SubmitEdit toRequest(String user) {
+        return new DocumentRequest.SubmitEdit(user, clientId, clientSeq, baseSeq, Objects.requireNonNull(delta));
+    }
+
+    /** Replaces the owner's rejection of the placeholder with the real cause. */
+    RefusalException explainRefusal(RefusalException refusal) {
+        return deltaRefusal != null && refusal.getCode() == ErrorCode.INVALID_DELTA ? deltaRefusal : refusal;
+    }
+
+    private void readField(String name, JsonParser parser) throws IOException {
+        switch (name) {
+            case "clientId" -> clientId = Json.readString(name, parser);
+            case "clientSeq" -> clientSeq = Json.readPositiveLong(name, parser);
+            case "baseSeq" -> baseSeq = Json.readPositiveLong(name, parser);
+            case "delta" -> readDelta(parser);
+            default -> throw Json.createMalformed("Unknown field " + name);
+        }
+    }
+
+    private void readDelta(JsonParser parser) throws IOException {
+        JsonStreamContext bodyContext = parser.currentToken().isStructStart()
+                ? parser.getParsingContext().getParent()
+                : parser.getParsingContext();
+        try {
+            Delta parsed = DeltaJson.readDelta(parser);
+            Schema.validateEdit(parsed);
+            delta = DeltaCodec.encode(parsed);
+        } catch (InvalidDeltaException exception) {
+            deltaRefusal = RefusalException.fromInvalidDelta(exception);
+            delta = INVALID_ENCODING;
+            // Duplicate detection would keep every field name of the skipped objects in memory.
+            parser.disable(JsonParser.Feature.STRICT_DUPLICATE_DETECTION);
+            while (parser.getParsingContext() != bodyContext) {
+                parser.nextToken();
+            }
+        }
+    }
+}

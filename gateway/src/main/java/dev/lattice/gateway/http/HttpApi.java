@@ -1,0 +1,149 @@
+package dev.lattice.gateway.http;
+
+import dev.lattice.gateway.GatewayCore;
+import dev.lattice.gateway.auth.Grant;
+import dev.lattice.gateway.common.RefusalException;
+import dev.lattice.protocol.ErrorCode;
+import dev.lattice.protocol.Limits;
+import dev.lattice.runtime.BackgroundExecutor;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Routes, authenticates and limits the HTTP requests of one event loop. */
+public final class HttpApi {
+    /** Every route. A test compares them with docs/openapi.yaml. */
+    public static final List<ApiRoute> ROUTES = DocumentRoutes.ROUTES;
+
+    private static final int MAX_CONCURRENT_CALLS = 4_096;
+    private static final String BEARER_PREFIX = "Bearer ";
+
+    private final GatewayCore core;
+    private final BackgroundExecutor conversionExecutor;
+    private int callCount;
+    private @Nullable Runnable onIdle;
+
+    /** A request whose head was accepted, and whose body may now be read. */
+    public final class Admission {
+        private final ApiRoute route;
+        private final Map<String, String> pathParameters;
+        private final ApiRequest request;
+        private final Grant grant;
+
+        private Admission(ApiRoute route, Map<String, String> pathParameters, ApiRequest request, Grant grant) {
+            this.route = route;
+            this.pathParameters = pathParameters;
+            this.request = request;
+            this.grant = grant;
+        }
+
+        public int getMaxBodyBytes() {
+            return route.maxBodyBytes();
+        }
+
+        /** Calls one of the callbacks, possibly before returning. */
+        public void execute(byte[] body, Consumer<ApiResponse> onResponse, Consumer<RefusalException> onRefused) {
+            callCount++;
+            CompletableFuture.completedFuture(body).thenCompose(this::startCall).whenComplete((response, failure) -> {
+                callCount--;
+                if (failure == null) {
+                    onResponse.accept(response);
+                } else {
+                    onRefused.accept(toRefusal(failure));
+                }
+                if (onIdle != null) {
+                    runWhenIdle(onIdle);
+                }
+            });
+        }
+
+        private CompletableFuture<ApiResponse> startCall(byte[] body) {
+            if (callCount > MAX_CONCURRENT_CALLS) {
+                throw new RefusalException(ErrorCode.OVERLOADED, "The gateway is processing too many HTTP requests");
+            }
+            int retryAfterMillis = core.getQuotas().getQuota(grant.user()).chargeEdit(body.length);
+            if (retryAfterMillis > 0) {
+                throw new RefusalException(ErrorCode.RATE_LIMITED, "The user exceeds the rate limit", retryAfterMillis);
+            }
+            return route.handler()
+                    .handleCall(new ApiCall(
+                            core.getRequests(), conversionExecutor, grant, pathParameters, request.query(), body));
+        }
+    }
+
+    /** @param conversionExecutor parses and writes large JSON bodies */
+    public HttpApi(GatewayCore core, BackgroundExecutor conversionExecutor) {
+        this.core = core;
+        this.conversionExecutor = conversionExecutor;
+    }
+
+    /** Returns the methods of the routes for {@code path}. */
+    public static List<String> findMethods(String path) {
+        return ROUTES.stream()
+                .filter(route -> route.matchPath(path).isPresent())
+                .map(ApiRoute::method)
+                .toList();
+    }
+
+    public static void requireValidDocumentId(String documentId) {
+        if (!Limits.isValidDocumentId(documentId)) {
+            throw Json.createMalformed(
+                    "A document ID is 1 to 128 characters of A-Z a-z 0-9 _ . : - and starts with a letter or digit");
+        }
+    }
+
+    /** Calls one of the callbacks, possibly before returning, or throws a {@link RefusalException}. */
+    public void admitRequest(ApiRequest request, Consumer<Admission> onAdmitted, Consumer<RefusalException> onRefused) {
+        ApiRoute route = findRoute(request);
+        Map<String, String> parameters = route.matchPath(request.path()).orElseThrow();
+        String documentId = Objects.requireNonNull(parameters.get("id"));
+        requireValidDocumentId(documentId);
+        core.getAuthenticator()
+                .authenticate(
+                        readBearerToken(request.authorization()),
+                        grant -> {
+                            grant.requireRole(documentId, route.requiredRole());
+                            onAdmitted.accept(new Admission(route, parameters, request, grant));
+                        },
+                        onRefused);
+    }
+
+    /** Runs {@code task} once, as soon as no call is executing. */
+    public void runWhenIdle(Runnable task) {
+        onIdle = callCount == 0 ? null : task;
+        if (callCount == 0) {
+            task.run();
+        }
+    }
+
+    static RefusalException toRefusal(Throwable failure) {
+        Throwable cause = failure instanceof CompletionException ? Objects.requireNonNull(failure.getCause()) : failure;
+        return RefusalException.fromException(cause);
+    }
+
+    private static ApiRoute findRoute(ApiRequest request) {
+        for (ApiRoute route : ROUTES) {
+            if (route.method().equals(request.method())
+                    && route.matchPath(request.path()).isPresent()) {
+                return route;
+            }
+        }
+        List<String> methods = findMethods(request.path());
+        throw methods.isEmpty()
+                ? new RefusalException(ErrorCode.NOT_FOUND, "No resource has this path")
+                : new RefusalException(
+                        ErrorCode.METHOD_NOT_ALLOWED, "This resource supports " + String.join(", ", methods));
+    }
+
+    private static String readBearerToken(@Nullable String authorization) {
+        if (authorization == null || !authorization.regionMatches(true, 0, BEARER_PREFIX, 0, BEARER_PREFIX.length())) {
+            throw new RefusalException(
+                    ErrorCode.INVALID_TOKEN, "The request needs the header Authorization: Bearer JWT");
+        }
+        return authorization.substring(BEARER_PREFIX.length()).strip();
+    }
+}

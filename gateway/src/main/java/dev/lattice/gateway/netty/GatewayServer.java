@@ -1,0 +1,158 @@
+package dev.lattice.gateway.netty;
+
+import dev.lattice.gateway.GatewayCore;
+import dev.lattice.gateway.GatewayEnvironment;
+import dev.lattice.gateway.common.GatewayMetrics;
+import dev.lattice.gateway.http.HttpApi;
+import dev.lattice.runtime.BackgroundExecutor;
+import dev.lattice.runtime.netty.NettyEventLoop;
+import dev.lattice.runtime.netty.NettyNetwork;
+import dev.lattice.runtime.netty.NettyTransport;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ReflectiveChannelFactory;
+import io.netty.channel.socket.ServerSocketChannel;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
+import javax.net.ssl.SSLException;
+import org.jspecify.annotations.Nullable;
+
+/** A gateway on real sockets: one port, and an independent {@link GatewayCore} on each event loop. */
+public final class GatewayServer implements AutoCloseable {
+    private static final long MIN_MEMORY_BUDGET_BYTES = 32 << 20;
+    private static final long READINESS_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+    private static final int BACKGROUND_THREAD_COUNT = 2;
+
+    private final GatewayConfig config;
+    private final List<Worker> workers = new CopyOnWriteArrayList<>();
+    private final Set<GatewayCore> readyCores = ConcurrentHashMap.newKeySet();
+    private final ServerSocketChannel serverChannel =
+            new ReflectiveChannelFactory<>(NettyTransport.getServerChannelClass()).newChannel();
+    private volatile boolean stopping;
+
+    private GatewayServer(GatewayConfig config) {
+        this.config = config;
+    }
+
+    /** Returns once the port is bound. The links to sequencers open in the background. */
+    public static GatewayServer start(GatewayConfig config, MeterRegistry registry) {
+        SslContext sslContext = config.tls() == null ? null : createSslContext(config.tls());
+        var origins = new OriginPolicy(config.gatewayUrls(), config.allowedOrigins());
+        var server = new GatewayServer(config);
+        try {
+            server.startWorkers(origins, new GatewayMetrics(registry));
+            server.bindPort(sslContext);
+        } catch (RuntimeException exception) {
+            server.close();
+            throw exception;
+        }
+        return server;
+    }
+
+    public int getPort() {
+        return serverChannel.localAddress().getPort();
+    }
+
+    public boolean isReady() {
+        return !stopping && readyCores.size() == config.eventLoopCount();
+    }
+
+    /** Refuses new connections, moves the clients to other gateways, finishes HTTP requests, and stops. Blocks until then. */
+    public void drainAndStop() {
+        stopping = true;
+        serverChannel.close().awaitUninterruptibly();
+        var drains = new ArrayList<CompletableFuture<?>>();
+        for (Worker worker : workers) {
+            var drain = new CompletableFuture<Boolean>();
+            drains.add(drain);
+            worker.loop()
+                    .execute(() -> worker.core()
+                            .drain(
+                                    config.drainDuration().toNanos(),
+                                    () -> worker.api().runWhenIdle(() -> drain.complete(true))));
+        }
+        drains.forEach(CompletableFuture::join);
+        close();
+    }
+
+    /** Stops at once, and drops every connection. */
+    @Override
+    public void close() {
+        stopping = true;
+        workers.forEach(worker -> worker.loop().close());
+    }
+
+    private void startWorkers(OriginPolicy origins, GatewayMetrics metrics) {
+        // A large body exists in up to four forms while it is parsed and forwarded.
+        var memory = new MemoryBudget(
+                Math.max(MIN_MEMORY_BUDGET_BYTES, Runtime.getRuntime().maxMemory() / 8));
+        var resources =
+                new PublicResources(this::isReady, config.metricsSupplier(), origins.getContentSecurityPolicy());
+        for (int index = 0; index < config.eventLoopCount(); index++) {
+            var loop = new NettyEventLoop("gateway-" + index);
+            // Separate threads, so that a slow identity provider and a large document do not delay each other.
+            BackgroundExecutor tokenExecutor = loop.createExecutor("gateway-tokens-" + index, BACKGROUND_THREAD_COUNT);
+            BackgroundExecutor conversionExecutor =
+                    loop.createExecutor("gateway-json-" + index, BACKGROUND_THREAD_COUNT);
+            var core = new GatewayCore(
+                    new GatewayEnvironment(
+                            loop, new NettyNetwork(loop, config.clusterCredentials()), tokenExecutor, metrics),
+                    config.settings());
+            var worker = new Worker(
+                    loop,
+                    core,
+                    new HttpApi(core, conversionExecutor),
+                    conversionExecutor,
+                    new FrameBuffer(),
+                    memory,
+                    origins,
+                    resources,
+                    metrics);
+            workers.add(worker);
+            loop.execute(() -> {
+                core.start();
+                publishReadiness(worker);
+            });
+        }
+    }
+
+    private void publishReadiness(Worker worker) {
+        if (worker.core().isReady()) {
+            readyCores.add(worker.core());
+        } else {
+            readyCores.remove(worker.core());
+        }
+        worker.loop().schedule(READINESS_INTERVAL_NANOS, () -> publishReadiness(worker));
+    }
+
+    private void bindPort(@Nullable SslContext sslContext) {
+        serverChannel.pipeline().addLast(new ConnectionAcceptor(List.copyOf(workers), sslContext));
+        workers.get(0).loop().getNettyLoop().register(serverChannel).syncUninterruptibly();
+        ChannelFuture binding = serverChannel.bind(config.bindAddress()).awaitUninterruptibly();
+        if (!binding.isSuccess()) {
+            throw new IllegalStateException(
+                    "Cannot listen on " + config.bindAddress() + ": "
+                            + binding.cause().getMessage(),
+                    binding.cause());
+        }
+    }
+
+    private static SslContext createSslContext(GatewayConfig.TlsFiles files) {
+        try {
+            return SslContextBuilder.forServer(
+                            files.certificateChain().toFile(),
+                            files.privateKey().toFile())
+                    .protocols("TLSv1.3", "TLSv1.2")
+                    .build();
+        } catch (SSLException exception) {
+            throw new IllegalArgumentException("Cannot load the TLS certificate or key: " + files, exception);
+        }
+    }
+}

@@ -1,0 +1,207 @@
+package dev.lattice.gateway.netty;
+
+import dev.lattice.gateway.common.TimerWheel;
+import dev.lattice.gateway.http.Json;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.socket.SocketChannel;
+import io.netty.handler.codec.DecoderException;
+import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpContent;
+import io.netty.handler.codec.http.HttpDecoderConfig;
+import io.netty.handler.codec.http.HttpObject;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpServerCodec;
+import io.netty.handler.codec.http.HttpVersion;
+import io.netty.handler.codec.http.LastHttpContent;
+import io.netty.util.ReferenceCountUtil;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Runs a connection's HTTP requests one at a time and in order, until it closes or becomes a WebSocket. */
+final class HttpConnection extends ChannelInboundHandlerAdapter {
+    private static final long FIRST_REQUEST_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
+    /** Longer than the 60 s for which common load balancers keep an idle connection. */
+    private static final long IDLE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(75);
+
+    private static final long EXCHANGE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(120);
+    /** Closing with unread input resets the connection, which could discard the response before the client reads it. */
+    private static final long CLOSE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+    private static final HttpDecoderConfig DECODER_CONFIG =
+            new HttpDecoderConfig().setMaxHeaderSize(16 << 10).setMaxChunkSize(64 << 10);
+    private static final Logger LOGGER = LoggerFactory.getLogger(HttpConnection.class);
+
+    private final Worker worker;
+    private final SocketChannel channel;
+    private final MemoryBudget.Reservation reservation;
+    private final ArrayDeque<HttpObject> pendingInput = new ArrayDeque<>(2);
+    private final Timeout timeout = new Timeout();
+    private @Nullable HttpExchange exchange;
+    private @Nullable Runnable upgrade;
+    private boolean suspended;
+    private boolean processing;
+    private boolean closing;
+
+    private HttpConnection(Worker worker, SocketChannel channel) {
+        this.worker = worker;
+        this.channel = channel;
+        reservation = worker.memory().new Reservation();
+    }
+
+    /** Must run on the worker's loop. */
+    static void install(Worker worker, SocketChannel channel) {
+        var connection = new HttpConnection(worker, channel);
+        channel.pipeline().addLast("codec", new HttpServerCodec(DECODER_CONFIG)).addLast("http", connection);
+        connection.timeout.restart(FIRST_REQUEST_TIMEOUT_NANOS);
+    }
+
+    boolean isOpen() {
+        return channel.isActive();
+    }
+
+    /** Holds further input until {@link #resumeInput} is called or a response has been written. */
+    void suspendInput() {
+        suspended = true;
+    }
+
+    void resumeInput(boolean sendsContinue) {
+        if (sendsContinue) {
+            channel.writeAndFlush(new DefaultFullHttpResponse(
+                    HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE, Unpooled.EMPTY_BUFFER));
+        }
+        suspended = false;
+        processInput();
+    }
+
+    void sendResponse(FullHttpResponse response, boolean keepAlive) {
+        suspended = true;
+        channel.writeAndFlush(response).addListener(write -> {
+            reservation.release();
+            if (keepAlive && write.isSuccess()) {
+                timeout.restart(IDLE_TIMEOUT_NANOS);
+            } else {
+                closeGracefully();
+            }
+            resumeInput(false);
+        });
+    }
+
+    /** The decoder must reach the end of the request before it is removed. */
+    void upgradeAfterRequest(String documentId, byte[] handshakeResponse) {
+        upgrade = () -> {
+            timeout.cancel();
+            WebSocketHandler.install(worker, channel, documentId, handshakeResponse);
+            channel.pipeline().remove(this).remove(HttpServerCodec.class);
+        };
+    }
+
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object message) {
+        if (message instanceof HttpObject input) {
+            pendingInput.add(input);
+            processInput();
+        } else {
+            ReferenceCountUtil.release(message);
+        }
+    }
+
+    @Override
+    public void handlerRemoved(ChannelHandlerContext context) {
+        closing = true;
+        timeout.cancel();
+        reservation.release();
+        exchange = null;
+        upgrade = null;
+        pendingInput.forEach(ReferenceCountUtil::release);
+        pendingInput.clear();
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+        if (cause instanceof IOException || cause instanceof DecoderException) {
+            LOGGER.debug("HTTP connection failed", cause);
+        } else {
+            LOGGER.error("HTTP connection failed unexpectedly", cause);
+        }
+        context.close();
+    }
+
+    private void processInput() {
+        if (processing) {
+            return;
+        }
+        processing = true;
+        try {
+            while (!suspended && !pendingInput.isEmpty()) {
+                HttpObject input = pendingInput.remove();
+                try {
+                    if (!closing) {
+                        handleInput(input);
+                    }
+                } finally {
+                    ReferenceCountUtil.release(input);
+                }
+            }
+        } finally {
+            processing = false;
+        }
+        // One queued object is normal: the end of a request whose head is being authenticated.
+        channel.config().setAutoRead(pendingInput.size() <= 1);
+    }
+
+    private void handleInput(HttpObject input) {
+        if (input instanceof HttpRequest head) {
+            timeout.restart(EXCHANGE_TIMEOUT_NANOS);
+            exchange = new HttpExchange(worker, this, head, reservation);
+            exchange.start();
+        } else if (exchange != null && input.decoderResult().isFailure()) {
+            exchange.refuse(Json.createMalformed(
+                    "Invalid HTTP body: " + input.decoderResult().cause().getMessage()));
+            closeGracefully();
+        } else if (upgrade != null && input instanceof LastHttpContent) {
+            upgrade.run();
+        } else if (exchange != null) {
+            exchange.handleContent(((HttpContent) input).content(), input instanceof LastHttpContent);
+        }
+    }
+
+    private void closeGracefully() {
+        if (!closing) {
+            closing = true;
+            timeout.restart(CLOSE_TIMEOUT_NANOS);
+            channel.shutdownOutput();
+        }
+    }
+
+    private final class Timeout extends TimerWheel.Task {
+        private static final long CANCELLED = Long.MAX_VALUE;
+
+        private long deadlineNanos = CANCELLED;
+
+        void restart(long delayNanos) {
+            deadlineNanos = worker.loop().getNanoTime() + delayNanos;
+            worker.core().getWheel().schedule(this, deadlineNanos);
+        }
+
+        void cancel() {
+            deadlineNanos = CANCELLED;
+        }
+
+        @Override
+        protected void handleTimer(long nowNanos) {
+            if (nowNanos >= deadlineNanos) {
+                channel.close();
+            } else if (deadlineNanos != CANCELLED) {
+                worker.core().getWheel().schedule(this, deadlineNanos);
+            }
+        }
+    }
+}

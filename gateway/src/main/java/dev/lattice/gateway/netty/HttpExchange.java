@@ -1,0 +1,199 @@
+package dev.lattice.gateway.netty;
+
+import dev.lattice.gateway.common.RefusalException;
+import dev.lattice.gateway.http.ApiRequest;
+import dev.lattice.gateway.http.ApiResponse;
+import dev.lattice.gateway.http.HttpApi;
+import dev.lattice.gateway.http.Json;
+import dev.lattice.protocol.ErrorCode;
+import dev.lattice.protocol.codec.ByteWriter;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaders;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.HttpVersion;
+import io.netty.handler.codec.http.QueryStringDecoder;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** One HTTP request, from its head to its response. The body is read only after the token has been accepted. */
+final class HttpExchange {
+    private static final String API_PREFIX = "/v1/";
+
+    private final Worker worker;
+    private final HttpConnection connection;
+    private final HttpRequest head;
+    private final MemoryBudget.Reservation reservation;
+    private String path = "";
+    private @Nullable String allowedOrigin;
+    private HttpApi.@Nullable Admission admission;
+    private @Nullable ByteWriter body;
+    private boolean responded;
+
+    HttpExchange(Worker worker, HttpConnection connection, HttpRequest head, MemoryBudget.Reservation reservation) {
+        this.worker = worker;
+        this.connection = connection;
+        this.head = head;
+        this.reservation = reservation;
+    }
+
+    void start() {
+        try {
+            dispatch();
+        } catch (RefusalException refusal) {
+            refuse(refusal);
+        }
+    }
+
+    /** Collects the body, or discards it if the response has already been sent. */
+    void handleContent(ByteBuf content, boolean isLast) {
+        if (admission == null || body == null) {
+            return;
+        }
+        try {
+            long byteCount = (long) body.size() + content.readableBytes();
+            requireBodyLimit(byteCount, admission);
+            reservation.resize(byteCount);
+        } catch (RefusalException refusal) {
+            refuse(refusal);
+            return;
+        }
+        body.writeRaw(ByteBufUtil.getBytes(content));
+        if (isLast) {
+            byte[] completeBody = body.toByteArray();
+            body = null;
+            connection.suspendInput();
+            admission.execute(completeBody, this::respond, this::refuse);
+        }
+    }
+
+    void refuse(RefusalException refusal) {
+        worker.metrics().countRefusal(refusal.getCode());
+        ApiResponse problem = ApiResponse.createProblem(refusal);
+        respond(
+                refusal.getCode() == ErrorCode.METHOD_NOT_ALLOWED
+                        ? problem.withHeader("Allow", String.join(", ", HttpApi.findMethods(path)))
+                        : problem);
+    }
+
+    private void dispatch() {
+        Map<String, List<String>> query = parseTarget();
+        String origin = head.headers().get(HttpHeaderNames.ORIGIN);
+        // Behind a proxy that rewrites Host, the editor's own scripts would otherwise look foreign.
+        if (origin != null && path.startsWith(API_PREFIX)) {
+            worker.origins().requireAllowedOrigin(origin, head.headers().get(HttpHeaderNames.HOST));
+            allowedOrigin = origin;
+        }
+        Optional<String> streamDocumentId = WebSocketHandshake.findDocumentId(path);
+        if (streamDocumentId.isPresent()) {
+            HttpApi.requireValidDocumentId(streamDocumentId.get());
+            connection.upgradeAfterRequest(streamDocumentId.get(), WebSocketHandshake.createResponse(head));
+        } else if (allowedOrigin != null && head.method().equals(HttpMethod.OPTIONS)) {
+            respond(ApiResponse.createText(204, "")
+                    .withHeader("Access-Control-Allow-Methods", String.join(", ", HttpApi.findMethods(path)))
+                    .withHeader("Access-Control-Allow-Headers", "Authorization, Content-Type")
+                    .withHeader("Access-Control-Max-Age", "600"));
+        } else if (!path.startsWith(API_PREFIX)
+                && (head.method().equals(HttpMethod.GET) || head.method().equals(HttpMethod.HEAD))) {
+            servePublicResource();
+        } else {
+            connection.suspendInput();
+            var request = new ApiRequest(
+                    head.method().name(), path, query, head.headers().get(HttpHeaderNames.AUTHORIZATION));
+            worker.api().admitRequest(request, this::acceptBody, this::refuse);
+        }
+    }
+
+    /** Sets {@link #path} and returns the query parameters. */
+    private Map<String, List<String>> parseTarget() {
+        if (head.decoderResult().isFailure()) {
+            throw Json.createMalformed(
+                    "Invalid HTTP request: " + head.decoderResult().cause().getMessage());
+        }
+        try {
+            var target = new QueryStringDecoder(head.uri());
+            path = target.path();
+            return target.parameters();
+        } catch (IllegalArgumentException exception) {
+            throw Json.createMalformed("The request target has invalid percent-encoding");
+        }
+    }
+
+    private void servePublicResource() {
+        connection.suspendInput();
+        worker.resources()
+                .findHealthResponse(path)
+                .ifPresentOrElse(
+                        this::respond,
+                        () -> worker.conversionExecutor()
+                                .submit(
+                                        () -> worker.resources().loadResource(path),
+                                        this::respond,
+                                        exception -> refuse(RefusalException.fromException(exception))));
+    }
+
+    private void acceptBody(HttpApi.Admission newAdmission) {
+        requireBodyLimit(HttpUtil.getContentLength(head, 0L), newAdmission);
+        admission = newAdmission;
+        body = new ByteWriter();
+        connection.resumeInput(HttpUtil.is100ContinueExpected(head));
+    }
+
+    private static void requireBodyLimit(long byteCount, HttpApi.Admission admission) {
+        if (byteCount > admission.getMaxBodyBytes()) {
+            throw new RefusalException(
+                    ErrorCode.REQUEST_TOO_LARGE,
+                    "The body exceeds this request's limit of " + admission.getMaxBodyBytes() + " bytes");
+        }
+    }
+
+    private void respond(ApiResponse response) {
+        if (responded || !connection.isOpen()) {
+            return;
+        }
+        body = null;
+        try {
+            reservation.resize(response.body().length);
+        } catch (RefusalException refusal) {
+            refuse(refusal);
+            return;
+        }
+        responded = true;
+        // A client that was refused instead of being told to continue may or may not send its body.
+        boolean keepAlive = HttpUtil.isKeepAlive(head)
+                && head.decoderResult().isSuccess()
+                && (admission != null || !HttpUtil.is100ContinueExpected(head))
+                && !worker.core().isDraining();
+        connection.sendResponse(toHttpResponse(response, keepAlive), keepAlive);
+    }
+
+    private FullHttpResponse toHttpResponse(ApiResponse response, boolean keepAlive) {
+        var httpResponse = new DefaultFullHttpResponse(
+                HttpVersion.HTTP_1_1,
+                HttpResponseStatus.valueOf(response.status()),
+                Unpooled.wrappedBuffer(response.body()));
+        HttpHeaders headers = httpResponse
+                .headers()
+                .set(HttpHeaderNames.CONTENT_TYPE, response.contentType())
+                .setInt(HttpHeaderNames.CONTENT_LENGTH, response.body().length)
+                .set(HttpHeaderNames.CACHE_CONTROL, "no-store")
+                .set("X-Content-Type-Options", "nosniff");
+        response.headers().forEach(headers::set);
+        if (allowedOrigin != null) {
+            headers.set(HttpHeaderNames.ACCESS_CONTROL_ALLOW_ORIGIN, allowedOrigin)
+                    .set(HttpHeaderNames.ACCESS_CONTROL_EXPOSE_HEADERS, "Retry-After")
+                    .set(HttpHeaderNames.VARY, "Origin");
+        }
+        headers.set(HttpHeaderNames.CONNECTION, keepAlive ? "keep-alive" : "close");
+        return httpResponse;
+    }
+}

@@ -1,0 +1,59 @@
+package dev.lattice.gateway.netty;
+
+import dev.lattice.gateway.common.RefusalException;
+import dev.lattice.protocol.ErrorCode;
+import java.net.URI;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** Which web pages may use the gateway: its own, those of other gateways, and the configured origins. */
+final class OriginPolicy {
+    private static final String ANY_ORIGIN = "*";
+
+    private final Set<String> allowedOrigins = new HashSet<>();
+    private final String contentSecurityPolicy;
+
+    OriginPolicy(List<URI> gatewayUrls, List<String> otherOrigins) {
+        List<String> gatewayOrigins =
+                gatewayUrls.stream().map(OriginPolicy::toOrigin).toList();
+        allowedOrigins.addAll(gatewayOrigins);
+        otherOrigins.forEach(
+                origin -> allowedOrigins.add(origin.equals(ANY_ORIGIN) ? origin : toOrigin(URI.create(origin))));
+        String connectSources = gatewayOrigins.stream()
+                .map(origin -> " " + origin + " " + origin.replaceFirst("^http", "ws"))
+                .collect(Collectors.joining());
+        contentSecurityPolicy =
+                "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; font-src 'self'; "
+                        + "connect-src 'self'" + connectSources
+                        + "; base-uri 'none'; form-action 'none'; frame-ancestors 'none'";
+    }
+
+    /** Throws {@code FORBIDDEN} unless a page from {@code origin} may call the gateway at {@code host}. */
+    void requireAllowedOrigin(String origin, @Nullable String host) {
+        boolean isSameOrigin = origin.equalsIgnoreCase("http://" + host) || origin.equalsIgnoreCase("https://" + host);
+        if (!isSameOrigin && !allowedOrigins.contains(ANY_ORIGIN) && !allowedOrigins.contains(origin)) {
+            throw new RefusalException(
+                    ErrorCode.FORBIDDEN, "The request's Origin is not among the gateway's allowed origins");
+        }
+    }
+
+    String getContentSecurityPolicy() {
+        return contentSecurityPolicy;
+    }
+
+    /** Returns the form that browsers send: lower case, without a default port or a path. */
+    private static String toOrigin(URI url) {
+        boolean isHttps = "https".equals(url.getScheme());
+        if (url.getHost() == null || (!isHttps && !"http".equals(url.getScheme()))) {
+            throw new IllegalArgumentException(
+                    "An origin must be http://HOST[:PORT] or https://HOST[:PORT], not " + url);
+        }
+        boolean hasDefaultPort = url.getPort() == -1 || url.getPort() == (isHttps ? 443 : 80);
+        return url.getScheme() + "://" + url.getHost().toLowerCase(Locale.ROOT)
+                + (hasDefaultPort ? "" : ":" + url.getPort());
+    }
+}

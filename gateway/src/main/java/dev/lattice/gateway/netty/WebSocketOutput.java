@@ -1,0 +1,151 @@
+package dev.lattice.gateway.netty;
+
+import dev.lattice.gateway.stream.ClientConnection;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.socket.SocketChannel;
+import io.netty.channel.unix.Socket;
+import io.netty.channel.unix.UnixChannel;
+import io.netty.handler.ssl.SslHandler;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The sending half of a WebSocket. On a plain epoll socket a message is one system call on the loop's shared
+ * {@link FrameBuffer}, with no pipeline and no allocation. What the socket does not take at once, and everything under
+ * TLS or NIO, goes through Netty one chunk at a time, so a slow reader holds one chunk and references to shared arrays.
+ */
+final class WebSocketOutput implements ClientConnection {
+    private static final int CHUNK_BYTES = 64 << 10;
+    private static final byte[] NORMAL_CLOSURE = {0x03, (byte) 0xE8};
+    /** Closing with unread input resets the connection, which could discard the last message before the client reads it. */
+    private static final long CLOSE_TIMEOUT_SECONDS = 5;
+
+    private final SocketChannel channel;
+    private final @Nullable Socket directSocket;
+    private final FrameBuffer frameBuffer;
+    private final Runnable onWritable;
+    private final ArrayDeque<ByteBuffer> backlog = new ArrayDeque<>(1);
+    /** Netty holds a chunk. Nothing may be written past it. */
+    private boolean writing;
+
+    private boolean closed;
+
+    WebSocketOutput(SocketChannel channel, FrameBuffer frameBuffer, Runnable onWritable) {
+        this.channel = channel;
+        this.frameBuffer = frameBuffer;
+        this.onWritable = onWritable;
+        boolean isEncrypted = channel.pipeline().get(SslHandler.class) != null;
+        directSocket = !isEncrypted && channel instanceof UnixChannel unixChannel ? (Socket) unixChannel.fd() : null;
+    }
+
+    @Override
+    public void send(byte[] message) {
+        if (closed) {
+            return;
+        }
+        // A closed descriptor's number may already belong to another client.
+        if (writing
+                || directSocket == null
+                || message.length > FrameBuffer.MAX_MESSAGE_BYTES
+                || !directSocket.isOpen()) {
+            sendFrame(FrameBuffer.BINARY_OPCODE, message);
+            return;
+        }
+        ByteBuffer frame = frameBuffer.getFrame(message);
+        try {
+            int sentBytes = directSocket.send(frame, 0, frame.limit());
+            if (sentBytes < frame.limit()) {
+                var remainder = new byte[frame.limit() - sentBytes];
+                frame.get(sentBytes, remainder);
+                sendRaw(remainder);
+            }
+        } catch (IOException exception) {
+            abort();
+        }
+    }
+
+    @Override
+    public boolean isWritable() {
+        return !writing && !closed;
+    }
+
+    @Override
+    public void close() {
+        if (!closed) {
+            closed = true;
+            sendFrame(FrameBuffer.CLOSE_OPCODE, NORMAL_CLOSURE);
+            var timeout = channel.eventLoop().schedule(this::abort, CLOSE_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+            channel.closeFuture().addListener(future -> timeout.cancel(false));
+        }
+    }
+
+    boolean isClosed() {
+        return closed;
+    }
+
+    void sendRaw(byte[] bytes) {
+        backlog.add(ByteBuffer.wrap(bytes));
+        writeBacklog();
+    }
+
+    void sendFrame(int opcode, byte[] payload) {
+        backlog.add(FrameBuffer.createHeader(opcode, payload.length));
+        sendRaw(payload);
+    }
+
+    private void writeBacklog() {
+        while (!writing && !backlog.isEmpty()) {
+            ChannelFuture write = channel.writeAndFlush(takeChunk());
+            if (!write.isSuccess()) {
+                writing = true;
+                // Deferred, because a write that has already failed notifies its listener at once.
+                write.addListener(future -> channel.eventLoop().execute(() -> finishWrite(future.isSuccess())));
+            }
+        }
+        if (closed && !writing) {
+            channel.shutdownOutput();
+        }
+    }
+
+    private void finishWrite(boolean succeeded) {
+        if (!succeeded) {
+            abort();
+            return;
+        }
+        writing = false;
+        writeBacklog();
+        if (isWritable()) {
+            onWritable.run();
+        }
+    }
+
+    private ByteBuf takeChunk() {
+        long backlogBytes = 0;
+        for (ByteBuffer buffer : backlog) {
+            backlogBytes += buffer.remaining();
+        }
+        int chunkBytes = (int) Math.min(backlogBytes, CHUNK_BYTES);
+        ByteBuf chunk = channel.alloc().ioBuffer(chunkBytes);
+        while (chunk.readableBytes() < chunkBytes
+                || (!backlog.isEmpty() && !backlog.peek().hasRemaining())) {
+            ByteBuffer buffer = backlog.element();
+            int length = Math.min(buffer.remaining(), chunkBytes - chunk.readableBytes());
+            chunk.writeBytes(buffer.array(), buffer.arrayOffset() + buffer.position(), length);
+            if (!buffer.position(buffer.position() + length).hasRemaining()) {
+                backlog.remove();
+            }
+        }
+        return chunk;
+    }
+
+    /** Netty reports the closure to the handlers in a later task. */
+    private void abort() {
+        closed = true;
+        backlog.clear();
+        channel.close();
+    }
+}

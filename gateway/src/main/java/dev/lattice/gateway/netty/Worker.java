@@ -1,0 +1,19 @@
+package dev.lattice.gateway.netty;
+
+import dev.lattice.gateway.GatewayCore;
+import dev.lattice.gateway.common.GatewayMetrics;
+import dev.lattice.gateway.http.HttpApi;
+import dev.lattice.runtime.BackgroundExecutor;
+import dev.lattice.runtime.netty.NettyEventLoop;
+
+/** One event loop of a {@link GatewayServer}, with everything that its connections use. */
+record Worker(
+        NettyEventLoop loop,
+        GatewayCore core,
+        HttpApi api,
+        BackgroundExecutor conversionExecutor,
+        FrameBuffer frameBuffer,
+        MemoryBudget memory,
+        OriginPolicy origins,
+        PublicResources resources,
+        GatewayMetrics metrics) {}

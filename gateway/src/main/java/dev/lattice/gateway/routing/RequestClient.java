@@ -1,0 +1,228 @@
+package dev.lattice.gateway.routing;
+
+import dev.lattice.protocol.ErrorCode;
+import dev.lattice.protocol.codec.ByteReader;
+import dev.lattice.protocol.link.DocumentRequest;
+import dev.lattice.protocol.link.DocumentResponse;
+import dev.lattice.runtime.EventLoop;
+import dev.lattice.runtime.Link;
+import dev.lattice.runtime.LinkListener;
+import dev.lattice.runtime.Network;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sends requests to document owners, and repeats them across a failover. Every request must therefore be safe to
+ * repeat. Requests use their own links, so that snapshots and catch-up never delay live edits.
+ */
+public final class RequestClient {
+    private static final int MAX_PENDING_REQUESTS = 16_384;
+    /** Covers the longest failover that the service promises. */
+    private static final long FAILOVER_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
+    /** Applies while a responsive owner holds the request. */
+    private static final long RESPONSE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(60);
+
+    private static final class Call {
+        final String documentId;
+        final DocumentRequest request;
+        final Consumer<DocumentResponse> callback;
+        final long startNanos;
+        int shard;
+
+        @Nullable
+        RequestLink link;
+
+        long requestId;
+        /** An earlier transmission may have taken effect. */
+        boolean outcomeUnknown;
+
+        Call(String documentId, DocumentRequest request, Consumer<DocumentResponse> callback, long startNanos) {
+            this.documentId = documentId;
+            this.request = request;
+            this.callback = callback;
+            this.startNanos = startNanos;
+        }
+    }
+
+    private final EventLoop loop;
+    private final Network network;
+    private final ShardRouter router;
+    private final Set<Call> calls = new LinkedHashSet<>();
+    private final Map<Long, Call> sentCalls = new HashMap<>();
+    private final Map<SequencerLink, RequestLink> links = new LinkedHashMap<>();
+    private long lastRequestId;
+
+    public RequestClient(EventLoop loop, Network network, ShardRouter router) {
+        this.loop = loop;
+        this.network = network;
+        this.router = router;
+        router.addListener(new RouterEvents());
+    }
+
+    /** Calls {@code callback} exactly once, never before returning, and never with {@code NOT_OWNER}. */
+    public void send(String documentId, DocumentRequest request, Consumer<DocumentResponse> callback) {
+        if (calls.size() >= MAX_PENDING_REQUESTS) {
+            loop.execute(() -> callback.accept(new DocumentResponse.Failure(
+                    ErrorCode.OVERLOADED, "The gateway has " + MAX_PENDING_REQUESTS + " pending requests", 1_000)));
+            return;
+        }
+        var call = new Call(documentId, request, callback, loop.getNanoTime());
+        call.shard = router.getShard(documentId);
+        calls.add(call);
+        transmitIfPossible(call);
+    }
+
+    private void transmitIfPossible(Call call) {
+        SequencerLink owner = call.link == null ? router.getServingLink(call.shard) : null;
+        if (owner == null) {
+            return;
+        }
+        RequestLink requestLink = links.computeIfAbsent(owner, RequestLink::new);
+        if (requestLink.link.isWritable()) {
+            call.link = requestLink;
+            call.requestId = ++lastRequestId;
+            sentCalls.put(call.requestId, call);
+            requestLink.link.send(writer ->
+                    call.request.writeTo(writer.writeVarint(call.requestId).writeString(call.documentId)));
+        }
+    }
+
+    private void abandonTransmission(Call call) {
+        if (call.link != null) {
+            sentCalls.remove(call.requestId);
+            call.link = null;
+            call.outcomeUnknown = true;
+        }
+    }
+
+    private void handleResponse(Call call, DocumentResponse response) {
+        call.link = null;
+        if (!(response instanceof DocumentResponse.Failure failure)) {
+            complete(call, response);
+        } else if (failure.code() == ErrorCode.UNAVAILABLE) {
+            call.outcomeUnknown = true;
+        } else if (call.outcomeUnknown
+                && (failure.code() == ErrorCode.DOCUMENT_EXISTS || failure.code() == ErrorCode.RATE_LIMITED)) {
+            // A 4xx promises that nothing changed, but the earlier transmission may have committed.
+            completeAsUnavailable(call);
+        } else if (failure.code() != ErrorCode.NOT_OWNER) {
+            complete(call, response);
+        }
+    }
+
+    private void completeAsUnavailable(Call call) {
+        complete(
+                call,
+                new DocumentResponse.Failure(
+                        ErrorCode.UNAVAILABLE,
+                        "The owner of document " + call.documentId
+                                + " did not answer; the outcome of a write is unknown",
+                        1_000));
+    }
+
+    private void complete(Call call, DocumentResponse response) {
+        abandonTransmission(call);
+        calls.remove(call);
+        call.callback.accept(response);
+    }
+
+    private final class RequestLink implements LinkListener {
+        final SequencerLink owner;
+        final Link link;
+
+        RequestLink(SequencerLink owner) {
+            this.owner = owner;
+            this.link = network.connect(owner.getAddress(), Network.Service.REQUEST, this);
+        }
+
+        void close() {
+            link.close();
+            onClose(link);
+        }
+
+        @Override
+        public void onOpen(Link source) {
+            onWritable(source);
+        }
+
+        @Override
+        public void onWritable(Link source) {
+            calls.forEach(RequestClient.this::transmitIfPossible);
+        }
+
+        @Override
+        public void onFrame(Link source, ByteReader frame) {
+            long requestId = frame.readVarint();
+            DocumentResponse response = DocumentResponse.readFrom(frame);
+            Call call = sentCalls.remove(requestId);
+            if (call != null) {
+                handleResponse(call, response);
+            }
+        }
+
+        @Override
+        public void onClose(Link source) {
+            links.remove(owner);
+            for (Call call : calls) {
+                if (call.link == this) {
+                    abandonTransmission(call);
+                }
+            }
+        }
+    }
+
+    private final class RouterEvents implements ShardRouter.Listener {
+        @Override
+        public void onClusterChanged() {
+            calls.forEach(call -> call.shard = router.getShard(call.documentId));
+        }
+
+        @Override
+        public void onRouteChanged(int shard) {
+            SequencerLink owner = router.getServingLink(shard);
+            for (Call call : calls) {
+                if (call.shard == shard && owner != null) {
+                    // An owner that only changed its epoch still answers, and its answer is the more precise one.
+                    if (call.link != null && call.link.owner != owner) {
+                        abandonTransmission(call);
+                    }
+                    transmitIfPossible(call);
+                }
+            }
+        }
+
+        @Override
+        public void onDisconnected(SequencerLink link) {
+            RequestLink requestLink = links.get(link);
+            if (requestLink != null) {
+                requestLink.close();
+            }
+        }
+
+        @Override
+        public void onTick() {
+            long nowNanos = loop.getNanoTime();
+            for (Call call : List.copyOf(calls)) {
+                long ageNanos = nowNanos - call.startNanos;
+                RequestLink link = call.link;
+                if (link != null && link.owner.isResponsive()) {
+                    if (ageNanos >= RESPONSE_TIMEOUT_NANOS) {
+                        link.close();
+                        completeAsUnavailable(call);
+                    }
+                } else if (ageNanos >= FAILOVER_TIMEOUT_NANOS) {
+                    completeAsUnavailable(call);
+                } else {
+                    transmitIfPossible(call);
+                }
+            }
+        }
+    }
+}

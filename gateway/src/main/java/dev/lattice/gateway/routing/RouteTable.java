@@ -1,0 +1,84 @@
+package dev.lattice.gateway.routing;
+
+import dev.lattice.protocol.codec.MalformedDataException;
+import dev.lattice.protocol.link.ShardRoute;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Each shard's owner, merged from the shard maps of all sequencers. */
+final class RouteTable {
+    private static final class Route {
+        long highestEpoch = -1;
+        String highestOwner = "";
+        long servingEpoch = -1;
+
+        @Nullable
+        SequencerLink servingLink;
+    }
+
+    private final long clusterId;
+    private final List<Route> routes;
+
+    RouteTable(long clusterId, int shardCount) {
+        this.clusterId = clusterId;
+        routes = Stream.generate(Route::new).limit(shardCount).toList();
+    }
+
+    long getClusterId() {
+        return clusterId;
+    }
+
+    int getShardCount() {
+        return routes.size();
+    }
+
+    /** Returns the link to the owner with the highest epoch that has been seen serving, if it still serves. */
+    @Nullable
+    SequencerLink getServingLink(int shard) {
+        return routes.get(shard).servingLink;
+    }
+
+    /** Merges {@code update}, and returns whether the shard's serving link or epoch changed. */
+    boolean applyRoute(SequencerLink source, ShardRoute update) {
+        if (update.shard() >= routes.size()) {
+            throw new MalformedDataException(
+                    "Route for shard=" + update.shard() + " exceeds shardCount=" + routes.size());
+        }
+        Route route = routes.get(update.shard());
+        if (update.epoch() >= route.highestEpoch) {
+            route.highestEpoch = update.epoch();
+            route.highestOwner = update.owner();
+        }
+        if (!update.serving()) {
+            return clearRoute(update.shard(), source);
+        }
+        if (update.epoch() < route.servingEpoch
+                || (update.epoch() == route.servingEpoch && route.servingLink != null)) {
+            return false;
+        }
+        route.servingEpoch = update.epoch();
+        route.servingLink = source;
+        return true;
+    }
+
+    /** Returns whether {@code link} served the shard until now. */
+    boolean clearRoute(int shard, SequencerLink link) {
+        Route route = routes.get(shard);
+        if (route.servingLink != link) {
+            return false;
+        }
+        route.servingLink = null;
+        return true;
+    }
+
+    boolean isOwner(String nodeId) {
+        return routes.stream().anyMatch(route -> route.highestOwner.equals(nodeId));
+    }
+
+    int countReachableShards() {
+        return (int) routes.stream()
+                .filter(route -> route.servingLink != null && route.servingLink.isResponsive())
+                .count();
+    }
+}

@@ -1,0 +1,183 @@
+package dev.lattice.gateway.routing;
+
+import dev.lattice.protocol.codec.ByteReader;
+import dev.lattice.protocol.link.GatewayMessage;
+import dev.lattice.protocol.link.OwnerMessage;
+import dev.lattice.runtime.Link;
+import dev.lattice.runtime.LinkListener;
+import dev.lattice.runtime.Network;
+import java.util.ArrayDeque;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The live link to one sequencer address. It reconnects by itself, and detects silence.
+ *
+ * <p>Silence is counted in ticks, not on the clock: a gateway that was itself paused must not blame the sequencer.
+ */
+final class SequencerLink implements LinkListener {
+    static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+    /** Four missed heartbeats. */
+    static final int UNRESPONSIVE_TICKS = 10;
+
+    private static final int CONNECT_TIMEOUT_TICKS = 30;
+    /** A new connection recovers from a healed partition sooner than TCP's retransmission backoff does. */
+    private static final int SILENCE_TIMEOUT_TICKS = 50;
+
+    private static final int MAX_BACKOFF_TICKS = 5;
+    private static final int HEARTBEAT_TICKS = 10;
+    private static final int MAX_QUEUED_BYTES = 4 << 20;
+    private static final Logger LOGGER = LoggerFactory.getLogger(SequencerLink.class);
+
+    /** Receives a link's events. */
+    interface Listener {
+        void onMessage(SequencerLink link, OwnerMessage message);
+
+        void onUnresponsive(SequencerLink link);
+
+        void onDisconnected(SequencerLink link);
+    }
+
+    private final Network network;
+    private final String gatewayId;
+    private final String address;
+    private final Listener listener;
+    private final ArrayDeque<byte[]> queuedFrames = new ArrayDeque<>();
+    private long queuedBytes;
+    private @Nullable Link link;
+    private @Nullable String nodeId;
+    private int ticksSinceReceive;
+    private int ticksSinceSend;
+    private int ticksInState;
+    private int failureCount;
+
+    SequencerLink(Network network, String gatewayId, String address, Listener listener) {
+        this.network = network;
+        this.gatewayId = gatewayId;
+        this.address = address;
+        this.listener = listener;
+    }
+
+    String getAddress() {
+        return address;
+    }
+
+    /** Returns the node that has answered on the current connection, if any. */
+    @Nullable
+    String getNodeId() {
+        return nodeId;
+    }
+
+    boolean isResponsive() {
+        return nodeId != null && ticksSinceReceive < UNRESPONSIVE_TICKS;
+    }
+
+    /** Returns whether nothing has arrived for a second, on this connection or an earlier one. */
+    boolean isSilent() {
+        return ticksSinceReceive >= UNRESPONSIVE_TICKS;
+    }
+
+    int getFailureCount() {
+        return failureCount;
+    }
+
+    /** Returns false if senders must refuse new edits. The queue absorbs a burst, such as one large paste. */
+    boolean hasCapacity() {
+        return queuedBytes < MAX_QUEUED_BYTES;
+    }
+
+    boolean isWritable() {
+        return link != null && queuedFrames.isEmpty() && link.isWritable();
+    }
+
+    /** Sends or queues {@code message}. Callers bound the queue with {@link #hasCapacity} or {@link #isWritable}. */
+    void send(GatewayMessage message) {
+        if (link == null) {
+            return;
+        }
+        ticksSinceSend = 0;
+        if (isWritable()) {
+            link.send(message);
+        } else {
+            byte[] frame = message.toBytes();
+            queuedFrames.add(frame);
+            queuedBytes += frame.length;
+        }
+    }
+
+    void connect() {
+        if (link == null) {
+            ticksInState = 0;
+            link = network.connect(address, Network.Service.LIVE, this);
+            link.send(new GatewayMessage.Hello(gatewayId));
+        }
+    }
+
+    void disconnect() {
+        if (link != null) {
+            link.close();
+            onClose(link);
+        }
+    }
+
+    void handleTick() {
+        ticksInState = Math.min(ticksInState + 1, SILENCE_TIMEOUT_TICKS);
+        ticksSinceReceive = Math.min(ticksSinceReceive + 1, SILENCE_TIMEOUT_TICKS);
+        if (link == null) {
+            if (ticksInState >= Math.min(failureCount, MAX_BACKOFF_TICKS)) {
+                connect();
+            }
+        } else if (nodeId == null
+                ? ticksInState >= CONNECT_TIMEOUT_TICKS
+                : ticksSinceReceive >= SILENCE_TIMEOUT_TICKS) {
+            disconnect();
+        } else if (nodeId != null) {
+            if (ticksSinceReceive == UNRESPONSIVE_TICKS) {
+                LOGGER.warn("Sequencer {} at {} is silent", nodeId, address);
+                listener.onUnresponsive(this);
+            }
+            if (++ticksSinceSend >= HEARTBEAT_TICKS && isWritable()) {
+                send(new GatewayMessage.Heartbeat());
+            }
+        }
+    }
+
+    @Override
+    public void onFrame(Link source, ByteReader frame) {
+        ticksSinceReceive = 0;
+        OwnerMessage message = OwnerMessage.readFrom(frame);
+        if (nodeId == null && message instanceof OwnerMessage.ShardMap map) {
+            nodeId = map.nodeId();
+            failureCount = 0;
+            LOGGER.info("Connected to sequencer {} at {}", nodeId, address);
+        }
+        if (message != null) {
+            listener.onMessage(this, message);
+        }
+    }
+
+    @Override
+    public void onWritable(Link source) {
+        while (!queuedFrames.isEmpty() && source.isWritable()) {
+            byte[] frame = queuedFrames.remove();
+            queuedBytes -= frame.length;
+            source.send(writer -> writer.writeRaw(frame));
+        }
+    }
+
+    @Override
+    public void onClose(Link source) {
+        if (nodeId != null) {
+            LOGGER.warn("Disconnected from sequencer {} at {}", nodeId, address);
+        }
+        link = null;
+        nodeId = null;
+        ticksInState = 0;
+        failureCount++;
+        queuedFrames.clear();
+        queuedBytes = 0;
+        listener.onDisconnected(this);
+    }
+}

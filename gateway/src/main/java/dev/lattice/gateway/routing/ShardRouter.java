@@ -1,0 +1,210 @@
+package dev.lattice.gateway.routing;
+
+import dev.lattice.protocol.cluster.ClusterConfig;
+import dev.lattice.protocol.codec.MalformedDataException;
+import dev.lattice.protocol.link.GatewayMessage;
+import dev.lattice.protocol.link.NodeAddress;
+import dev.lattice.protocol.link.OwnerMessage;
+import dev.lattice.protocol.link.ShardRoute;
+import dev.lattice.runtime.EventLoop;
+import dev.lattice.runtime.Network;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps a live link to every sequencer, and tracks which one serves each shard. Links to all of them, not only to
+ * owners, let the gateway hear of a takeover without connecting first.
+ */
+public final class ShardRouter {
+    /** The shard of every document until the first shard map arrives. */
+    static final int UNKNOWN_SHARD = -1;
+
+    private static final int STARTUP_TICKS = 100;
+    private static final int UNREACHABLE_REPORT_TICKS = 5;
+    private static final int OBSOLETE_ADDRESS_FAILURE_COUNT = 20;
+    private static final Logger LOGGER = LoggerFactory.getLogger(ShardRouter.class);
+
+    /** Receives changes of routes. */
+    interface Listener {
+        /** Documents may now hash to other shards, and every route is new. */
+        default void onClusterChanged() {}
+
+        /** The shard's serving link or epoch changed. */
+        void onRouteChanged(int shard);
+
+        default void onMessage(SequencerLink link, OwnerMessage message) {}
+
+        default void onUnresponsive(SequencerLink link) {}
+
+        default void onDisconnected(SequencerLink link) {}
+
+        void onTick();
+    }
+
+    private final EventLoop loop;
+    private final Network network;
+    private final String gatewayId;
+    private final List<String> seedAddresses;
+    private final List<Listener> listeners = new ArrayList<>();
+    private final Map<String, SequencerLink> linksByAddress = new LinkedHashMap<>();
+    private final Map<String, String> addressesByNodeId = new LinkedHashMap<>();
+    private final LinkEvents linkEvents = new LinkEvents();
+    private @Nullable RouteTable routes;
+    private long tickCount;
+    private int startupTicksLeft = STARTUP_TICKS;
+
+    public ShardRouter(EventLoop loop, Network network, String gatewayId, List<String> seedAddresses) {
+        this.loop = loop;
+        this.network = network;
+        this.gatewayId = gatewayId;
+        this.seedAddresses = seedAddresses;
+    }
+
+    public void start() {
+        seedAddresses.forEach(this::connectTo);
+        loop.schedule(SequencerLink.TICK_NANOS, this::handleTick);
+    }
+
+    /**
+     * Returns whether enough shards have a serving owner on a responsive link. A new gateway waits up to 10 s for all
+     * of them. After that one suffices, because an unavailable shard must not take every gateway out of service.
+     */
+    public boolean isReady() {
+        return startupTicksLeft == 0 && routes != null && routes.countReachableShards() > 0;
+    }
+
+    void addListener(Listener listener) {
+        listeners.add(listener);
+    }
+
+    int getShard(String documentId) {
+        return routes == null ? UNKNOWN_SHARD : ClusterConfig.getShard(documentId, routes.getShardCount());
+    }
+
+    @Nullable
+    SequencerLink getServingLink(int shard) {
+        return routes == null ? null : routes.getServingLink(shard);
+    }
+
+    private void connectTo(String address) {
+        linksByAddress
+                .computeIfAbsent(address, key -> new SequencerLink(network, gatewayId, key, linkEvents))
+                .connect();
+    }
+
+    private void handleTick() {
+        loop.schedule(SequencerLink.TICK_NANOS, this::handleTick);
+        linksByAddress.values().removeIf(this::closeIfObsolete);
+        linksByAddress.values().forEach(SequencerLink::handleTick);
+        if (++tickCount % UNREACHABLE_REPORT_TICKS == 0) {
+            addressesByNodeId.forEach(this::reportIfUnreachable);
+        }
+        if (startupTicksLeft > 0 && routes != null) {
+            startupTicksLeft = routes.countReachableShards() == routes.getShardCount() ? 0 : startupTicksLeft - 1;
+        }
+        listeners.forEach(Listener::onTick);
+    }
+
+    /** A stale shard map can name a node's previous address, so an address is dropped only after it keeps failing. */
+    private boolean closeIfObsolete(SequencerLink link) {
+        boolean obsolete = link.getFailureCount() > OBSOLETE_ADDRESS_FAILURE_COUNT
+                && !seedAddresses.contains(link.getAddress())
+                && !addressesByNodeId.containsValue(link.getAddress());
+        if (obsolete) {
+            link.disconnect();
+        }
+        return obsolete;
+    }
+
+    private void reportIfUnreachable(String nodeId, String address) {
+        SequencerLink link = linksByAddress.get(address);
+        if (link == null || !link.isSilent() || routes == null || !routes.isOwner(nodeId)) {
+            return;
+        }
+        List<SequencerLink> responsiveLinks = linksByAddress.values().stream()
+                .filter(SequencerLink::isResponsive)
+                .toList();
+        if (responsiveLinks.stream().noneMatch(other -> nodeId.equals(other.getNodeId()))) {
+            responsiveLinks.stream()
+                    .filter(SequencerLink::isWritable)
+                    .forEach(other -> other.send(new GatewayMessage.NodeUnreachable(nodeId)));
+        }
+    }
+
+    private void applyShardMap(SequencerLink source, OwnerMessage.ShardMap map) {
+        RouteTable table = routes;
+        if (table == null || table.getClusterId() != map.clusterId()) {
+            if (table != null && table.countReachableShards() > 0) {
+                LOGGER.error(
+                        "Sequencer at {} has clusterId={}, but this gateway serves clusterId={}",
+                        source.getAddress(),
+                        map.clusterId(),
+                        table.getClusterId());
+                source.disconnect();
+                return;
+            }
+            table = replaceCluster(source, map);
+        }
+        for (NodeAddress node : map.nodes()) {
+            addressesByNodeId.put(node.nodeId(), node.address());
+            connectTo(node.address());
+        }
+        for (ShardRoute route : map.routes()) {
+            if (table.applyRoute(source, route)) {
+                listeners.forEach(listener -> listener.onRouteChanged(route.shard()));
+            }
+        }
+    }
+
+    /** Starts from an empty table: the epochs of a restored cluster are unrelated to those of its predecessor. */
+    private RouteTable replaceCluster(SequencerLink source, OwnerMessage.ShardMap map) {
+        if (map.shardCount() == 0) {
+            throw new MalformedDataException("Shard map from " + source.getAddress() + " has shardCount=0");
+        }
+        for (SequencerLink link : linksByAddress.values()) {
+            if (link != source && link.getNodeId() != null) {
+                link.disconnect();
+            }
+        }
+        addressesByNodeId.clear();
+        var table = new RouteTable(map.clusterId(), map.shardCount());
+        routes = table;
+        listeners.forEach(Listener::onClusterChanged);
+        return table;
+    }
+
+    private final class LinkEvents implements SequencerLink.Listener {
+        @Override
+        public void onMessage(SequencerLink link, OwnerMessage message) {
+            if (message instanceof OwnerMessage.ShardMap map) {
+                applyShardMap(link, map);
+            } else {
+                for (Listener listener : listeners) {
+                    listener.onMessage(link, message);
+                }
+            }
+        }
+
+        @Override
+        public void onUnresponsive(SequencerLink link) {
+            listeners.forEach(listener -> listener.onUnresponsive(link));
+        }
+
+        @Override
+        public void onDisconnected(SequencerLink link) {
+            for (int shard = 0; routes != null && shard < routes.getShardCount(); shard++) {
+                if (routes.clearRoute(shard, link)) {
+                    for (Listener listener : listeners) {
+                        listener.onRouteChanged(shard);
+                    }
+                }
+            }
+            listeners.forEach(listener -> listener.onDisconnected(link));
+        }
+    }
+}

@@ -1,0 +1,157 @@
+package dev.lattice.gateway.routing;
+
+import dev.lattice.gateway.common.RefusalException;
+import dev.lattice.protocol.ErrorCode;
+import dev.lattice.protocol.link.GatewayMessage;
+import dev.lattice.protocol.link.OwnerMessage;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import org.agrona.collections.Int2ObjectHashMap;
+
+/** Routes subscriptions to owners, and moves them when an owner, its epoch or its link changes. */
+public final class Subscriptions {
+    private final ShardRouter router;
+    private final Map<Integer, Set<Subscription>> subscriptionsByShard = new TreeMap<>();
+    private final Int2ObjectHashMap<Subscription> subscriptionsById = new Int2ObjectHashMap<>();
+    private final Set<Subscription> pendingRetries = new LinkedHashSet<>();
+    private int lastId;
+
+    public Subscriptions(ShardRouter router) {
+        this.router = router;
+        router.addListener(new RouterEvents());
+    }
+
+    /** Does not call {@code listener} before returning. */
+    public Subscription subscribe(String documentId, SubscriptionListener listener) {
+        var subscription = new Subscription(this, documentId, listener);
+        addToShard(subscription);
+        attach(subscription);
+        return subscription;
+    }
+
+    void remove(Subscription subscription) {
+        detach(subscription);
+        getShardSubscriptions(subscription.shard).remove(subscription);
+    }
+
+    /** Subscribes at the shard's current owner, if it has one. */
+    void attach(Subscription subscription) {
+        detach(subscription);
+        SequencerLink link = router.getServingLink(subscription.shard);
+        if (link == null) {
+            return;
+        }
+        if (!link.hasCapacity()) {
+            pendingRetries.add(subscription);
+            return;
+        }
+        do {
+            lastId = (lastId + 1) & Integer.MAX_VALUE;
+        } while (subscriptionsById.containsKey(lastId));
+        subscription.id = lastId;
+        subscription.link = link;
+        subscription.attemptCount++;
+        subscriptionsById.put(lastId, subscription);
+        link.send(new GatewayMessage.Subscribe(lastId, subscription.documentId));
+    }
+
+    private void detach(Subscription subscription) {
+        if (subscription.link != null) {
+            subscription.link.send(new GatewayMessage.Unsubscribe(subscription.id));
+        }
+        clearAttachment(subscription);
+    }
+
+    private void clearAttachment(Subscription subscription) {
+        if (subscription.link != null) {
+            subscriptionsById.remove(subscription.id);
+        }
+        subscription.link = null;
+        subscription.accepted = false;
+        pendingRetries.remove(subscription);
+    }
+
+    private void addToShard(Subscription subscription) {
+        subscription.shard = router.getShard(subscription.documentId);
+        getShardSubscriptions(subscription.shard).add(subscription);
+    }
+
+    private Set<Subscription> getShardSubscriptions(int shard) {
+        return subscriptionsByShard.computeIfAbsent(shard, key -> new LinkedHashSet<>());
+    }
+
+    private List<Subscription> getAllSubscriptions() {
+        return subscriptionsByShard.values().stream().flatMap(Set::stream).toList();
+    }
+
+    private void dispatchMessage(Subscription subscription, OwnerMessage message) {
+        SubscriptionListener listener = subscription.listener;
+        if (message instanceof OwnerMessage.Entries entries) {
+            listener.onEntries(entries.firstSeq(), entries.entries());
+        } else if (message instanceof OwnerMessage.Subscribed subscribed) {
+            subscription.accepted = true;
+            listener.onSubscribed(subscribed.generation(), subscribed.headSeq());
+        } else if (message instanceof OwnerMessage.SubscriptionEnded ended) {
+            clearAttachment(subscription);
+            if (ended.code().getHttpStatus() == ErrorCode.UNAVAILABLE.getHttpStatus()) {
+                pendingRetries.add(subscription);
+                listener.onInterrupted();
+            } else {
+                listener.onRefused(new RefusalException(ended.code(), ended.message()));
+            }
+        } else if (message instanceof OwnerMessage.Checksum checksum) {
+            listener.onChecksum(checksum.seq(), checksum.checksum());
+        } else if (message instanceof OwnerMessage.Resend resend) {
+            listener.onResend(resend);
+        } else if (message instanceof OwnerMessage.Rejected rejected) {
+            listener.onRejected(rejected);
+        } else if (message instanceof OwnerMessage.Presence presence) {
+            listener.onPresence(presence.participants());
+        }
+    }
+
+    private final class RouterEvents implements ShardRouter.Listener {
+        @Override
+        public void onClusterChanged() {
+            List<Subscription> subscriptions = getAllSubscriptions();
+            subscriptionsByShard.clear();
+            subscriptions.forEach(Subscriptions.this::addToShard);
+        }
+
+        @Override
+        public void onRouteChanged(int shard) {
+            for (Subscription subscription : List.copyOf(getShardSubscriptions(shard))) {
+                attach(subscription);
+                subscription.listener.onInterrupted();
+            }
+        }
+
+        @Override
+        public void onMessage(SequencerLink link, OwnerMessage message) {
+            if (message instanceof OwnerMessage.SubscriptionMessage addressed) {
+                // Messages for a subscription that has since moved or closed are still in flight.
+                Subscription subscription = subscriptionsById.get(addressed.subscriptionId());
+                if (subscription != null && subscription.link == link) {
+                    dispatchMessage(subscription, message);
+                }
+            }
+        }
+
+        @Override
+        public void onUnresponsive(SequencerLink link) {
+            for (Subscription subscription : getAllSubscriptions()) {
+                if (subscription.link == link) {
+                    subscription.listener.onInterrupted();
+                }
+            }
+        }
+
+        @Override
+        public void onTick() {
+            List.copyOf(pendingRetries).forEach(Subscriptions.this::attach);
+        }
+    }
+}

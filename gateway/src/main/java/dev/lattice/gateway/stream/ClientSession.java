@@ -1,0 +1,343 @@
+package dev.lattice.gateway.stream;
+
+import dev.lattice.gateway.auth.Grant;
+import dev.lattice.gateway.auth.Role;
+import dev.lattice.gateway.auth.UserQuotas;
+import dev.lattice.gateway.common.RefusalException;
+import dev.lattice.gateway.common.TimerWheel;
+import dev.lattice.ot.Schema;
+import dev.lattice.protocol.ErrorCode;
+import dev.lattice.protocol.Limits;
+import dev.lattice.protocol.Participant;
+import dev.lattice.protocol.client.ClientMessage;
+import dev.lattice.protocol.client.ServerMessage;
+import dev.lattice.protocol.codec.ByteReader;
+import dev.lattice.protocol.codec.MalformedDataException;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The protocol state of one connection. It moves from {@code CONNECTED} to {@code OPENING} on OPEN, to {@code OPEN} when
+ * OPENED is sent, and from any state to {@code CLOSED}.
+ */
+final class ClientSession extends TimerWheel.Task implements ConnectionListener {
+    private static final long OPEN_MESSAGE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
+    private static final long OPENING_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(30);
+    private static final long SILENCE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(90);
+    /** A stalled transfer retains a whole snapshot, which other opens may be waiting to replace. */
+    private static final long SNAPSHOT_STALL_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(30);
+
+    private static final long MAX_TOKEN_LIFETIME_MILLIS = TimeUnit.DAYS.toMillis(3_650);
+    private static final int MAX_QUEUED_CONTROL_MESSAGES = 256;
+    private static final int MAX_PENDING_REFRESHES = 4;
+    private static final int OVERLOAD_RETRY_MILLIS = 100;
+
+    private enum State {
+        CONNECTED,
+        OPENING,
+        OPEN,
+        CLOSED
+    }
+
+    private final StreamContext context;
+    private final StreamHub hub;
+    private final ClientConnection connection;
+    private final long connectionId;
+    private final String documentId;
+    private State state = State.CONNECTED;
+    private long lastProgressNanos;
+    private long lastReceiveNanos;
+    private long expiryNanos = Long.MAX_VALUE;
+    private ClientMessage.@Nullable Open openRequest;
+    private String clientId = "";
+    private @Nullable Grant grant;
+    private UserQuotas.@Nullable Quota quota;
+    private @Nullable DocumentStream stream;
+    private @Nullable StreamReader reader;
+    private long refusedAttempt = -1;
+    private long refusedUntilNanos;
+    private int queuedControlCount;
+    private int pendingRefreshCount;
+    private boolean hasPresence;
+    private boolean moving;
+
+    ClientSession(
+            StreamContext context, StreamHub hub, ClientConnection connection, long connectionId, String documentId) {
+        this.context = context;
+        this.hub = hub;
+        this.connection = connection;
+        this.connectionId = connectionId;
+        this.documentId = documentId;
+        lastProgressNanos = context.loop().getNanoTime();
+        context.wheel().schedule(this, lastProgressNanos + OPEN_MESSAGE_TIMEOUT_NANOS);
+    }
+
+    long getConnectionId() {
+        return connectionId;
+    }
+
+    boolean isOpen() {
+        return state == State.OPEN;
+    }
+
+    @Override
+    public boolean isAuthenticated() {
+        return grant != null;
+    }
+
+    @Override
+    public void onMessage(ByteReader message) {
+        lastReceiveNanos = context.loop().getNanoTime();
+        try {
+            while (state != State.CLOSED && message.hasRemaining()) {
+                handleMessage(ClientMessage.readFrom(message));
+            }
+        } catch (MalformedDataException exception) {
+            fail(new RefusalException(ErrorCode.MALFORMED_REQUEST, "Malformed message: " + exception.getMessage()));
+        } catch (RefusalException refusal) {
+            fail(refusal);
+        }
+    }
+
+    @Override
+    public void onWritable() {
+        queuedControlCount = 0;
+        if (reader != null) {
+            lastProgressNanos = context.loop().getNanoTime();
+            reader.sendBacklog();
+        }
+    }
+
+    @Override
+    public void onClose() {
+        if (state == State.CLOSED) {
+            return;
+        }
+        state = State.CLOSED;
+        if (stream != null) {
+            // A client that was asked to move is already present through another gateway.
+            if (hasPresence && !moving) {
+                publishPresence(false, new ClientMessage.SetPresence(0, 0, 0));
+            }
+            stream.removeSession(this, reader);
+        }
+        if (quota != null) {
+            quota.removeConnection();
+        }
+        hub.removeSession(this);
+    }
+
+    @Override
+    public void fail(RefusalException refusal) {
+        if (state == State.CLOSED) {
+            return;
+        }
+        ErrorCode code = refusal.getCode();
+        context.metrics().countRefusal(code);
+        connection.send(new ServerMessage.Failure(
+                        code.getWireName(), refusal.getMessage(), code.isRetryable(), refusal.getRetryAfterMillis())
+                .toBytes());
+        connection.close();
+        onClose();
+    }
+
+    /** Sends a message that must not be skipped, so a client that stops reading may accumulate only a few. */
+    void sendControl(byte[] message) {
+        if (state != State.OPEN) {
+            return;
+        }
+        if (connection.isWritable() || ++queuedControlCount <= MAX_QUEUED_CONTROL_MESSAGES) {
+            connection.send(message);
+        } else {
+            fail(new RefusalException(ErrorCode.OVERLOADED, "The client sends messages but does not read the answers"));
+        }
+    }
+
+    /** Returns true on the first call only. */
+    boolean markMoving() {
+        boolean wasMoving = moving;
+        moving = true;
+        return !wasMoving;
+    }
+
+    void handleStreamLive(DocumentStream liveStream) {
+        if (state == State.OPENING) {
+            new DocumentOpening(context, liveStream, this, getGrant(), Objects.requireNonNull(openRequest)).start();
+        }
+    }
+
+    /** Sends OPENED, and starts the stream after {@code seq}. */
+    void startReading(DocumentStream liveStream, long seq, byte[] resumeToken, @Nullable SharedSnapshot snapshot) {
+        if (state != State.OPENING) {
+            return;
+        }
+        state = State.OPEN;
+        openRequest = null;
+        lastProgressNanos = context.loop().getNanoTime();
+        var opened = new ServerMessage.Opened(
+                getGrant().user(),
+                getGrant().role().getWireName(),
+                getRemainingLifetimeMillis(),
+                liveStream.getGeneration(),
+                Math.max(seq, liveStream.getHeadSeq()),
+                resumeToken,
+                snapshot != null);
+        reader = new StreamReader(context, liveStream, this, connection);
+        liveStream.addReader(reader);
+        reader.start(opened, seq, snapshot);
+    }
+
+    @Override
+    protected void handleTimer(long nowNanos) {
+        if (state == State.CLOSED) {
+            return;
+        }
+        long stalledNanos = nowNanos - lastProgressNanos;
+        if (nowNanos >= expiryNanos) {
+            fail(new RefusalException(ErrorCode.TOKEN_EXPIRED, "The token has expired"));
+        } else if (state == State.CONNECTED && stalledNanos >= OPEN_MESSAGE_TIMEOUT_NANOS) {
+            fail(new RefusalException(ErrorCode.REQUEST_TIMEOUT, "No OPEN message arrived within 10 s"));
+        } else if (state == State.OPENING && stalledNanos >= OPENING_TIMEOUT_NANOS) {
+            fail(new RefusalException(ErrorCode.OVERLOADED, "The document could not be opened within 30 s"));
+        } else if (state == State.OPEN && nowNanos - lastReceiveNanos >= SILENCE_TIMEOUT_NANOS) {
+            fail(new RefusalException(ErrorCode.REQUEST_TIMEOUT, "The client sent nothing for 90 s"));
+        } else if (reader != null && reader.isSendingSnapshot() && stalledNanos >= SNAPSHOT_STALL_TIMEOUT_NANOS) {
+            fail(new RefusalException(ErrorCode.REQUEST_TIMEOUT, "The client read nothing of the snapshot for 30 s"));
+        } else {
+            // The wheel runs a task within one revolution, which is precise enough for the long timeouts.
+            context.wheel()
+                    .schedule(
+                            this,
+                            state == State.CONNECTED ? lastProgressNanos + OPEN_MESSAGE_TIMEOUT_NANOS : expiryNanos);
+        }
+    }
+
+    private void handleMessage(ClientMessage message) {
+        if (state == State.CONNECTED && message instanceof ClientMessage.Open open) {
+            handleOpen(open);
+        } else if (state == State.OPEN && message instanceof ClientMessage.Submit submit) {
+            handleSubmit(submit);
+        } else if (state == State.OPEN && message instanceof ClientMessage.SetPresence selection) {
+            hasPresence = true;
+            publishPresence(true, selection);
+        } else if (state == State.OPEN && message instanceof ClientMessage.RefreshToken refresh) {
+            handleRefresh(refresh.token());
+        } else if (!(message instanceof ClientMessage.Ping)) {
+            throw new MalformedDataException("type=" + message.getType()
+                    + " is out of order: send OPEN first and once, and anything else but PING after OPENED");
+        }
+    }
+
+    private void handleOpen(ClientMessage.Open open) {
+        if (open.schemaVersion() != Schema.VERSION) {
+            throw new RefusalException(
+                    ErrorCode.UNSUPPORTED_SCHEMA,
+                    "schemaVersion=" + open.schemaVersion() + " must be " + Schema.VERSION);
+        }
+        if (!Limits.isValidClientId(open.clientId())) {
+            throw new MalformedDataException("clientId must be 1 to 64 characters of A-Z a-z 0-9 _ . : -");
+        }
+        if (open.generation() == 0 && open.seq() != 0) {
+            throw new MalformedDataException("resuming from seq=" + open.seq() + " requires a generation");
+        }
+        state = State.OPENING;
+        openRequest = open;
+        clientId = open.clientId();
+        lastProgressNanos = lastReceiveNanos;
+        hub.admit(() -> context.authenticator().authenticate(open.token(), this::joinDocument, this::fail));
+    }
+
+    private void joinDocument(Grant newGrant) {
+        if (state != State.OPENING) {
+            return;
+        }
+        adoptGrant(newGrant);
+        UserQuotas.Quota userQuota = context.quotas().getQuota(newGrant.user());
+        userQuota.addConnection();
+        quota = userQuota;
+        stream = hub.getOrOpenStream(documentId);
+        stream.addSession(this);
+    }
+
+    private void handleSubmit(ClientMessage.Submit submit) {
+        getGrant().requireRole(documentId, Role.EDITOR);
+        if (submit.delta().length > Limits.MAX_EDIT_BYTES) {
+            throw new RefusalException(
+                    ErrorCode.EDIT_TOO_LARGE,
+                    "The delta has " + submit.delta().length + " bytes; the limit is " + Limits.MAX_EDIT_BYTES);
+        }
+        if (submit.attempt() == refusedAttempt && lastReceiveNanos < refusedUntilNanos) {
+            // These edits follow a refused one, so the owner could not accept them either.
+            return;
+        }
+        int retryAfterMillis = Objects.requireNonNull(quota).chargeEdit(submit.delta().length);
+        if (retryAfterMillis > 0) {
+            requestResend(submit, ErrorCode.RATE_LIMITED, retryAfterMillis);
+        } else if (Objects.requireNonNull(stream)
+                .getSubscription()
+                .submitEdit(connectionId, getGrant().user(), clientId, submit)) {
+            context.metrics().submits.increment();
+        } else {
+            requestResend(
+                    submit,
+                    ErrorCode.OVERLOADED,
+                    OVERLOAD_RETRY_MILLIS + context.loop().getRandom().nextInt(OVERLOAD_RETRY_MILLIS));
+        }
+    }
+
+    private void requestResend(ClientMessage.Submit submit, ErrorCode reason, int retryAfterMillis) {
+        context.metrics().countRefusal(reason);
+        refusedAttempt = submit.attempt();
+        refusedUntilNanos = lastReceiveNanos + TimeUnit.MILLISECONDS.toNanos(retryAfterMillis);
+        sendControl(new ServerMessage.Resend(submit.attempt(), 0, retryAfterMillis).toBytes());
+    }
+
+    private void handleRefresh(String token) {
+        if (++pendingRefreshCount > MAX_PENDING_REFRESHES) {
+            throw new RefusalException(ErrorCode.RATE_LIMITED, "Too many REFRESH_TOKEN messages await an answer");
+        }
+        context.authenticator().authenticate(token, this::acceptRefresh, this::fail);
+    }
+
+    private void acceptRefresh(Grant newGrant) {
+        pendingRefreshCount--;
+        if (!newGrant.user().equals(getGrant().user())) {
+            throw new RefusalException(ErrorCode.FORBIDDEN, "A refreshed token must be for the same user");
+        }
+        adoptGrant(newGrant);
+        sendControl(
+                new ServerMessage.TokenAccepted(newGrant.role().getWireName(), getRemainingLifetimeMillis()).toBytes());
+    }
+
+    /** Converts the expiry to monotonic time, so that a step of the wall clock does not affect open connections. */
+    private void adoptGrant(Grant newGrant) {
+        newGrant.requireRole(documentId, Role.VIEWER);
+        grant = newGrant;
+        long lifetimeMillis =
+                Math.min(newGrant.expiresAtMillis() - context.loop().getWallClockMillis(), MAX_TOKEN_LIFETIME_MILLIS);
+        expiryNanos = context.loop().getNanoTime() + TimeUnit.MILLISECONDS.toNanos(lifetimeMillis);
+        context.wheel().schedule(this, expiryNanos);
+    }
+
+    private void publishPresence(boolean present, ClientMessage.SetPresence selection) {
+        Objects.requireNonNull(stream)
+                .updatePresence(new Participant(
+                        getGrant().user(),
+                        clientId,
+                        getGrant().name(),
+                        present,
+                        selection.seq(),
+                        selection.anchor(),
+                        selection.head()));
+    }
+
+    private long getRemainingLifetimeMillis() {
+        return Math.max(
+                0, TimeUnit.NANOSECONDS.toMillis(expiryNanos - context.loop().getNanoTime()));
+    }
+
+    private Grant getGrant() {
+        return Objects.requireNonNull(grant);
+    }
+}

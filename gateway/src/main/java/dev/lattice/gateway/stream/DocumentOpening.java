@@ -1,0 +1,118 @@
+package dev.lattice.gateway.stream;
+
+import dev.lattice.gateway.auth.Grant;
+import dev.lattice.gateway.common.RefusalException;
+import dev.lattice.protocol.ErrorCode;
+import dev.lattice.protocol.client.ClientMessage;
+import dev.lattice.protocol.link.DocumentRequest;
+import dev.lattice.protocol.link.DocumentResponse;
+
+/** Answers one OPEN message on a live stream: decides between a snapshot and a resume, and checks the resume point. */
+final class DocumentOpening {
+    private static final long SNAPSHOT_THRESHOLD_ENTRIES = 100_000;
+    /** About half of a keystroke's entry, so a snapshot is chosen only if it is much smaller than the entries. */
+    private static final int SNAPSHOT_BYTES_PER_MISSED_ENTRY = 16;
+
+    private final StreamContext context;
+    private final DocumentStream stream;
+    private final ClientSession session;
+    private final Grant grant;
+    private final ClientMessage.Open request;
+
+    DocumentOpening(
+            StreamContext context,
+            DocumentStream stream,
+            ClientSession session,
+            Grant grant,
+            ClientMessage.Open request) {
+        this.context = context;
+        this.stream = stream;
+        this.session = session;
+        this.grant = grant;
+        this.request = request;
+    }
+
+    static RefusalException createGenerationMismatch(String documentId) {
+        return new RefusalException(
+                ErrorCode.GENERATION_MISMATCH,
+                "Document " + documentId + " was restored or created again after this copy was opened");
+    }
+
+    /** Ends in {@link ClientSession#startReading} or {@link ClientSession#fail}. */
+    void start() {
+        if (request.generation() == 0) {
+            stream.getSnapshots().requestSnapshot(session, this::openWithSnapshot);
+        } else if (request.generation() != stream.getGeneration()) {
+            session.fail(createGenerationMismatch(stream.getDocumentId()));
+        } else if (request.seq() > stream.getHeadSeq()) {
+            confirmResumePoint();
+        } else {
+            resume();
+        }
+    }
+
+    /** The client's previous gateway may have received entries that are still on their way to this one. */
+    private void confirmResumePoint() {
+        context.requests()
+                .send(stream.getDocumentId(), new DocumentRequest.ReadEntries(request.seq() - 1, 1), response -> {
+                    if (response instanceof DocumentResponse.Failure failure) {
+                        session.fail(new RefusalException(failure));
+                        return;
+                    }
+                    var page = (DocumentResponse.Entries) response;
+                    if (page.generation() != request.generation()) {
+                        session.fail(createGenerationMismatch(stream.getDocumentId()));
+                    } else if (page.entries().isEmpty()) {
+                        session.fail(new RefusalException(
+                                ErrorCode.FUTURE_SEQ,
+                                "Cannot resume from seq=" + request.seq() + ", which is past the end of the log"));
+                    } else {
+                        resume();
+                    }
+                });
+    }
+
+    private void resume() {
+        boolean hasValidToken = context.resumeTokens()
+                .permitsResume(
+                        request.resumeToken(),
+                        grant.user(),
+                        stream.getDocumentId(),
+                        request.generation(),
+                        request.seq());
+        long missedCount = stream.getHeadSeq() - request.seq();
+        if (!hasValidToken && missedCount > 0 && !grant.canReadHistory()) {
+            session.fail(new RefusalException(
+                    ErrorCode.HISTORY_FORBIDDEN,
+                    "Resuming from seq=" + request.seq() + " requires its resume token or the history permission"));
+            return;
+        }
+        // The old token stays, because it also permits the earlier points that the client may have stored.
+        byte[] token = hasValidToken ? request.resumeToken() : issueResumeToken(request.seq());
+        if (!request.acceptsSnapshot() || missedCount <= SNAPSHOT_THRESHOLD_ENTRIES) {
+            openWithEntries(token);
+            return;
+        }
+        stream.getSnapshots().requestSnapshot(session, snapshot -> {
+            if (snapshot.getByteCount() / SNAPSHOT_BYTES_PER_MISSED_ENTRY < missedCount) {
+                openWithSnapshot(snapshot);
+            } else {
+                openWithEntries(token);
+            }
+        });
+    }
+
+    private void openWithEntries(byte[] resumeToken) {
+        context.metrics().resumes.increment();
+        session.startReading(stream, request.seq(), resumeToken, null);
+    }
+
+    private void openWithSnapshot(SharedSnapshot snapshot) {
+        context.metrics().snapshotsSent.increment();
+        session.startReading(stream, snapshot.getSeq(), issueResumeToken(snapshot.getSeq()), snapshot);
+    }
+
+    private byte[] issueResumeToken(long seq) {
+        return context.resumeTokens().issueToken(grant.user(), stream.getDocumentId(), stream.getGeneration(), seq);
+    }
+}

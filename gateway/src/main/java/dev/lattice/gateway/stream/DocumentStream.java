@@ -1,0 +1,284 @@
+package dev.lattice.gateway.stream;
+
+import dev.lattice.gateway.common.RefusalException;
+import dev.lattice.gateway.common.TimerWheel;
+import dev.lattice.gateway.routing.Subscription;
+import dev.lattice.gateway.routing.SubscriptionListener;
+import dev.lattice.protocol.ErrorCode;
+import dev.lattice.protocol.Participant;
+import dev.lattice.protocol.client.ServerMessage;
+import dev.lattice.protocol.link.OwnerMessage;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** One open document on one event loop: its subscription, its head and the sessions that use it. */
+final class DocumentStream extends TimerWheel.Task implements SubscriptionListener {
+    private static final long CUT_OFF_NANOS = TimeUnit.SECONDS.toNanos(3);
+    private static final long OUTAGE_CHECK_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+    /** Keeps the tail for a client that reconnects. */
+    private static final long UNUSED_LIFETIME_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+    private static final long NONE = -1;
+
+    private final StreamContext context;
+    private final StreamHub hub;
+    private final String documentId;
+    private final EntryCache cache;
+    private final EntryFetcher fetcher;
+    private final SnapshotLoader snapshots;
+    private final FanOut fanOut;
+    private final Subscription subscription;
+    private final Map<Long, ClientSession> sessions = new LinkedHashMap<>(4);
+    /** The sessions that wait for a live subscription, with its attempt count at their arrival. */
+    private final Map<ClientSession, Integer> waitingSessions = new LinkedHashMap<>(2);
+    /** 0 until the first subscription is accepted. */
+    private long generation;
+
+    private long headSeq;
+    private long outageStartNanos = NONE;
+    private boolean cutOff;
+    private long unusedSinceNanos;
+    private boolean closed;
+
+    @SuppressWarnings("NullAway") // The collaborators only store their reference to this stream.
+    DocumentStream(StreamContext context, StreamHub hub, String documentId) {
+        this.context = context;
+        this.hub = hub;
+        this.documentId = documentId;
+        cache = new EntryCache(hub.entryBudget);
+        fetcher = new EntryFetcher(context, this, cache);
+        snapshots = new SnapshotLoader(context, this, hub.snapshotBudget);
+        fanOut = new FanOut(context, this, cache, hub.flushScheduler);
+        subscription = context.subscriptions().subscribe(documentId, this);
+        onInterrupted();
+    }
+
+    String getDocumentId() {
+        return documentId;
+    }
+
+    long getGeneration() {
+        return generation;
+    }
+
+    long getHeadSeq() {
+        return headSeq;
+    }
+
+    long getFlushedSeq() {
+        return fanOut.getFlushedSeq();
+    }
+
+    Subscription getSubscription() {
+        return subscription;
+    }
+
+    SnapshotLoader getSnapshots() {
+        return snapshots;
+    }
+
+    boolean isCutOff() {
+        return cutOff;
+    }
+
+    boolean isClosed() {
+        return closed;
+    }
+
+    /** Calls {@link ClientSession#handleStreamLive}, possibly before returning, or fails the session. */
+    void addSession(ClientSession session) {
+        sessions.put(session.getConnectionId(), session);
+        if (subscription.isLive()) {
+            session.handleStreamLive(this);
+        } else {
+            waitingSessions.put(session, subscription.getAttemptCount());
+        }
+    }
+
+    void addReader(StreamReader reader) {
+        fanOut.addReader(reader);
+    }
+
+    void removeSession(ClientSession session, @Nullable StreamReader reader) {
+        sessions.remove(session.getConnectionId());
+        waitingSessions.remove(session);
+        snapshots.removeSession(session);
+        if (reader != null) {
+            fanOut.removeReader(reader);
+            fetcher.removeReader(reader);
+            reader.close();
+        }
+        if (sessions.isEmpty()) {
+            unusedSinceNanos = context.loop().getNanoTime();
+            context.wheel().schedule(this, unusedSinceNanos + UNUSED_LIFETIME_NANOS);
+        }
+    }
+
+    EntryCache.@Nullable Page readFlushedPage(long afterSeq) {
+        return cache.readPage(afterSeq, fanOut.getFlushedSeq());
+    }
+
+    void fetchEntries(StreamReader reader) {
+        fetcher.addReader(reader);
+    }
+
+    byte[] encodeHeartbeat(long seq) {
+        return fanOut.encodeHeartbeat(seq, context.loop().getNanoTime());
+    }
+
+    void updatePresence(Participant participant) {
+        fanOut.preparePresence().addLocal(participant);
+    }
+
+    /** Ends a stream whose entries are no longer a prefix of the stored log. */
+    void closeForReplacedLog() {
+        var mismatch = DocumentOpening.createGenerationMismatch(documentId);
+        // The other sessions have seen nothing of the old log, so a new attempt can succeed.
+        var retry = new RefusalException(
+                ErrorCode.UNAVAILABLE, "Document " + documentId + " was replaced while it was opening");
+        List.copyOf(sessions.values()).forEach(session -> session.fail(session.isOpen() ? mismatch : retry));
+        close();
+    }
+
+    @Override
+    public void onSubscribed(long newGeneration, long newHeadSeq) {
+        if (generation != 0) {
+            if (newGeneration != generation || newHeadSeq < headSeq) {
+                closeForReplacedLog();
+                return;
+            }
+            context.metrics().resubscriptions.increment();
+        }
+        generation = newGeneration;
+        onEntries(newHeadSeq + 1, List.of());
+        byte[] reset = new ServerMessage.Reset(headSeq).toBytes();
+        fanOut.copyReaders().forEach(reader -> reader.getSession().sendControl(reset));
+        endOutage();
+    }
+
+    @Override
+    public void onInterrupted() {
+        if (outageStartNanos == NONE) {
+            outageStartNanos = context.loop().getNanoTime();
+            context.wheel().schedule(this, outageStartNanos + OUTAGE_CHECK_NANOS);
+        }
+    }
+
+    @Override
+    public void onRefused(RefusalException refusal) {
+        for (ClientSession session : List.copyOf(sessions.values())) {
+            // The answer may predate a session that arrived after Subscribe was sent: the document may exist by now.
+            if (waitingSessions.getOrDefault(session, -1) < subscription.getAttemptCount()) {
+                session.fail(refusal);
+            }
+        }
+        if (sessions.isEmpty()) {
+            close();
+        } else {
+            onInterrupted();
+            subscription.restart();
+        }
+    }
+
+    @Override
+    public void onEntries(long firstSeq, List<byte[]> entries) {
+        cache.addEntries(firstSeq, entries);
+        headSeq = Math.max(headSeq, firstSeq + entries.size() - 1);
+        fanOut.scheduleFlush();
+    }
+
+    @Override
+    public void onChecksum(long seq, int checksum) {
+        fanOut.setChecksum(seq, checksum);
+    }
+
+    @Override
+    public void onResend(OwnerMessage.Resend resend) {
+        sendToSession(
+                resend.connectionId(),
+                new ServerMessage.Resend(resend.attempt(), resend.minBaseSeq(), resend.retryAfterMillis()));
+    }
+
+    @Override
+    public void onRejected(OwnerMessage.Rejected rejected) {
+        context.metrics().countRefusal(rejected.code());
+        sendToSession(
+                rejected.connectionId(),
+                new ServerMessage.Rejected(
+                        rejected.code().getWireName(),
+                        rejected.message(),
+                        rejected.clientId(),
+                        rejected.lastClientSeq(),
+                        rejected.lastSeq()));
+    }
+
+    @Override
+    public void onPresence(List<byte[]> participants) {
+        participants.forEach(participant -> fanOut.preparePresence().addRemote(participant));
+    }
+
+    @Override
+    protected void handleTimer(long nowNanos) {
+        if (closed) {
+            return;
+        }
+        if (outageStartNanos != NONE) {
+            checkOutage(nowNanos);
+        }
+        if (sessions.isEmpty()) {
+            if (cutOff || nowNanos - unusedSinceNanos >= UNUSED_LIFETIME_NANOS) {
+                close();
+            } else {
+                context.wheel().schedule(this, unusedSinceNanos + UNUSED_LIFETIME_NANOS);
+            }
+        }
+    }
+
+    private void checkOutage(long nowNanos) {
+        if (subscription.isLive()) {
+            endOutage();
+            return;
+        }
+        context.wheel().schedule(this, nowNanos + OUTAGE_CHECK_NANOS);
+        if (nowNanos - outageStartNanos < CUT_OFF_NANOS) {
+            return;
+        }
+        cutOff = true;
+        var refusal = new RefusalException(
+                ErrorCode.UNAVAILABLE, "The gateway cannot reach the owner of document " + documentId);
+        for (ClientSession session : List.copyOf(sessions.values())) {
+            if (session.isOpen()) {
+                hub.requestMove(session);
+            } else {
+                session.fail(refusal);
+            }
+        }
+    }
+
+    private void endOutage() {
+        outageStartNanos = NONE;
+        cutOff = false;
+        List<ClientSession> readySessions = List.copyOf(waitingSessions.keySet());
+        waitingSessions.clear();
+        readySessions.forEach(session -> hub.admit(() -> session.handleStreamLive(this)));
+    }
+
+    private void sendToSession(long connectionId, ServerMessage message) {
+        ClientSession session = sessions.get(connectionId);
+        if (session != null) {
+            session.sendControl(message.toBytes());
+        }
+    }
+
+    private void close() {
+        if (!closed) {
+            closed = true;
+            subscription.close();
+            cache.clear();
+            hub.removeStream(documentId);
+        }
+    }
+}

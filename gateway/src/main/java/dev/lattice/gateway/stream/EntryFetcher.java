@@ -1,0 +1,87 @@
+package dev.lattice.gateway.stream;
+
+import dev.lattice.gateway.common.RefusalException;
+import dev.lattice.protocol.link.DocumentRequest;
+import dev.lattice.protocol.link.DocumentResponse;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+
+/** Reads the entries that a document's readers miss in its cache, with one request at a time for all of them. */
+final class EntryFetcher {
+    private static final int MAX_FETCH_COUNT = 20_000;
+    /** Waiting readers within this many entries of the first share its request. */
+    private static final int SHARED_FETCH_DISTANCE = 5_000;
+
+    private final StreamContext context;
+    private final DocumentStream stream;
+    private final EntryCache cache;
+    private final Set<StreamReader> waitingReaders = new LinkedHashSet<>();
+    private boolean fetching;
+
+    EntryFetcher(StreamContext context, DocumentStream stream, EntryCache cache) {
+        this.context = context;
+        this.stream = stream;
+        this.cache = cache;
+    }
+
+    /** Calls {@link StreamReader#sendBacklog} once the entry after the reader's cursor is cached. */
+    void addReader(StreamReader reader) {
+        waitingReaders.add(reader);
+        startFetch();
+    }
+
+    void removeReader(StreamReader reader) {
+        waitingReaders.remove(reader);
+    }
+
+    private void startFetch() {
+        if (fetching || waitingReaders.isEmpty()) {
+            return;
+        }
+        long firstCursor = waitingReaders.iterator().next().getCursor();
+        long afterSeq = waitingReaders.stream()
+                .mapToLong(StreamReader::getCursor)
+                .filter(cursor -> cursor >= firstCursor - SHARED_FETCH_DISTANCE)
+                .min()
+                .orElseThrow();
+        int count = (int) Math.min(cache.findGapEnd(afterSeq, stream.getHeadSeq()) - afterSeq, MAX_FETCH_COUNT);
+        fetching = true;
+        context.requests()
+                .send(
+                        stream.getDocumentId(),
+                        new DocumentRequest.ReadEntries(afterSeq, Math.max(1, count)),
+                        response -> handleResponse(afterSeq, response));
+    }
+
+    private void handleResponse(long afterSeq, DocumentResponse response) {
+        if (stream.isClosed()) {
+            return;
+        }
+        if (response instanceof DocumentResponse.Failure failure) {
+            List.copyOf(waitingReaders).forEach(reader -> reader.getSession().fail(new RefusalException(failure)));
+            fetching = false;
+            return;
+        }
+        var page = (DocumentResponse.Entries) response;
+        if (page.generation() != stream.getGeneration() || page.entries().isEmpty()) {
+            stream.closeForReplacedLog();
+            return;
+        }
+        if (page.firstSeq() != afterSeq + 1) {
+            throw new IllegalStateException("Fetch of document %s with afterSeq=%d returned firstSeq=%d"
+                    .formatted(stream.getDocumentId(), afterSeq, page.firstSeq()));
+        }
+        context.metrics().fetchedEntries.increment(page.entries().size());
+        cache.addEntries(page.firstSeq(), page.entries());
+        // A reader that misses again goes to the end of the queue, so a long catch-up does not starve short ones.
+        for (StreamReader reader : List.copyOf(waitingReaders)) {
+            if (cache.contains(reader.getCursor() + 1)) {
+                waitingReaders.remove(reader);
+                reader.sendBacklog();
+            }
+        }
+        fetching = false;
+        startFetch();
+    }
+}

@@ -1,0 +1,107 @@
+package dev.lattice.gateway.stream;
+
+import dev.lattice.gateway.common.RefusalException;
+import dev.lattice.gateway.common.TimerWheel;
+import dev.lattice.protocol.link.DocumentRequest;
+import dev.lattice.protocol.link.DocumentResponse;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Loads one document's snapshot for the sessions that open it, with one request at a time.
+ *
+ * <p>A session never gets a snapshot from before the head at its arrival: the entries in between could reveal text that
+ * was deleted before the user had access.
+ */
+final class SnapshotLoader extends TimerWheel.Task {
+    private static final long CACHE_LIFETIME_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+    private record Waiter(long minSeq, Consumer<SharedSnapshot> callback) {}
+
+    private final StreamContext context;
+    private final DocumentStream stream;
+    private final SnapshotBudget budget;
+    private final Map<ClientSession, Waiter> waiters = new LinkedHashMap<>();
+    private @Nullable SharedSnapshot cached;
+    private boolean loading;
+
+    SnapshotLoader(StreamContext context, DocumentStream stream, SnapshotBudget budget) {
+        this.context = context;
+        this.stream = stream;
+        this.budget = budget;
+    }
+
+    /** Calls {@code callback}, possibly before returning, or fails {@code session}. */
+    void requestSnapshot(ClientSession session, Consumer<SharedSnapshot> callback) {
+        if (cached != null && cached.getSeq() >= stream.getHeadSeq()) {
+            callback.accept(cached);
+            return;
+        }
+        waiters.put(session, new Waiter(stream.getHeadSeq(), callback));
+        if (!loading) {
+            budget.requestLoad(this);
+        }
+    }
+
+    void removeSession(ClientSession session) {
+        if (waiters.remove(session) != null && waiters.isEmpty()) {
+            budget.cancelLoad(this);
+        }
+    }
+
+    void startLoad() {
+        loading = true;
+        context.metrics().snapshotLoads.increment();
+        long minSeq = stream.getHeadSeq();
+        context.requests().send(stream.getDocumentId(), new DocumentRequest.ReadContent(0), response -> {
+            handleResponse(minSeq, response);
+            loading = false;
+            budget.finishLoad();
+            if (!waiters.isEmpty()) {
+                budget.requestLoad(this);
+            }
+        });
+    }
+
+    @Override
+    protected void handleTimer(long nowNanos) {
+        evictSnapshot();
+    }
+
+    private void handleResponse(long minSeq, DocumentResponse response) {
+        if (response instanceof DocumentResponse.Failure failure) {
+            List.copyOf(waiters.keySet()).forEach(session -> session.fail(new RefusalException(failure)));
+            return;
+        }
+        var content = (DocumentResponse.Content) response;
+        if (content.generation() != stream.getGeneration() || content.seq() < minSeq) {
+            stream.closeForReplacedLog();
+            return;
+        }
+        var snapshot = new SharedSnapshot(content, budget);
+        for (ClientSession session : List.copyOf(waiters.keySet())) {
+            Waiter waiter = waiters.get(session);
+            if (waiter != null && waiter.minSeq() <= content.seq()) {
+                waiters.remove(session);
+                waiter.callback().accept(snapshot);
+            }
+        }
+        evictSnapshot();
+        if (budget.hasRoomToCache()) {
+            cached = snapshot;
+            snapshot.retain();
+            context.wheel().schedule(this, context.loop().getNanoTime() + CACHE_LIFETIME_NANOS);
+        }
+    }
+
+    private void evictSnapshot() {
+        if (cached != null) {
+            cached.release();
+            cached = null;
+        }
+    }
+}

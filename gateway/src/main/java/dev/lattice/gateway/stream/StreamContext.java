@@ -1,0 +1,21 @@
+package dev.lattice.gateway.stream;
+
+import dev.lattice.gateway.auth.Authenticator;
+import dev.lattice.gateway.auth.ResumeTokens;
+import dev.lattice.gateway.auth.UserQuotas;
+import dev.lattice.gateway.common.GatewayMetrics;
+import dev.lattice.gateway.common.TimerWheel;
+import dev.lattice.gateway.routing.RequestClient;
+import dev.lattice.gateway.routing.Subscriptions;
+import dev.lattice.runtime.EventLoop;
+
+/** What the sessions and documents of one event loop share. */
+public record StreamContext(
+        EventLoop loop,
+        TimerWheel wheel,
+        Subscriptions subscriptions,
+        RequestClient requests,
+        Authenticator authenticator,
+        UserQuotas quotas,
+        ResumeTokens resumeTokens,
+        GatewayMetrics metrics) {}

@@ -1,0 +1,118 @@
+package dev.lattice.gateway.stream;
+
+import dev.lattice.gateway.common.RefusalException;
+import dev.lattice.protocol.ErrorCode;
+import dev.lattice.protocol.client.ServerMessage;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** The WebSocket sessions and open documents of one event loop. */
+public final class StreamHub {
+    private static final long MAX_ENTRY_CACHE_BYTES = 32 << 20;
+    private static final long MAX_SNAPSHOT_BYTES = 64 << 20;
+    private static final int ADMISSIONS_PER_TURN = 64;
+    private static final long MOVE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+    private static final int CUT_OFF_MOVES_PER_INTERVAL = 100;
+    private static final int MIN_DRAIN_MOVES_PER_INTERVAL = 2;
+    /** How long the last client to be moved has for resuming elsewhere. */
+    private static final long MOVE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
+
+    final EntryCacheBudget entryBudget;
+    final SnapshotBudget snapshotBudget;
+    final FlushScheduler flushScheduler;
+    private final StreamContext context;
+    private final PacedQueue admissions;
+    private final PacedQueue moves;
+    private final Map<String, DocumentStream> streams = new HashMap<>();
+    private final Set<ClientSession> sessions = new LinkedHashSet<>();
+    private long lastConnectionId;
+    private boolean draining;
+    private @Nullable Runnable onDrained;
+
+    public StreamHub(StreamContext context) {
+        this.context = context;
+        entryBudget = new EntryCacheBudget(MAX_ENTRY_CACHE_BYTES, context.metrics());
+        snapshotBudget = new SnapshotBudget(MAX_SNAPSHOT_BYTES, context.metrics());
+        flushScheduler = new FlushScheduler(context.loop());
+        admissions = new PacedQueue(context.loop(), ADMISSIONS_PER_TURN, FlushScheduler.YIELD_NANOS);
+        moves = new PacedQueue(context.loop(), CUT_OFF_MOVES_PER_INTERVAL, MOVE_INTERVAL_NANOS);
+    }
+
+    public ConnectionListener acceptConnection(String documentId, ClientConnection connection) {
+        var session = new ClientSession(context, this, connection, ++lastConnectionId, documentId);
+        sessions.add(session);
+        context.metrics().connections.increment();
+        if (draining) {
+            context.loop().execute(() -> refuseWhileStopping(session));
+        }
+        return session;
+    }
+
+    public boolean isDraining() {
+        return draining;
+    }
+
+    /** Asks every client to move, spread over at most {@code spreadNanos}, and runs {@code onDone} once all have left. */
+    public void drain(long spreadNanos, Runnable onDone) {
+        draining = true;
+        onDrained = onDone;
+        long intervalCount = Math.max(1, spreadNanos / MOVE_INTERVAL_NANOS);
+        moves.setBatchSize((int) Math.max(MIN_DRAIN_MOVES_PER_INTERVAL, sessions.size() / intervalCount + 1));
+        for (ClientSession session : List.copyOf(sessions)) {
+            if (session.isOpen()) {
+                requestMove(session);
+            } else {
+                refuseWhileStopping(session);
+            }
+        }
+        moves.add(() -> context.loop()
+                .schedule(MOVE_TIMEOUT_NANOS, () -> List.copyOf(sessions).forEach(this::refuseWhileStopping)));
+        finishDrainIfEmpty();
+    }
+
+    /** Queues a step of opening a document behind the work for established editors. A session queues one at a time. */
+    void admit(Runnable step) {
+        admissions.add(step);
+    }
+
+    void requestMove(ClientSession session) {
+        if (session.markMoving()) {
+            context.metrics().moves.increment();
+            moves.add(() -> session.sendControl(new ServerMessage.Move().toBytes()));
+        }
+    }
+
+    DocumentStream getOrOpenStream(String documentId) {
+        return streams.computeIfAbsent(documentId, key -> {
+            context.metrics().documents.increment();
+            return new DocumentStream(context, this, key);
+        });
+    }
+
+    void removeStream(String documentId) {
+        streams.remove(documentId);
+        context.metrics().documents.decrement();
+    }
+
+    void removeSession(ClientSession session) {
+        sessions.remove(session);
+        context.metrics().connections.decrement();
+        finishDrainIfEmpty();
+    }
+
+    private void refuseWhileStopping(ClientSession session) {
+        session.fail(new RefusalException(ErrorCode.UNAVAILABLE, "The gateway is stopping", 0));
+    }
+
+    private void finishDrainIfEmpty() {
+        if (onDrained != null && sessions.isEmpty()) {
+            context.loop().execute(onDrained);
+            onDrained = null;
+        }
+    }
+}

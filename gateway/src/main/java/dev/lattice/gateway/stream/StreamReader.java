@@ -1,0 +1,188 @@
+package dev.lattice.gateway.stream;
+
+import dev.lattice.protocol.client.ServerMessage;
+import dev.lattice.protocol.codec.ByteWriter;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A connection's position in its document's stream. It holds a cursor, never a queue: a reader that is unwritable is
+ * skipped, and later continues from the shared cache.
+ */
+final class StreamReader {
+    private static final byte[] EMPTY = {};
+    /** Bounds the time that one reader's catch-up holds the event loop. */
+    private static final int MAX_MESSAGES_PER_TURN = 4;
+
+    private static final int MAX_CONCATENATED_BYTES = 128 << 10;
+
+    private final StreamContext context;
+    private final DocumentStream stream;
+    private final ClientSession session;
+    private final ClientConnection connection;
+    /** The last entry sent, or the version of {@link #snapshot}. */
+    private long cursor;
+
+    private @Nullable SharedSnapshot snapshot;
+    private int snapshotOffset;
+    /** While set, the reader is served by {@link #sendBacklog} and not by the document's shared messages. */
+    private boolean lagging;
+
+    private boolean turnScheduled;
+    private boolean closed;
+    /** The index in the list of {@link FanOut}. */
+    int index;
+
+    StreamReader(StreamContext context, DocumentStream stream, ClientSession session, ClientConnection connection) {
+        this.context = context;
+        this.stream = stream;
+        this.session = session;
+        this.connection = connection;
+    }
+
+    /** Sends {@code opened}, then {@code initialSnapshot} if there is one, then the entries after {@code seq}. */
+    void start(ServerMessage.Opened opened, long seq, @Nullable SharedSnapshot initialSnapshot) {
+        cursor = seq;
+        snapshot = initialSnapshot;
+        if (initialSnapshot != null) {
+            initialSnapshot.retain();
+        }
+        sendBacklog(opened.toBytes());
+    }
+
+    ClientSession getSession() {
+        return session;
+    }
+
+    long getCursor() {
+        return cursor;
+    }
+
+    boolean isSendingSnapshot() {
+        return snapshot != null;
+    }
+
+    /** Sends the shared message with the entries after {@code afterSeq}, and returns whether the reader took it. */
+    boolean offerEntries(byte[] message, long afterSeq, long lastSeq) {
+        if (cursor != afterSeq || lagging || !connection.isWritable()) {
+            return false;
+        }
+        cursor = lastSeq;
+        connection.send(message);
+        return true;
+    }
+
+    /** Sends a message that may be lost, unless the connection is busy. */
+    void offerMessage(byte[] message) {
+        if (snapshot == null && connection.isWritable()) {
+            connection.send(message);
+        }
+    }
+
+    /** Starts a catch-up if the reader has missed a flush and none is running. */
+    void catchUp() {
+        if (!lagging && cursor < stream.getFlushedSeq()) {
+            sendBacklog();
+        }
+    }
+
+    void sendBacklog() {
+        if (!closed) {
+            sendBacklog(EMPTY);
+        }
+    }
+
+    void close() {
+        closed = true;
+        setLagging(false);
+        releaseSnapshot();
+    }
+
+    /** A lagging reader is always waiting for exactly one of these: its socket, a fetch or its next turn. */
+    private void sendBacklog(byte[] firstPrefix) {
+        byte[] prefix = firstPrefix;
+        int messageCount = 0;
+        while (isBehind() && connection.isWritable()) {
+            if (++messageCount > MAX_MESSAGES_PER_TURN) {
+                scheduleTurn();
+                break;
+            }
+            byte[] message = readNextMessage();
+            if (message == null) {
+                stream.fetchEntries(this);
+                break;
+            }
+            // After EDITS a client expects a message within 500 ms, which an idle document would not send.
+            sendTogether(prefix, message, isBehind() ? EMPTY : stream.encodeHeartbeat(cursor));
+            prefix = EMPTY;
+        }
+        if (prefix.length > 0) {
+            sendTogether(prefix, EMPTY, isBehind() ? EMPTY : stream.encodeHeartbeat(cursor));
+        }
+        setLagging(isBehind());
+    }
+
+    private boolean isBehind() {
+        return snapshot != null || cursor < stream.getFlushedSeq();
+    }
+
+    private byte @Nullable [] readNextMessage() {
+        if (snapshot != null) {
+            ServerMessage.Snapshot part = snapshot.readPart(snapshotOffset);
+            snapshotOffset += part.part().length;
+            if (snapshotOffset == part.totalBytes()) {
+                releaseSnapshot();
+            }
+            return part.toBytes();
+        }
+        EntryCache.Page page = stream.readFlushedPage(cursor);
+        if (page == null) {
+            return null;
+        }
+        context.metrics().deliveries.increment((double) (page.lastSeq() - cursor));
+        cursor = page.lastSeq();
+        return page.message();
+    }
+
+    /** Saves socket writes, but does not copy a large shared message. */
+    private void sendTogether(byte[] prefix, byte[] message, byte[] suffix) {
+        int length = prefix.length + message.length + suffix.length;
+        if (length > message.length && length <= MAX_CONCATENATED_BYTES) {
+            connection.send(new ByteWriter(length)
+                    .writeRaw(prefix)
+                    .writeRaw(message)
+                    .writeRaw(suffix)
+                    .getBuffer());
+            return;
+        }
+        for (byte[] part : List.of(prefix, message, suffix)) {
+            if (part.length > 0) {
+                connection.send(part);
+            }
+        }
+    }
+
+    private void scheduleTurn() {
+        if (!turnScheduled) {
+            turnScheduled = true;
+            context.loop().schedule(FlushScheduler.YIELD_NANOS, () -> {
+                turnScheduled = false;
+                sendBacklog();
+            });
+        }
+    }
+
+    private void releaseSnapshot() {
+        if (snapshot != null) {
+            snapshot.release();
+            snapshot = null;
+        }
+    }
+
+    private void setLagging(boolean value) {
+        if (lagging != value) {
+            lagging = value;
+            context.metrics().laggingReaders.add(value ? 1 : -1);
+        }
+    }
+}
