@@ -1,0 +1,164 @@
+package dev.lattice.cli.admin;
+
+import dev.lattice.coordination.ClusterView;
+import dev.lattice.coordination.NodeView;
+import dev.lattice.coordination.ShardView;
+import dev.lattice.coordination.zookeeper.MemberAddress;
+import dev.lattice.coordination.zookeeper.MemberReport;
+import dev.lattice.protocol.cluster.NodeIntent.Action;
+import dev.lattice.protocol.cluster.NodeStatus;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeSet;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The output of {@code admin status}; the component names are its JSON fields.
+ *
+ * @param problems one sentence for each reason why the cluster is not healthy
+ */
+record ClusterStatus(
+        boolean healthy,
+        List<String> problems,
+        List<Coordinator> coordinators,
+        List<Sequencer> sequencers,
+        int shardCount,
+        List<Integer> unservedShards,
+        List<Integer> underReplicatedShards,
+        List<Integer> movingShards,
+        List<HotDocument> hotDocuments) {
+    private static final int MAX_HOT_DOCUMENTS = 10;
+    private static final int MAX_LISTED_SHARDS = 12;
+
+    record Coordinator(String address, String state) {}
+
+    record Sequencer(
+            String id, String address, String zone, String state, int servedShards, int replicas, int editsPerSecond) {}
+
+    record HotDocument(String id, String owner, int editsPerSecond) {}
+
+    /**
+     * Summarizes the cluster.
+     *
+     * @param readFailure why {@code cluster} is empty, if it could not be read
+     */
+    static ClusterStatus summarize(
+            List<MemberAddress> members,
+            Map<MemberAddress, MemberReport> reports,
+            ClusterView cluster,
+            @Nullable String readFailure) {
+        var problems = new ArrayList<String>();
+        if (readFailure != null) {
+            problems.add(readFailure);
+        }
+        var coordinators = new ArrayList<Coordinator>();
+        for (MemberAddress member : members) {
+            MemberReport report = reports.get(member);
+            String state =
+                    report == null ? "unreachable" : report.state().name().toLowerCase(Locale.ROOT);
+            coordinators.add(new Coordinator(member.toString(), state));
+            if (report == null || !report.state().isServing()) {
+                problems.add("Coordinator " + member + " is " + state + (report == null ? "" : ": " + report.detail()));
+            }
+        }
+        cluster.findMissingNodes().forEach(nodeId -> problems.add("Sequencer " + nodeId + " is missing"));
+        cluster.nodes().values().stream()
+                .filter(node -> node.getLiveStatus()
+                        .filter(status -> !status.diskHealthy())
+                        .isPresent())
+                .forEach(node -> problems.add("Sequencer " + node.getId() + " has a stalled, full or failing disk"));
+        describeShards(cluster, shard -> !shard.served(), "unserved").ifPresent(problems::add);
+        describeShards(cluster, ShardView::isUnderReplicated, "under-replicated")
+                .ifPresent(problems::add);
+        return new ClusterStatus(
+                problems.isEmpty(),
+                problems,
+                coordinators,
+                cluster.nodes().values().stream()
+                        .filter(node ->
+                                node.action() != Action.REMOVE || node.isLive() || countReplicas(cluster, node) > 0)
+                        .map(node -> describeSequencer(cluster, node))
+                        .toList(),
+                cluster.shards().size(),
+                cluster.findShards(shard -> !shard.served()),
+                cluster.findShards(ShardView::isUnderReplicated),
+                cluster.findShards(ShardView::isMoving),
+                findHotDocuments(cluster));
+    }
+
+    static String formatShards(List<Integer> shards) {
+        return shards.stream().limit(MAX_LISTED_SHARDS).map(Object::toString).collect(Collectors.joining(", "))
+                + (shards.size() > MAX_LISTED_SHARDS ? ", ..." : "");
+    }
+
+    private static Optional<String> describeShards(
+            ClusterView cluster, Predicate<ShardView> condition, String adjective) {
+        List<Integer> shards = cluster.findShards(condition);
+        var unavailableNodes = new TreeSet<String>();
+        cluster.shards().stream()
+                .filter(condition)
+                .forEach(shard -> shard.record().replicas().stream()
+                        .filter(nodeId -> !shard.healthyReplicas().contains(nodeId))
+                        .forEach(unavailableNodes::add));
+        String cause = unavailableNodes.isEmpty()
+                ? ""
+                : "; replicas on " + String.join(", ", unavailableNodes) + " are unavailable or unverified";
+        return shards.isEmpty()
+                ? Optional.empty()
+                : Optional.of(
+                        "%d shards are %s (%s)%s".formatted(shards.size(), adjective, formatShards(shards), cause));
+    }
+
+    private static Sequencer describeSequencer(ClusterView cluster, NodeView node) {
+        Optional<NodeStatus> status = node.getLiveStatus();
+        int replicaCount = countReplicas(cluster, node);
+        return new Sequencer(
+                node.getId(),
+                node.record().address(),
+                node.record().zone(),
+                describeState(node, replicaCount),
+                status.map(current -> current.servingShards().size()).orElse(0),
+                replicaCount,
+                status.stream()
+                        .flatMap(current -> current.shardEditsPerSecond().values().stream())
+                        .mapToInt(Integer::intValue)
+                        .sum());
+    }
+
+    private static String describeState(NodeView node, int replicaCount) {
+        if (node.action() != Action.ACTIVE && replicaCount == 0) {
+            return node.action() == Action.DRAIN ? "drained" : "removed";
+        }
+        Optional<NodeStatus> status = node.getLiveStatus();
+        if (status.isEmpty()) {
+            return "missing";
+        }
+        if (!status.get().diskHealthy()) {
+            return "disk-failure";
+        }
+        if (status.get().stopping()) {
+            return "stopping";
+        }
+        return node.action() == Action.ACTIVE ? "up" : "draining";
+    }
+
+    private static int countReplicas(ClusterView cluster, NodeView node) {
+        return cluster.findShards(shard -> shard.hasMember(node.getId())).size();
+    }
+
+    private static List<HotDocument> findHotDocuments(ClusterView cluster) {
+        return cluster.nodes().values().stream()
+                .flatMap(node -> node.getLiveStatus().stream())
+                .flatMap(status -> status.documentEditsPerSecond().entrySet().stream()
+                        .map(entry -> new HotDocument(entry.getKey(), status.nodeId(), entry.getValue())))
+                .sorted(Comparator.comparingInt(HotDocument::editsPerSecond).reversed())
+                .limit(MAX_HOT_DOCUMENTS)
+                .toList();
+    }
+}

@@ -1,0 +1,111 @@
+package dev.lattice.cli.admin;
+
+import com.fasterxml.jackson.databind.ObjectMapper;
+import dev.lattice.coordination.ClusterView;
+import dev.lattice.coordination.zookeeper.AdminException;
+import dev.lattice.coordination.zookeeper.ClusterAdmin;
+import dev.lattice.coordination.zookeeper.Ensemble;
+import dev.lattice.coordination.zookeeper.EnsembleAdmin;
+import dev.lattice.coordination.zookeeper.MemberAddress;
+import dev.lattice.coordination.zookeeper.MemberReport;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.Callable;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+        name = "status",
+        description = "Shows the cluster's health, nodes and hot documents. Exits with 1 unless it is healthy.")
+final class StatusCommand implements Callable<Integer> {
+    @Mixin
+    private ClusterOptions cluster;
+
+    @Option(names = "--json", description = "Prints JSON.")
+    private boolean json;
+
+    @Override
+    public Integer call() throws IOException {
+        ClusterStatus status = fetchStatus(cluster.loadEnsemble());
+        if (json) {
+            System.out.println(
+                    new ObjectMapper().writerWithDefaultPrettyPrinter().writeValueAsString(status));
+        } else {
+            printStatus(status);
+        }
+        return status.healthy() ? 0 : 1;
+    }
+
+    private static ClusterStatus fetchStatus(Ensemble ensemble) {
+        Map<MemberAddress, MemberReport> reports;
+        try (var admin = new EnsembleAdmin(ensemble)) {
+            reports = admin.fetchReports();
+        }
+        String readFailure = "No coordinator quorum can be reached, so the state of the sequencers is unknown";
+        if (reports.values().stream().anyMatch(report -> report.state().isServing())) {
+            try (var admin = new ClusterAdmin(ensemble)) {
+                return ClusterStatus.summarize(ensemble.members(), reports, admin.observeCluster(), null);
+            } catch (AdminException exception) {
+                readFailure = exception.getMessage();
+            }
+        }
+        return ClusterStatus.summarize(
+                ensemble.members(), reports, new ClusterView(new TreeMap<>(), List.of()), readFailure);
+    }
+
+    private static void printStatus(ClusterStatus status) {
+        System.out.println(status.healthy() ? "HEALTHY" : "NOT HEALTHY");
+        status.problems().forEach(problem -> System.out.println("  - " + problem));
+        if (status.shardCount() > 0) {
+            System.out.printf(
+                    Locale.ROOT,
+                    "%nShards: %d total, %d unserved, %d under-replicated, %d moving%n",
+                    status.shardCount(),
+                    status.unservedShards().size(),
+                    status.underReplicatedShards().size(),
+                    status.movingShards().size());
+        }
+        printTable(List.of("COORDINATOR", "STATE"), status.coordinators(), row -> List.of(row.address(), row.state()));
+        printTable(
+                List.of("SEQUENCER", "ADDRESS", "ZONE", "STATE", "SERVES", "REPLICAS", "EDITS/S"),
+                status.sequencers(),
+                row -> List.of(
+                        row.id(),
+                        row.address(),
+                        row.zone(),
+                        row.state(),
+                        row.servedShards(),
+                        row.replicas(),
+                        row.editsPerSecond()));
+        printTable(
+                List.of("HOT DOCUMENT", "OWNER", "EDITS/S"),
+                status.hotDocuments(),
+                row -> List.of(row.id(), row.owner(), row.editsPerSecond()));
+    }
+
+    private static <T> void printTable(List<String> headings, List<T> items, Function<T, List<?>> getCells) {
+        if (items.isEmpty()) {
+            return;
+        }
+        var rows = new ArrayList<List<?>>(List.of(headings));
+        items.forEach(item -> rows.add(getCells.apply(item)));
+        String rowFormat = IntStream.range(0, headings.size())
+                .map(column -> rows.stream()
+                        .mapToInt(row -> row.get(column).toString().length())
+                        .max()
+                        .orElseThrow())
+                .mapToObj(width -> "%-" + width + "s")
+                .collect(Collectors.joining("  "));
+        System.out.println();
+        rows.forEach(
+                row -> System.out.println(rowFormat.formatted(row.toArray()).stripTrailing()));
+    }
+}
