@@ -171,6 +171,18 @@ public final class Delta {
         return insertedLength;
     }
 
+    /** Returns the total length of the retains that change attributes. */
+    public int getFormattedLength() {
+        if (components == null) {
+            return 0;
+        }
+        int formattedLength = 0;
+        for (Component component : components) {
+            formattedLength += component.isRetain() && !component.isPlainRetain() ? component.length() : 0;
+        }
+        return formattedLength;
+    }
+
     /** Returns the text of all inserts, concatenated. */
     public String getInsertedText() {
         return components == null

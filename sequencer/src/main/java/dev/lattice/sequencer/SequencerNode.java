@@ -79,7 +79,7 @@ public final class SequencerNode {
         @Override
         public void onServingStarted(int shard, long epoch, List<LogEntry> unappliedEntries) {
             getMember().shards().startServing(shard, epoch, unappliedEntries);
-            getMember().directory().refreshRoute(shard);
+            announceOwnership(shard);
         }
 
         @Override
@@ -95,9 +95,12 @@ public final class SequencerNode {
         @Override
         public void onServingStopped(int shard) {
             // Gateways get the new route first, so that they do not resubscribe here.
-            getMember()
-                    .shards()
-                    .stopServing(shard, () -> getMember().directory().refreshRoute(shard));
+            getMember().shards().stopServing(shard, () -> announceOwnership(shard));
+        }
+
+        private void announceOwnership(int shard) {
+            getMember().directory().refreshRoute(shard);
+            getMember().statusReporter().reportChange();
         }
 
         private ClusterMember getMember() {

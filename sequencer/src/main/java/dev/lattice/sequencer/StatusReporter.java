@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 /** Writes this node's {@link NodeStatus} every two seconds. A report is skipped while the previous one is in flight. */
 final class StatusReporter {
     private static final long INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(2);
+    private static final long CHANGE_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
     private static final int BUSIEST_DOCUMENT_COUNT = 10;
 
     private record DocumentLoad(String documentId, long editCount) {}
@@ -32,6 +33,7 @@ final class StatusReporter {
     private long incarnation;
     private boolean stopping;
     private boolean writing;
+    private boolean changeScheduled;
     private @Nullable Integer knownVersion;
 
     StatusReporter(
@@ -53,7 +55,24 @@ final class StatusReporter {
 
     void reportStopping() {
         stopping = true;
+        // The node may have exited by the time of the delayed report.
         writeStatus();
+        reportChange();
+    }
+
+    /** Reports ahead of the interval. A failover changes many shards at once, and they share one write. */
+    void reportChange() {
+        if (!changeScheduled) {
+            changeScheduled = true;
+            environment.loop().schedule(CHANGE_DELAY_NANOS, () -> {
+                changeScheduled = false;
+                if (writing) {
+                    reportChange();
+                } else {
+                    writeStatus();
+                }
+            });
+        }
     }
 
     private void reportAndReschedule() {
@@ -124,9 +143,6 @@ final class StatusReporter {
                 .compareAndSet(MetadataTable.STATUSES, environment.nodeId(), expectedVersion, status, outcome -> {
                     writing = false;
                     knownVersion = outcome == Outcome.APPLIED ? Integer.valueOf(expectedVersion + 1) : null;
-                    if (stopping && !status.stopping()) {
-                        writeStatus();
-                    }
                 });
     }
 }

@@ -103,7 +103,7 @@ final class DocumentSequencer {
     }
 
     long estimateHeapBytes() {
-        long contentBytes = content == null ? 0 : 3L * content.getLength() + 2 * content.getFormatBytes();
+        long contentBytes = content == null ? 0 : 2L * content.getLength() + content.getFormatBytes();
         return 2048 + contentBytes + recentEntries.estimateHeapBytes() + clients.estimateHeapBytes();
     }
 

@@ -1,6 +1,5 @@
 package dev.lattice.sequencer.document;
 
-import dev.lattice.ot.Component;
 import dev.lattice.ot.Delta;
 import dev.lattice.ot.Document;
 import dev.lattice.ot.InvalidDeltaException;
@@ -71,17 +70,6 @@ record EditPreparation(
         return submission.delta().length
                 + transformCost
                 + (long) componentCount * ROPE_COST_PER_COMPONENT
-                + Math.min(computeFormattedLength(edit), content.getLength()) / FORMATTED_LENGTH_PER_COST;
-    }
-
-    private static int computeFormattedLength(Delta edit) {
-        int length = 0;
-        for (int index = 0; index < edit.getComponentCount(); index++) {
-            Component component = edit.getComponent(index);
-            if (component.isRetain() && !component.attributes().isEmpty()) {
-                length += component.length();
-            }
-        }
-        return length;
+                + Math.min(edit.getFormattedLength(), content.getLength()) / FORMATTED_LENGTH_PER_COST;
     }
 }

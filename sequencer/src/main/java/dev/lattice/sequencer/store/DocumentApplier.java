@@ -34,7 +34,7 @@ public final class DocumentApplier implements EntryApplier {
             }
             recordsByDocument.forEach(
                     (documentId, records) -> new DocumentUpdate(shard, documentId, store, batch).applyRecords(records));
-        } catch (MalformedDataException exception) {
+        } catch (MalformedDataException | InvalidDeltaException exception) {
             throw new StorageException(
                     "Cannot apply entries to shard=" + shard + ": " + exception.getMessage(), true, exception);
         }
@@ -93,7 +93,7 @@ public final class DocumentApplier implements EntryApplier {
             if (record instanceof LogRecord.Edit) {
                 clientChanges.addEdit(record.seq(), entry);
             }
-            schedule = schedule.addEntry(record.seq(), entry.delta().length);
+            schedule = schedule.addEntry(record.seq(), entry.delta());
             chunk.add(entry);
             chunkDeltaBytes += entry.delta().length;
             if (chunk.size() == HistoryChunk.MAX_ENTRIES || chunkDeltaBytes >= HistoryChunk.TARGET_DELTA_BYTES) {

@@ -2,6 +2,7 @@ package dev.lattice.sequencer.store;
 
 import dev.lattice.protocol.codec.ByteReader;
 import dev.lattice.protocol.codec.ByteWriter;
+import dev.lattice.protocol.codec.DeltaCodec;
 import dev.lattice.protocol.codec.Encodable;
 
 /**
@@ -20,6 +21,11 @@ record SnapshotSchedule(long latestSeq, long latestBytes, long tailWeight, long 
     static final SnapshotSchedule INITIAL = new SnapshotSchedule(0, 0, 0, 0);
 
     private static final int ENTRY_BASE_WEIGHT = 24;
+    private static final int FORMATTED_LENGTH_PER_WEIGHT = 64;
+
+    /** A count, a retain, and a list of one attribute with the shortest key. Keystrokes are shorter, and are not decoded. */
+    private static final int MIN_FORMAT_DELTA_BYTES = 9;
+
     private static final int MIN_INTERVAL_WEIGHT = 8192;
     private static final int RETENTION_FACTOR = 8;
 
@@ -27,11 +33,16 @@ record SnapshotSchedule(long latestSeq, long latestBytes, long tailWeight, long 
         return new SnapshotSchedule(reader.readVarint(), reader.readVarint(), reader.readVarint(), reader.readVarint());
     }
 
-    SnapshotSchedule addEntry(long seq, int deltaBytes) {
-        return seq == 1
-                ? new SnapshotSchedule(1, deltaBytes, 0, 0)
-                : new SnapshotSchedule(
-                        latestSeq, latestBytes, tailWeight + ENTRY_BASE_WEIGHT + deltaBytes, unretainedWeight);
+    SnapshotSchedule addEntry(long seq, byte[] delta) {
+        if (seq == 1) {
+            return new SnapshotSchedule(1, delta.length, 0, 0);
+        }
+        // A few bytes can format the whole document.
+        int formattedLength = delta.length < MIN_FORMAT_DELTA_BYTES
+                ? 0
+                : DeltaCodec.decode(delta).getFormattedLength();
+        long weight = ENTRY_BASE_WEIGHT + (long) delta.length + formattedLength / FORMATTED_LENGTH_PER_WEIGHT;
+        return new SnapshotSchedule(latestSeq, latestBytes, tailWeight + weight, unretainedWeight);
     }
 
     /** {@code nonce} varies the interval by 25% either way, so that documents with equal load are not all due at once. */

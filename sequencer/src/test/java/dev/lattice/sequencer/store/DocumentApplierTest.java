@@ -84,6 +84,24 @@ class DocumentApplierTest {
     }
 
     @Test
+    void writesSnapshotSoonerAfterEditsThatFormatWholeDocument() {
+        createDocument(100_000);
+        for (int clientSeq = 1; clientSeq <= 500; clientSeq++) {
+            Delta delta = Delta.builder()
+                    .retain(100_000, Attributes.of("bold", clientSeq % 2 == 0 ? null : true))
+                    .build();
+            var entry = new Entry("user", "formatter", clientSeq, timeMillis, DeltaCodec.encode(delta));
+            addRecord(new LogRecord.Edit(DOCUMENT_ID, clientSeq + 1, entry.toBytes()));
+            applyRecords();
+        }
+        DocumentReader reader = createReader();
+
+        reader.readContent(501);
+
+        assertThat(reader.getStoredEntryCount()).isLessThan(100);
+    }
+
+    @Test
     void storesLastEditAndClosureOfEachClient() {
         createDocument(10);
         typeEdits(50);
