@@ -1,7 +1,7 @@
 package dev.lattice.loadgen.check;
 
 import dev.lattice.ot.Delta;
-import dev.lattice.protocol.Entry;
+import dev.lattice.protocol.codec.ByteReader;
 import dev.lattice.protocol.codec.DeltaCodec;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
@@ -18,9 +18,8 @@ public final class Digests {
     private Digests() {}
 
     /** Includes {@code seq}, so that the sum over a stream changes when two entries swap places. */
-    public static long digestEntry(long seq, Entry entry) {
-        long digest = mix(mix(seq) + entry.clientSeq());
-        return mix(digest + entry.clientId().hashCode()) ^ digestBytes(digest, entry.delta());
+    static long digestEntry(long seq, ByteReader encodedEntry) {
+        return digestBytes(mix(seq), encodedEntry);
     }
 
     /** Digests the multiset of code points, which is independent of positions and so of transformation. */
@@ -36,17 +35,19 @@ public final class Digests {
 
     /** Digests the characters and attributes of a document, in order. */
     public static long digestContent(Delta content) {
-        return digestBytes(0, DeltaCodec.encode(content));
+        return digestBytes(0, new ByteReader(DeltaCodec.encode(content)));
     }
 
-    private static long digestBytes(long seed, byte[] bytes) {
-        long digest = seed + bytes.length;
-        int index = 0;
-        for (; index + Long.BYTES <= bytes.length; index += Long.BYTES) {
+    private static long digestBytes(long seed, ByteReader reader) {
+        byte[] bytes = reader.getBuffer();
+        int index = reader.getPosition();
+        int endIndex = index + reader.getRemainingBytes();
+        long digest = seed + reader.getRemainingBytes();
+        for (; index + Long.BYTES <= endIndex; index += Long.BYTES) {
             digest = mix(digest + (long) LONG_VIEW.get(bytes, index));
         }
         long tail = 0;
-        for (; index < bytes.length; index++) {
+        for (; index < endIndex; index++) {
             tail = tail << 8 | (bytes[index] & 0xFF);
         }
         return mix(digest + tail);

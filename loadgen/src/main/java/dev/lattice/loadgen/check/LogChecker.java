@@ -1,6 +1,7 @@
 package dev.lattice.loadgen.check;
 
 import dev.lattice.protocol.Entry;
+import dev.lattice.protocol.codec.ByteReader;
 import dev.lattice.protocol.codec.DeltaCodec;
 import java.util.HashMap;
 import java.util.Map;
@@ -36,7 +37,7 @@ final class LogChecker {
             addViolation(Check.ORDER, "the log has seq=" + seq + " after seq=" + headSeq);
         }
         headSeq = seq;
-        logDigest += Digests.digestEntry(seq, entry);
+        logDigest += Digests.digestEntry(seq, new ByteReader(entry.toBytes()));
         prefixDigests.replace(seq, logDigest);
         TypingRecord typist = typistsByUser.get(entry.user());
         if (typist != null) {

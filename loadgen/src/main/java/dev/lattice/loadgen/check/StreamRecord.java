@@ -1,6 +1,6 @@
 package dev.lattice.loadgen.check;
 
-import dev.lattice.protocol.Entry;
+import dev.lattice.protocol.codec.ByteReader;
 
 /** What a client applied after one snapshot, across any number of reconnects. */
 public final class StreamRecord {
@@ -14,8 +14,8 @@ public final class StreamRecord {
     }
 
     /** Numbers the entry by counting instead of trusting the client, so a gap or a duplicate changes the digest. */
-    public void addEntry(Entry entry) {
-        digest += Digests.digestEntry(++lastSeq, entry);
+    public void addEntry(ByteReader encodedEntry) {
+        digest += Digests.digestEntry(++lastSeq, encodedEntry);
     }
 
     public long getSnapshotSeq() {

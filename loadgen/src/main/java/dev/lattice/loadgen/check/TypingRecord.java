@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.LongConsumer;
+import java.util.function.LongSupplier;
 import java.util.regex.Pattern;
 import org.agrona.collections.LongArrayList;
 
@@ -41,17 +42,22 @@ public final class TypingRecord {
     }
 
     /**
-     * Records a keystroke. It must precede the submit, because a receiver on another thread may look it up at once.
+     * Submits a keystroke and records it, atomically, because a receiver on another thread may look it up at once.
      *
-     * @param cancelledText the part of {@code deletedText} that this same edit had inserted, so that it is never sent
+     * @param submit returns the {@code clientSeq} of the edit that carries the keystroke
+     * @param cancelledText the part of {@code deletedText} that the previous keystroke's edit inserts; if this
+     *     keystroke is composed into that edit, it is never sent
+     * @return whether the keystroke was composed into the previous edit
      */
-    public synchronized void addKeystroke(
-            long clientSeq, long scheduledNanos, String insertedText, String deletedText, String cancelledText) {
+    public synchronized boolean submitKeystroke(
+            LongSupplier submit, long scheduledNanos, String insertedText, String deletedText, String cancelledText) {
+        long clientSeq = submit.getAsLong();
+        boolean isComposed = clientSeq == edits.size();
         long insertedDigest = Digests.digestText(insertedText);
         netTextDigest += insertedDigest - Digests.digestText(deletedText);
         if (clientSeq == edits.size() + 1) {
             edits.add(new Edit(new long[] {scheduledNanos}, insertedDigest));
-        } else if (clientSeq == edits.size()) {
+        } else if (isComposed) {
             Edit edit = edits.get(edits.size() - 1);
             long[] times = Arrays.copyOf(edit.scheduledNanos(), edit.scheduledNanos().length + 1);
             times[times.length - 1] = scheduledNanos;
@@ -61,6 +67,7 @@ public final class TypingRecord {
             throw new IllegalStateException(
                     "clientSeq=%d of user=%s does not follow editCount=%d".formatted(clientSeq, user, edits.size()));
         }
+        return isComposed;
     }
 
     /** Records that the oldest unacknowledged edit was given {@code seq}. */

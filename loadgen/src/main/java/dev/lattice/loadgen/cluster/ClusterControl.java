@@ -1,6 +1,5 @@
 package dev.lattice.loadgen.cluster;
 
-import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;
 import java.util.List;
@@ -14,15 +13,15 @@ public interface ClusterControl {
     List<Node> listNodes();
 
     /** Starts a stopped node without waiting until it is ready. */
-    void startNode(String nodeId) throws IOException, InterruptedException;
+    void startNode(String nodeId);
 
     /** Sends SIGTERM and waits for the exit. */
-    void stopNode(String nodeId) throws IOException, InterruptedException;
+    void stopNode(String nodeId);
 
     /** Sends SIGKILL and waits for the exit. */
-    void killNode(String nodeId) throws IOException, InterruptedException;
+    void killNode(String nodeId);
 
-    void pauseNode(String nodeId) throws IOException, InterruptedException;
+    void pauseNode(String nodeId);
 
-    void resumeNode(String nodeId) throws IOException, InterruptedException;
+    void resumeNode(String nodeId);
 }

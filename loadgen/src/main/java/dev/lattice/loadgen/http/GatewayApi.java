@@ -42,7 +42,11 @@ public final class GatewayApi implements DocumentReader {
 
     public GatewayApi(Target target) throws IOException {
         gatewayUrls = target.gatewayUrls();
-        authorization = "Bearer " + target.tokens().issueAdminToken();
+        // A user of its own keeps the processes of one run from sharing the per-user limits.
+        authorization = "Bearer "
+                + target.tokens()
+                        .issueAdminToken(
+                                "bench-admin-" + ThreadLocalRandom.current().nextInt(1 << 30));
         try {
             SSLContext sslContext = SSLContext.getInstance("TLS");
             sslContext.init(null, target.createTrustManagers().getTrustManagers(), null);
@@ -52,7 +56,7 @@ public final class GatewayApi implements DocumentReader {
                     .sslContext(sslContext)
                     .build();
         } catch (GeneralSecurityException exception) {
-            throw new IOException("Cannot use caFile=" + target.caFile() + ": " + exception.getMessage(), exception);
+            throw new IOException("Cannot create a TLS context: " + exception.getMessage(), exception);
         }
     }
 

@@ -26,14 +26,22 @@ public record Target(
         String issueEditorToken(String user, String documentId);
 
         /** Returns a token for every document and its history. */
-        String issueAdminToken();
+        String issueAdminToken(String user);
     }
 
     public Target {
         gatewayUrls = gatewayUrls.stream().map(Target::normalizeUrl).toList();
     }
 
-    public TrustManagerFactory createTrustManagers() throws IOException, GeneralSecurityException {
+    public TrustManagerFactory createTrustManagers() {
+        try {
+            return loadTrustManagers();
+        } catch (IOException | GeneralSecurityException exception) {
+            throw new IllegalArgumentException("Cannot use caFile=" + caFile + ": " + exception, exception);
+        }
+    }
+
+    private TrustManagerFactory loadTrustManagers() throws IOException, GeneralSecurityException {
         KeyStore trustStore = null;
         if (caFile != null) {
             trustStore = KeyStore.getInstance(KeyStore.getDefaultType());

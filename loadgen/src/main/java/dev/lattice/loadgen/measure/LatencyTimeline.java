@@ -42,8 +42,11 @@ public final class LatencyTimeline {
         }
     }
 
-    public void clear() {
+    LatencyTimeline drain() {
+        var drained = new LatencyTimeline();
+        drained.histograms.addAll(histograms);
         histograms.clear();
+        return drained;
     }
 
     public LatencySummary summarize(int startSecond, int endSecond) {

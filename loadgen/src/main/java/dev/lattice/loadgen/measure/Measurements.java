@@ -72,10 +72,13 @@ public final class Measurements {
         Arrays.setAll(counts, index -> counts[index] + other.counts[index]);
     }
 
-    /** Empties the timelines and counters. References to timelines stay valid. */
-    public void clear() {
-        timelines.values().forEach(LatencyTimeline::clear);
+    /** Moves the content to a new instance, without copying histograms. References to timelines stay valid. */
+    public Measurements drain() {
+        var drainedTimelines = new TreeMap<>(timelines);
+        drainedTimelines.replaceAll((name, timeline) -> timeline.drain());
+        var drained = new Measurements(drainedTimelines, getCounts());
         Arrays.fill(counts, 0);
+        return drained;
     }
 
     public Measurements reducePrecision(int bits) {

@@ -8,6 +8,8 @@ import dev.lattice.loadgen.measure.Measurements;
 import dev.lattice.loadgen.workload.DocumentGroup;
 import dev.lattice.loadgen.workload.RunPlan;
 import dev.lattice.loadgen.workload.Workload;
+import java.io.IOException;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -49,7 +51,16 @@ public final class ResultMerger {
         addResult(firstResult);
     }
 
-    public void addResult(GeneratorResult result) {
+    /** Reads the files one at a time, because a thousand results need not fit in memory together. */
+    public static ResultMerger readFiles(List<Path> resultFiles) throws IOException {
+        var merger = new ResultMerger(GeneratorResult.readFile(resultFiles.get(0)));
+        for (Path file : resultFiles.subList(1, resultFiles.size())) {
+            merger.addResult(GeneratorResult.readFile(file));
+        }
+        return merger;
+    }
+
+    void addResult(GeneratorResult result) {
         if (!result.plan().equals(plan) || result.startEpochMillis() != startEpochMillis) {
             throw new IllegalArgumentException(
                     "The result of generatorIndex=%d differs from the first in its workload, seed, count or start time"

@@ -5,6 +5,7 @@ import dev.lattice.loadgen.workload.DocumentGroup;
 import dev.lattice.ot.Attributes;
 import dev.lattice.ot.Delta;
 import java.util.List;
+import java.util.function.ToLongFunction;
 import java.util.random.RandomGenerator;
 
 /**
@@ -28,6 +29,7 @@ public final class TypingModel {
     private final RandomGenerator random;
     private final DocumentGroup group;
     private final TypingRecord record;
+    private final ToLongFunction<Delta> submit;
 
     /** The text between {@code runStart} and {@code caret}. It is all this typist's, on one line, without markers. */
     private final StringBuilder run = new StringBuilder();
@@ -37,14 +39,15 @@ public final class TypingModel {
     private int previousCaret;
     private boolean followsNextRemoteInsert;
 
-    /** The edit that the latest keystroke joined, and how much of the end of {@code run} that edit inserts. */
-    private long openClientSeq;
-
+    /** How much of the end of {@code run} is inserted by the edit that carries the latest keystroke. */
     private int openEditLength;
+
     private String sentence = "";
     private int sentenceIndex;
 
-    public TypingModel(RandomGenerator random, DocumentGroup group, TypingRecord record) {
+    /** @param submit applies and sends an edit, and returns the {@code clientSeq} that carries it */
+    public TypingModel(RandomGenerator random, DocumentGroup group, TypingRecord record, ToLongFunction<Delta> submit) {
+        this.submit = submit;
         this.random = random;
         this.group = group;
         this.record = record;
@@ -73,50 +76,40 @@ public final class TypingModel {
         }
     }
 
-    /**
-     * Returns the next keystroke's edit, and records it.
-     *
-     * @param clientSeq the ID under which the edit will be sent, alone or composed with others
-     */
-    public Delta createEdit(long clientSeq, long scheduledNanos) {
-        if (clientSeq != openClientSeq) {
-            openClientSeq = clientSeq;
-            openEditLength = 0;
-        }
+    /** Submits and records the next keystroke. */
+    public void typeKey(long scheduledNanos) {
         if (random.nextDouble() < MOVE_SHARE) {
             int nextCaret = previousCaret;
             previousCaret = caret;
             moveCaret(nextCaret);
             followsNextRemoteInsert = random.nextInt(4) == 0;
         }
-        if (!run.isEmpty() && random.nextDouble() < BACKSPACE_SHARE) {
-            return deleteLastCodePoint(scheduledNanos);
-        }
-        if (!run.isEmpty() && random.nextDouble() < FORMAT_SHARE) {
-            record.addKeystroke(clientSeq, scheduledNanos, "", "", "");
-            return Delta.builder()
-                    .retain(runStart)
-                    .retain(run.length(), FORMATS.get(random.nextInt(FORMATS.size())))
-                    .build();
-        }
         double choice = random.nextDouble();
-        if (choice < MARKER_SHARE) {
-            return insertText(record.createMarker(), Attributes.NONE, false, scheduledNanos);
-        }
-        if (choice < MARKER_SHARE + NEWLINE_SHARE) {
-            return insertText("\n", CLAUSE, false, scheduledNanos);
-        }
-        if (choice < MARKER_SHARE + NEWLINE_SHARE + group.pasteShare()) {
+        if (!run.isEmpty() && random.nextDouble() < BACKSPACE_SHARE) {
+            deleteLastCodePoint(scheduledNanos);
+        } else if (!run.isEmpty() && random.nextDouble() < FORMAT_SHARE) {
+            Attributes format = FORMATS.get(random.nextInt(FORMATS.size()));
+            submitEdit(
+                    Delta.builder()
+                            .retain(runStart)
+                            .retain(run.length(), format)
+                            .build(),
+                    "",
+                    scheduledNanos);
+        } else if (choice < MARKER_SHARE) {
+            insertText(record.createMarker(), Attributes.NONE, false, scheduledNanos);
+        } else if (choice < MARKER_SHARE + NEWLINE_SHARE) {
+            insertText("\n", CLAUSE, false, scheduledNanos);
+        } else if (choice < MARKER_SHARE + NEWLINE_SHARE + group.pasteShare()) {
             String passage = ContractText.drawPassage(random, 2 + random.nextInt(group.pasteCharacters()));
-            return insertText(passage, Attributes.NONE, true, scheduledNanos);
+            insertText(passage, Attributes.NONE, true, scheduledNanos);
+        } else {
+            insertText(takeNextCodePoint(), Attributes.NONE, true, scheduledNanos);
         }
-        return insertText(takeNextCodePoint(), Attributes.NONE, true, scheduledNanos);
     }
 
-    private Delta insertText(String text, Attributes attributes, boolean extendsRun, long scheduledNanos) {
-        record.addKeystroke(openClientSeq, scheduledNanos, text, "", "");
-        Delta edit = Delta.insertAt(caret, text, attributes);
-        previousCaret = edit.transformPosition(previousCaret, true);
+    private void insertText(String text, Attributes attributes, boolean extendsRun, long scheduledNanos) {
+        submitEdit(Delta.insertAt(caret, text, attributes), "", scheduledNanos);
         caret += text.length();
         if (extendsRun && run.length() + text.length() <= MAX_RUN_LENGTH) {
             run.append(text);
@@ -124,18 +117,24 @@ public final class TypingModel {
         } else {
             moveCaret(caret);
         }
-        return edit;
     }
 
-    private Delta deleteLastCodePoint(long scheduledNanos) {
+    private void deleteLastCodePoint(long scheduledNanos) {
         String deletedText = run.substring(run.offsetByCodePoints(run.length(), -1));
-        record.addKeystroke(openClientSeq, scheduledNanos, "", deletedText, openEditLength > 0 ? deletedText : "");
-        openEditLength = Math.max(0, openEditLength - deletedText.length());
         run.setLength(run.length() - deletedText.length());
         caret -= deletedText.length();
-        Delta edit = Delta.deleteAt(caret, deletedText.length());
+        submitEdit(Delta.deleteAt(caret, deletedText.length()), deletedText, scheduledNanos);
+        openEditLength = Math.max(0, openEditLength - deletedText.length());
+    }
+
+    private void submitEdit(Delta edit, String deletedText, long scheduledNanos) {
+        String cancelledText = openEditLength > 0 ? deletedText : "";
+        boolean isComposed = record.submitKeystroke(
+                () -> submit.applyAsLong(edit), scheduledNanos, edit.getInsertedText(), deletedText, cancelledText);
+        if (!isComposed) {
+            openEditLength = 0;
+        }
         previousCaret = edit.transformPosition(previousCaret, true);
-        return edit;
     }
 
     private String takeNextCodePoint() {

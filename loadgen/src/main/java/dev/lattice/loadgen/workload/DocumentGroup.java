@@ -2,6 +2,7 @@ package dev.lattice.loadgen.workload;
 
 import dev.lattice.protocol.Limits;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -85,6 +86,12 @@ public record DocumentGroup(
     public int countTypists(int documentIndex) {
         double quantile = (documentIndex + 0.5) / documents;
         return (int) Math.min(Math.max(typists, maxTypists), typists * Math.pow(quantile, -1 / paretoShape));
+    }
+
+    int countClients() {
+        return IntStream.range(0, documents)
+                .map(index -> countTypists(index) + countReaders(index) + slowReaders)
+                .sum();
     }
 
     public int countReaders(int documentIndex) {

@@ -35,6 +35,10 @@ public record RunPlan(Workload workload, long seed, String runId, int generatorC
         }
     }
 
+    public static String buildRunId(long epochMillis) {
+        return Long.toString(epochMillis, Character.MAX_RADIX);
+    }
+
     public String getDocumentId(DocumentGroup group, int documentIndex) {
         return group.documentId() != null ? group.documentId() : group.name() + "-" + runId + "-" + documentIndex;
     }
@@ -70,13 +74,6 @@ public record RunPlan(Workload workload, long seed, String runId, int generatorC
 
     public int countIdleConnections(int generatorIndex) {
         return divideCount(workload.idle().connections(), generatorIndex, generatorCount);
-    }
-
-    public int countConnections(int generatorIndex) {
-        return countIdleConnections(generatorIndex)
-                + listDocumentShares(generatorIndex).stream()
-                        .mapToInt(DocumentShare::countClients)
-                        .sum();
     }
 
     /** Returns a random stream that depends only on the seed and {@code generatorIndex}. */

@@ -50,6 +50,19 @@ public record Workload(
         }
     }
 
+    public void requireGateways(int gatewayCount) {
+        for (DocumentGroup group : groups) {
+            group.gateways()
+                    .forEach(index ->
+                            Ranges.require("gateway index of group " + group.name(), index, 0, gatewayCount - 1));
+        }
+    }
+
+    public int countConnections() {
+        return idle.connections()
+                + groups.stream().mapToInt(DocumentGroup::countClients).sum();
+    }
+
     /** Returns the second at which typing stops. */
     public int computeStopSecond() {
         return warmupSeconds + durationSeconds;

@@ -9,6 +9,7 @@ import dev.lattice.loadgen.workload.WorkloadBuilder;
 import dev.lattice.ot.Delta;
 import dev.lattice.ot.Document;
 import dev.lattice.protocol.Entry;
+import dev.lattice.protocol.codec.ByteReader;
 import dev.lattice.protocol.codec.DeltaCodec;
 import java.util.ArrayList;
 import java.util.List;
@@ -28,6 +29,9 @@ final class EditingSession implements DocumentReader {
     final List<ClientHistory> clients = new ArrayList<>();
     final Document document;
 
+    private long clientSeq;
+    private Delta edit = Delta.EMPTY;
+
     EditingSession(long seed, int editCount) {
         var random = new SplittableRandom(seed);
         document = Document.fromText("The Seller shall pay the Purchaser.\n");
@@ -36,17 +40,17 @@ final class EditingSession implements DocumentReader {
         var models = new ArrayList<TypingModel>();
         for (int index = 0; index < TYPIST_COUNT; index++) {
             typists.add(new TypingRecord(USER_PREFIX + index));
-            models.add(new TypingModel(random, group, typists.get(index)));
+            models.add(new TypingModel(random, group, typists.get(index), this::composeEdit));
             models.get(index).handleSnapshot(document.toDelta());
         }
         for (int editIndex = 0; editIndex < editCount; editIndex++) {
             TypingModel author = models.get(random.nextInt(TYPIST_COUNT));
             TypingRecord typist = typists.get(models.indexOf(author));
-            long clientSeq = typist.countEdits() + 1L;
-            Delta edit = author.createEdit(clientSeq, 0);
-            while (random.nextInt(3) == 0) {
-                edit = edit.compose(author.createEdit(clientSeq, 0));
-            }
+            clientSeq = typist.countEdits() + 1L;
+            edit = Delta.EMPTY;
+            do {
+                author.typeKey(0);
+            } while (random.nextInt(3) == 0);
             document.apply(edit);
             log.add(new Entry(typist.getUser(), typist.getUser(), clientSeq, 0, DeltaCodec.encode(edit)));
             typist.addAcknowledgement(log.size());
@@ -59,10 +63,15 @@ final class EditingSession implements DocumentReader {
         addClient(log, document.toDelta());
     }
 
+    private long composeEdit(Delta keystroke) {
+        edit = edit.compose(keystroke);
+        return clientSeq;
+    }
+
     /** Adds a client that opened the new document, applied the rest of {@code entries} and ended with {@code copy}. */
     void addClient(List<Entry> entries, Delta copy) {
         var stream = new StreamRecord(1);
-        entries.subList(1, entries.size()).forEach(stream::addEntry);
+        entries.subList(1, entries.size()).forEach(entry -> stream.addEntry(new ByteReader(entry.toBytes())));
         clients.add(new ClientHistory("reader", List.of(stream), true, OptionalLong.of(Digests.digestContent(copy))));
     }
 

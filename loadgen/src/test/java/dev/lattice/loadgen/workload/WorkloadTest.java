@@ -33,9 +33,13 @@ class WorkloadTest {
                     .toList();
 
             assertThat(IntStream.range(0, generatorCount)
-                            .map(plan::countConnections)
-                            .sum())
-                    .isEqualTo(400_000);
+                                    .map(plan::countIdleConnections)
+                                    .sum()
+                            + shares.stream()
+                                    .mapToInt(DocumentShare::countClients)
+                                    .sum())
+                    .isEqualTo(400_000)
+                    .isEqualTo(plan.workload().countConnections());
             assertThat(shares.stream()
                             .mapToDouble(
                                     share -> share.typists() * share.group().keysPerSecond())

@@ -1,0 +1,186 @@
+package dev.lattice.loadgen.generator;
+
+import dev.lattice.client.ClientEnvironment;
+import dev.lattice.client.ClientSettings;
+import dev.lattice.client.TokenProvider;
+import dev.lattice.client.netty.WebSocketTransport;
+import dev.lattice.loadgen.check.ClientHistory;
+import dev.lattice.loadgen.check.Violations;
+import dev.lattice.loadgen.http.Target;
+import dev.lattice.loadgen.measure.LatencyTimeline;
+import dev.lattice.loadgen.measure.Measurements;
+import dev.lattice.loadgen.measure.RunClock;
+import dev.lattice.loadgen.workload.RunPlan;
+import dev.lattice.runtime.netty.NettyEventLoop;
+import io.netty.handler.ssl.SslContext;
+import java.lang.management.ManagementFactory;
+import java.net.URI;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One event loop of a generator, with what its clients share. Only the constructor, {@link #execute}, {@link #call},
+ * {@link #scheduleAfter} and {@link #close} may be called from another thread.
+ */
+final class GeneratorLoop implements AutoCloseable {
+    private static final long LAG_PROBE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+    private static final long SECOND_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+    final Measurements measurements = new Measurements();
+    final Violations violations;
+    final RunPlan plan;
+    final SplittableRandom random;
+
+    private final Target target;
+    private final NettyEventLoop loop;
+    private final WebSocketTransport transport;
+    private final Map<List<Integer>, ClientEnvironment> environments = new HashMap<>();
+    private final Set<SimulatedClient> clients = new LinkedHashSet<>();
+    private final Map<String, List<ClientHistory>> closedClients = new HashMap<>();
+    private final Map<ActiveDocument, DeliveryTimer> deliveryTimers = new HashMap<>();
+    private final LatencyTimeline lagTimeline = measurements.getTimeline(Measurements.GENERATOR_LAG);
+    private final long measuredStartNanos;
+    private final long stopNanos;
+    private @Nullable RunClock clock;
+    private long lastApplyNanos;
+
+    GeneratorLoop(
+            String threadName,
+            RunPlan plan,
+            Target target,
+            SslContext sslContext,
+            SplittableRandom random,
+            Violations violations) {
+        this.plan = plan;
+        this.target = target;
+        this.random = random;
+        this.violations = violations;
+        loop = new NettyEventLoop(threadName);
+        transport = new WebSocketTransport(loop, sslContext);
+        measuredStartNanos = plan.workload().warmupSeconds() * SECOND_NANOS;
+        stopNanos = plan.workload().computeStopSecond() * SECOND_NANOS;
+    }
+
+    void execute(Runnable task) {
+        loop.execute(task);
+    }
+
+    /** Runs {@code task} on the loop and waits for its result. */
+    <T> T call(Supplier<T> task) {
+        return CompletableFuture.supplyAsync(task, loop::execute).join();
+    }
+
+    @Override
+    public void close() {
+        loop.close();
+    }
+
+    void startClock(RunClock runClock) {
+        clock = runClock;
+        probeLag(0);
+    }
+
+    /** Returns the time since typing started, which is negative before. */
+    long getElapsedNanos() {
+        return clock == null ? -1 : clock.getElapsedNanos();
+    }
+
+    long getStopNanos() {
+        return stopNanos;
+    }
+
+    boolean isMeasured(long elapsedNanos) {
+        return elapsedNanos >= measuredStartNanos && elapsedNanos < stopNanos;
+    }
+
+    void scheduleAfter(long delayNanos, Runnable task) {
+        loop.schedule(delayNanos, task);
+    }
+
+    /** Runs {@code task} at a time since typing started, unless that is after typing has stopped. */
+    void scheduleDuringTyping(long elapsedNanos, Runnable task) {
+        if (elapsedNanos < stopNanos) {
+            loop.schedule(Math.max(0, elapsedNanos - getElapsedNanos()), task);
+        }
+    }
+
+    void recordLag(long scheduledNanos) {
+        lagTimeline.recordLatency(RunClock.convertToSecond(scheduledNanos), getElapsedNanos() - scheduledNanos);
+    }
+
+    void recordLateApply(long elapsedNanos) {
+        lastApplyNanos = elapsedNanos;
+    }
+
+    /** Returns when a client last applied an edit of this run, if that was after typing stopped. */
+    long getLastApplyNanos() {
+        return lastApplyNanos;
+    }
+
+    long readThreadCpuNanos() {
+        return ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
+    }
+
+    DeliveryTimer getDeliveryTimer(ActiveDocument document) {
+        return deliveryTimers.computeIfAbsent(document, DeliveryTimer::new);
+    }
+
+    /** @param gatewayIndexes empty for all */
+    ClientEnvironment getEnvironment(List<Integer> gatewayIndexes) {
+        return environments.computeIfAbsent(gatewayIndexes, unused -> {
+            List<URI> urls = target.gatewayUrls();
+            return new ClientEnvironment(
+                    loop,
+                    transport,
+                    ClientSettings.forGateways(
+                            gatewayIndexes.isEmpty()
+                                    ? urls
+                                    : gatewayIndexes.stream().map(urls::get).toList()));
+        });
+    }
+
+    TokenProvider createTokenProvider(String user, String documentId) {
+        return callback -> callback.accept(target.tokens().issueEditorToken(user, documentId));
+    }
+
+    void addClient(SimulatedClient client) {
+        clients.add(client);
+    }
+
+    int countClients(Predicate<SimulatedClient> condition) {
+        return (int) clients.stream().filter(condition).count();
+    }
+
+    /** Closes a client, and keeps its history if there is anything in it to check. */
+    void closeClient(SimulatedClient client, boolean stayedOpen) {
+        clients.remove(client);
+        client.close(stayedOpen)
+                .ifPresent(history -> closedClients
+                        .computeIfAbsent(client.getDocumentId(), unused -> new ArrayList<>(1))
+                        .add(history));
+    }
+
+    /** Closes every client, and returns the histories of the whole run by document ID. */
+    Map<String, List<ClientHistory>> closeAllClients() {
+        List.copyOf(clients).forEach(client -> closeClient(client, true));
+        return closedClients;
+    }
+
+    /** Shows the lag of a loop that has no typists too, since it delays deliveries and opens. */
+    private void probeLag(long scheduledNanos) {
+        scheduleDuringTyping(scheduledNanos, () -> {
+            recordLag(scheduledNanos);
+            probeLag(scheduledNanos + LAG_PROBE_INTERVAL_NANOS);
+        });
+    }
+}

@@ -1,0 +1,86 @@
+package dev.lattice.loadgen.generator;
+
+import dev.lattice.loadgen.check.Check;
+import dev.lattice.loadgen.check.ClientHistory;
+import dev.lattice.loadgen.check.DocumentChecker;
+import dev.lattice.loadgen.check.DocumentDigest;
+import dev.lattice.loadgen.check.DocumentHistory;
+import dev.lattice.loadgen.check.DocumentReader;
+import dev.lattice.loadgen.check.Violations;
+import dev.lattice.loadgen.http.ParallelLoop;
+import dev.lattice.loadgen.measure.Measurements;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Checks every document that one generator's clients had open against what the cluster stored. */
+final class RunVerifier {
+    private static final int CONCURRENCY = 8;
+
+    private final DocumentReader reader;
+    private final String userPrefix;
+    private final Violations violations;
+    private final Measurements measurements;
+    private final List<DocumentDigest> sharedDocuments = Collections.synchronizedList(new ArrayList<>());
+
+    RunVerifier(DocumentReader reader, String userPrefix, Violations violations, Measurements measurements) {
+        this.reader = reader;
+        this.userPrefix = userPrefix;
+        this.violations = violations;
+        this.measurements = measurements;
+    }
+
+    /** Returns the digests of the documents that have typists on other generators too, for the merge to check. */
+    List<DocumentDigest> verifyDocuments(
+            Map<String, List<ClientHistory>> clientsByDocument,
+            List<ActiveDocument> activeDocuments,
+            Consumer<String> progress)
+            throws InterruptedException {
+        var activeById = new HashMap<String, ActiveDocument>();
+        for (ActiveDocument document : activeDocuments) {
+            String documentId = document.getShare().documentId();
+            activeById.put(documentId, document);
+            document.recordMissingDeliveries(
+                    clientsByDocument.computeIfAbsent(documentId, unused -> List.of()), measurements);
+        }
+        var documents = List.copyOf(clientsByDocument.entrySet());
+        progress.accept("Verifying " + documents.size() + " documents");
+        try {
+            ParallelLoop.forEachIndex(
+                    documents.size(),
+                    CONCURRENCY,
+                    index -> {
+                        String documentId = documents.get(index).getKey();
+                        verifyDocument(documentId, documents.get(index).getValue(), activeById.get(documentId));
+                    },
+                    count -> progress.accept("Verifying: " + count + " of " + documents.size() + " documents"));
+        } catch (UncheckedIOException exception) {
+            violations.add(
+                    Check.DURABILITY, "Verification stopped at an unreadable document: " + exception.getMessage());
+        }
+        return sharedDocuments;
+    }
+
+    private void verifyDocument(String documentId, List<ClientHistory> clients, @Nullable ActiveDocument active) {
+        var history =
+                new DocumentHistory(documentId, clients, active == null ? List.of() : List.copyOf(active.getTypists()));
+        var counts = new Measurements();
+        new DocumentChecker(history, reader, userPrefix, violations, counts)
+                .checkDocument()
+                .ifPresent(digest -> {
+                    if (active != null && active.getShare().shared()) {
+                        sharedDocuments.add(digest);
+                    } else {
+                        DocumentDigest.checkAgreement(List.of(digest), violations);
+                    }
+                });
+        synchronized (measurements) {
+            measurements.addAll(counts);
+        }
+    }
+}

@@ -1,0 +1,87 @@
+package dev.lattice.loadgen.generator;
+
+import dev.lattice.client.ReceivedEntry;
+import dev.lattice.loadgen.check.TypingRecord;
+import dev.lattice.loadgen.measure.Counter;
+import dev.lattice.loadgen.typing.KeystrokeSchedule;
+import dev.lattice.loadgen.typing.TypingModel;
+import dev.lattice.loadgen.workload.DocumentGroup;
+import dev.lattice.ot.Delta;
+import dev.lattice.ot.InvalidDeltaException;
+import java.util.SplittableRandom;
+import java.util.concurrent.TimeUnit;
+
+/** A client that types in an open loop: each keystroke has its time, whether or not the server has kept up. */
+final class Typist extends SimulatedClient {
+    private final DocumentGroup group;
+    private final TypingRecord record;
+    private final TypingModel model;
+    private final KeystrokeSchedule schedule;
+    private final long endNanos;
+
+    Typist(
+            GeneratorLoop loop,
+            ActiveDocument document,
+            TypingRecord record,
+            SplittableRandom random,
+            boolean keepsCopy) {
+        super(
+                loop,
+                record.getUser(),
+                document.getShare().documentId(),
+                document.getShare().group().gateways(),
+                keepsCopy);
+        this.record = record;
+        group = document.getShare().group();
+        model = new TypingModel(random.split(), group, record, client::submit);
+        long warmupSeconds = loop.plan.workload().warmupSeconds();
+        long startNanos =
+                group.causesOverload() ? TimeUnit.SECONDS.toNanos(warmupSeconds + group.overloadStartSecond()) : 0;
+        endNanos = group.causesOverload()
+                ? Math.min(loop.getStopNanos(), TimeUnit.SECONDS.toNanos(warmupSeconds + group.overloadEndSecond()))
+                : loop.getStopNanos();
+        schedule = new KeystrokeSchedule(random, group.keysPerSecond(), startNanos);
+    }
+
+    /** Call it once the content has arrived and the clock is set. Keystrokes that are already due follow at once. */
+    void scheduleKeystroke() {
+        if (schedule.getNextNanos() < endNanos) {
+            loop.scheduleDuringTyping(schedule.getNextNanos(), this::typeKey);
+        }
+    }
+
+    @Override
+    public void onSnapshot(long seq, Delta content) {
+        model.handleSnapshot(content);
+        super.onSnapshot(seq, content);
+    }
+
+    @Override
+    public void onEntry(ReceivedEntry entry) {
+        super.onEntry(entry);
+        if (entry.isOwn()) {
+            record.addAcknowledgement(entry.getSeq());
+        } else {
+            model.handleRemoteEdit(entry.getChange());
+        }
+    }
+
+    private void typeKey() {
+        if (isStopped()) {
+            return;
+        }
+        long scheduledNanos = schedule.getNextNanos();
+        if (group.latencyBound() != DocumentGroup.LatencyBound.NEVER) {
+            loop.recordLag(scheduledNanos);
+        }
+        loop.measurements.addCount(Counter.KEYSTROKES, loop.isMeasured(scheduledNanos) ? 1 : 0);
+        try {
+            model.typeKey(scheduledNanos);
+        } catch (InvalidDeltaException | IllegalStateException exception) {
+            addError("could not type: " + exception.getMessage());
+            client.close();
+        }
+        schedule.advance();
+        scheduleKeystroke();
+    }
+}
