@@ -1,0 +1,134 @@
+package dev.lattice.log;
+
+import dev.lattice.log.cluster.Registration;
+import dev.lattice.log.shard.ShardHost;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** The fenced, replicated log of one sequencer. This class drives its life cycle; {@link ShardHost} does the work. */
+public final class LogNode implements ReplicatedLog {
+    private record JoinedNode(ShardHost host, Registration.Result registration) {}
+
+    private final NodeContext context;
+    private final EntryApplier applier;
+    private @Nullable Registration registration;
+    private @Nullable JoinedNode joined;
+    private @Nullable Shutdown shutdown;
+    private int connectedGatewayCount;
+    private boolean stopped;
+
+    public LogNode(LogEnvironment environment, LogSettings settings, EntryApplier applier) {
+        this.context = new NodeContext(environment, settings, new LeaseClock(environment.loop(), settings));
+        this.applier = applier;
+    }
+
+    @Override
+    public void start(OwnershipListener listener) {
+        if (registration != null) {
+            throw new IllegalStateException("The log of nodeId=" + context.getNodeId() + " was already started");
+        }
+        registration = new Registration(context, applier, result -> joinCluster(result, listener));
+        registration.start();
+        handleTick();
+    }
+
+    @Override
+    public long append(int shard, byte[] payload) {
+        if (payload.length == 0) {
+            throw new IllegalArgumentException("Cannot append an empty payload to shard=" + shard);
+        }
+        return getHost().appendEntry(shard, payload);
+    }
+
+    @Override
+    public boolean canAppend(int shard) {
+        return joined != null && joined.host().canAppend(shard);
+    }
+
+    @Override
+    public boolean hasQuorum(int shard) {
+        return joined != null && joined.host().hasQuorum(shard);
+    }
+
+    @Override
+    public void confirmEpoch(int shard, Consumer<Boolean> callback) {
+        getHost().confirmEpoch(shard, callback);
+    }
+
+    @Override
+    public void reportCorruption(int shard) {
+        getHost().reportCorruption(shard);
+    }
+
+    @Override
+    public void reportUnreachableNode(String gatewayId, String nodeId) {
+        if (joined != null) {
+            joined.host().reportUnreachableNode(gatewayId, nodeId);
+        }
+    }
+
+    @Override
+    public void setConnectedGatewayCount(int gatewayCount) {
+        connectedGatewayCount = gatewayCount;
+        if (joined != null) {
+            joined.host().getNodeHealth().setConnectedGatewayCount(gatewayCount);
+        }
+    }
+
+    @Override
+    public Health getHealth() {
+        return joined == null
+                ? new Health(true, List.of())
+                : new Health(
+                        joined.host().getNodeHealth().isDiskHealthy(),
+                        joined.host().listUnverifiedShards());
+    }
+
+    @Override
+    public void stop(Runnable onStopped) {
+        if (stopped || shutdown != null) {
+            throw new IllegalStateException("The log of nodeId=" + context.getNodeId() + " was already stopped");
+        }
+        if (joined != null) {
+            shutdown = new Shutdown(context, joined.host(), joined.registration(), () -> {
+                stopped = true;
+                onStopped.run();
+            });
+            return;
+        }
+        stopped = true;
+        if (registration != null) {
+            registration.cancel();
+        }
+        context.getLoop().execute(onStopped);
+    }
+
+    private void joinCluster(Registration.Result result, OwnershipListener listener) {
+        var host = new ShardHost(context, result, listener);
+        joined = new JoinedNode(host, result);
+        host.getNodeHealth().setConnectedGatewayCount(connectedGatewayCount);
+        listener.onClusterJoined(result.config());
+        host.start();
+    }
+
+    private void handleTick() {
+        if (stopped) {
+            return;
+        }
+        context.getLoop().schedule(context.settings().tickIntervalNanos(), this::handleTick);
+        context.clock().recordTick();
+        if (shutdown != null) {
+            shutdown.handleTick();
+        } else if (joined != null) {
+            joined.host().handleTick();
+        }
+    }
+
+    private ShardHost getHost() {
+        if (joined == null) {
+            throw new IllegalStateException("nodeId=" + context.getNodeId() + " has not joined the cluster");
+        }
+        return joined.host();
+    }
+}

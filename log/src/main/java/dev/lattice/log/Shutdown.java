@@ -1,0 +1,72 @@
+package dev.lattice.log;
+
+import dev.lattice.log.cluster.Registration;
+import dev.lattice.log.shard.ShardHost;
+import dev.lattice.log.storage.NodeStorage;
+import dev.lattice.protocol.cluster.MetadataTable;
+import dev.lattice.protocol.cluster.NodeRecord;
+
+/**
+ * Stops a registered node: hands over its shards, closes its links, and records its last group commit in the
+ * coordinators, which proves the disk current at the next start. Each phase has a timeout, and none is required.
+ */
+final class Shutdown {
+    private static final int PHASE_LEASE_TIMEOUTS = 2;
+
+    private final NodeContext context;
+    private final ShardHost host;
+    private final Registration.Result registration;
+    private final Runnable onStopped;
+    private long phaseStartNanos;
+    private boolean hostClosed;
+    private boolean finished;
+
+    Shutdown(NodeContext context, ShardHost host, Registration.Result registration, Runnable onStopped) {
+        this.context = context;
+        this.host = host;
+        this.registration = registration;
+        this.onStopped = onStopped;
+        this.phaseStartNanos = context.clock().getNanos();
+        host.beginShutdown();
+    }
+
+    void handleTick() {
+        boolean timedOut = context.clock().getNanosSince(phaseStartNanos)
+                > PHASE_LEASE_TIMEOUTS * context.settings().leaseTimeoutNanos();
+        if (hostClosed) {
+            if (timedOut) {
+                finish();
+            }
+        } else if (!timedOut && host.isHandoverPending()) {
+            host.handleTick();
+        } else {
+            hostClosed = true;
+            phaseStartNanos = context.clock().getNanos();
+            host.close();
+            registration.storage().getGroupCommit().runAfterSync(this::recordCleanShutdown);
+        }
+    }
+
+    private void recordCleanShutdown() {
+        NodeStorage storage = registration.storage();
+        storage.close();
+        NodeRecord node = registration.nodeRecord().value();
+        long writeCounter = storage.getGroupCommit().getWriteCounter();
+        context.environment()
+                .metadata()
+                .compareAndSet(
+                        MetadataTable.NODES,
+                        node.nodeId(),
+                        registration.nodeRecord().version(),
+                        new NodeRecord(node.nodeId(), node.address(), node.zone(), node.incarnation(), writeCounter),
+                        outcome -> finish());
+    }
+
+    private void finish() {
+        if (!finished) {
+            finished = true;
+            registration.storage().close();
+            onStopped.run();
+        }
+    }
+}

@@ -1,0 +1,40 @@
+package dev.lattice.log.cluster;
+
+import dev.lattice.log.storage.DiskIdentity;
+import dev.lattice.protocol.cluster.NodeRecord;
+import dev.lattice.runtime.storage.CrashMarker;
+import org.jspecify.annotations.Nullable;
+
+/** What a starting node can establish about its disk. */
+enum DiskAge {
+    /** The disk holds every group commit that the node has acknowledged. */
+    CURRENT,
+    /** There is no evidence either way, as after a power loss. */
+    UNKNOWN,
+    /** The disk is empty, or lacks a group commit of the node. */
+    OLD;
+
+    /** Compares the disk with the evidence kept elsewhere. Only evidence of the latest incarnation counts. */
+    static DiskAge assessDisk(
+            @Nullable DiskIdentity identity,
+            long writeCounter,
+            @Nullable NodeRecord registration,
+            CrashMarker.@Nullable Position marker) {
+        if (identity == null) {
+            return OLD;
+        }
+        if (registration == null) {
+            return UNKNOWN;
+        }
+        long expectedWriteCounter = registration.shutdownWriteCounter();
+        if (marker != null && marker.incarnation() == registration.incarnation()) {
+            expectedWriteCounter = Math.max(expectedWriteCounter, marker.writeCounter());
+        }
+        if (expectedWriteCounter < 0) {
+            return identity.requestedIncarnation() < registration.incarnation() ? OLD : UNKNOWN;
+        }
+        return identity.confirmedIncarnation() == registration.incarnation() && writeCounter >= expectedWriteCounter
+                ? CURRENT
+                : OLD;
+    }
+}

@@ -1,0 +1,181 @@
+package dev.lattice.log.cluster;
+
+import dev.lattice.log.EntryApplier;
+import dev.lattice.log.LogEnvironment;
+import dev.lattice.log.NodeContext;
+import dev.lattice.log.storage.DiskContents;
+import dev.lattice.log.storage.DiskIdentity;
+import dev.lattice.log.storage.DiskRecovery;
+import dev.lattice.log.storage.NodeStorage;
+import dev.lattice.log.storage.Replica;
+import dev.lattice.log.storage.StorageFailures;
+import dev.lattice.log.storage.Verification;
+import dev.lattice.protocol.cluster.ClusterConfig;
+import dev.lattice.protocol.cluster.MetadataTable;
+import dev.lattice.protocol.cluster.NodeRecord;
+import dev.lattice.protocol.cluster.ShardRecord;
+import dev.lattice.runtime.MetadataStore;
+import dev.lattice.runtime.MetadataStore.Versioned;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Takes a node from its start to the point where it may answer peers. Each step is retried until it succeeds:
+ *
+ * <ol>
+ *   <li>wait for the cluster to exist, and read the disk;
+ *   <li>unless the disk is proven current, mark every replica unverified, and fsync;
+ *   <li>raise the incarnation in the coordinators;
+ *   <li>read every shard's epoch linearizably, and fsync it as the promised epoch.
+ * </ol>
+ */
+public final class Registration {
+    private static final Logger LOGGER = LoggerFactory.getLogger(Registration.class);
+
+    /** A registered node. {@code shardRecords} is indexed by shard, and was read after the registration. */
+    public record Result(
+            ClusterConfig config,
+            NodeStorage storage,
+            Versioned<NodeRecord> nodeRecord,
+            List<Versioned<ShardRecord>> shardRecords) {}
+
+    private final NodeContext context;
+    private final LogEnvironment environment;
+    private final EntryApplier applier;
+    private final Consumer<Result> onRegistered;
+    private boolean cancelled;
+
+    public Registration(NodeContext context, EntryApplier applier, Consumer<Result> onRegistered) {
+        this.context = context;
+        this.environment = context.environment();
+        this.applier = applier;
+        this.onRegistered = onRegistered;
+    }
+
+    public void start() {
+        readTable(MetadataTable.CLUSTER, records -> {
+            Versioned<ClusterConfig> config = records.get(ClusterConfig.KEY);
+            if (config == null) {
+                context.scheduleRetry(this::start);
+            } else {
+                readDisk(config.value());
+            }
+        });
+    }
+
+    public void cancel() {
+        cancelled = true;
+    }
+
+    private void readDisk(ClusterConfig config) {
+        environment
+                .journalExecutor()
+                .submit(
+                        () -> DiskRecovery.readDisk(environment, config),
+                        contents -> readNodeRecord(previous -> markReplicas(config, contents, previous)),
+                        failure -> {
+                            LOGGER.error(
+                                    "Cannot read the disk; retrying", StorageFailures.requireStorageFailure(failure));
+                            context.scheduleRetry(this::start);
+                        });
+    }
+
+    private void markReplicas(ClusterConfig config, DiskContents contents, Optional<Versioned<NodeRecord>> previous) {
+        DiskIdentity identity = contents.identity();
+        DiskAge diskAge = DiskAge.assessDisk(
+                identity,
+                contents.writeCounter(),
+                previous.map(Versioned::value).orElse(null),
+                environment.crashMarker().readPosition().orElse(null));
+        LOGGER.info("Starting nodeId={} with diskAge={}", environment.nodeId(), diskAge);
+        var storage = new NodeStorage(context, contents, applier);
+        for (Replica replica : storage.getReplicas()) {
+            if (diskAge == DiskAge.OLD) {
+                replica.setVerification(Verification.STALE);
+            } else if (diskAge == DiskAge.UNKNOWN && replica.getState().isVerified()) {
+                replica.setVerification(Verification.UNVERIFIED);
+            }
+        }
+        raiseIncarnation(config, storage, identity == null ? 0 : identity.confirmedIncarnation(), previous);
+    }
+
+    private void raiseIncarnation(
+            ClusterConfig config, NodeStorage storage, long diskIncarnation, Optional<Versioned<NodeRecord>> previous) {
+        String nodeId = environment.nodeId();
+        long incarnation = 1
+                + Math.max(
+                        diskIncarnation,
+                        previous.map(record -> record.value().incarnation()).orElse(0L));
+        int version = previous.map(Versioned::version).orElse(MetadataStore.ABSENT);
+        var record = new NodeRecord(nodeId, environment.address(), environment.zone(), incarnation, -1);
+        Consumer<MetadataStore.Outcome> handleOutcome = outcome -> {
+            if (outcome == MetadataStore.Outcome.APPLIED) {
+                readTable(
+                        MetadataTable.SHARDS,
+                        shards -> promiseEpochs(config, storage, new Versioned<>(record, version + 1), shards));
+            } else {
+                context.scheduleRetry(
+                        () -> readNodeRecord(latest -> raiseIncarnation(config, storage, diskIncarnation, latest)));
+            }
+        };
+        storage.writeIdentity(new DiskIdentity(config.clusterId(), nodeId, incarnation, diskIncarnation));
+        // If the incarnation were raised first, a crash could leave an unmarked disk that a later start trusts.
+        storage.getGroupCommit()
+                .runAfterSync(() -> environment
+                        .metadata()
+                        .compareAndSet(MetadataTable.NODES, nodeId, version, record, handleOutcome));
+    }
+
+    private void promiseEpochs(
+            ClusterConfig config,
+            NodeStorage storage,
+            Versioned<NodeRecord> nodeRecord,
+            Map<String, Versioned<ShardRecord>> shards) {
+        var shardRecords = new ArrayList<Versioned<ShardRecord>>();
+        for (Replica replica : storage.getReplicas()) {
+            Versioned<ShardRecord> versioned = shards.get(Integer.toString(replica.getShard()));
+            if (versioned == null) {
+                throw new IllegalStateException("The coordinators have no record of shard=%d, although shardCount=%d"
+                        .formatted(replica.getShard(), config.shardCount()));
+            }
+            shardRecords.add(versioned);
+            ShardRecord record = versioned.value();
+            // No earlier start can have promised more than this epoch, whatever the disk has forgotten.
+            replica.promiseEpoch(record.epoch(), record.owner());
+            // At epoch 0 nothing was ever promised or acknowledged, so an empty replica is complete.
+            if (record.epoch() == 0 && record.replicas().contains(environment.nodeId())) {
+                replica.setVerification(Verification.VERIFIED);
+            }
+        }
+        long incarnation = nodeRecord.value().incarnation();
+        storage.writeIdentity(new DiskIdentity(config.clusterId(), environment.nodeId(), incarnation, incarnation));
+        storage.getGroupCommit().runAfterSync(() -> {
+            storage.getGroupCommit().enableCrashMarker(incarnation);
+            if (!cancelled) {
+                onRegistered.accept(new Result(config, storage, nodeRecord, shardRecords));
+            }
+        });
+    }
+
+    private void readNodeRecord(Consumer<Optional<Versioned<NodeRecord>>> callback) {
+        readTable(MetadataTable.NODES, nodes -> callback.accept(Optional.ofNullable(nodes.get(environment.nodeId()))));
+    }
+
+    private <T> void readTable(MetadataTable<T> table, Consumer<Map<String, Versioned<T>>> callback) {
+        if (cancelled) {
+            return;
+        }
+        environment.metadata().readTable(table, records -> {
+            if (records.isEmpty()) {
+                context.scheduleRetry(() -> readTable(table, callback));
+            } else if (!cancelled) {
+                callback.accept(records.get());
+            }
+        });
+    }
+}

@@ -1,0 +1,132 @@
+package dev.lattice.log.cluster;
+
+import dev.lattice.log.NodeContext;
+import dev.lattice.protocol.cluster.ForcedRecovery;
+import dev.lattice.protocol.cluster.MetadataTable;
+import dev.lattice.protocol.cluster.ShardPlan;
+import dev.lattice.protocol.cluster.ShardRecord;
+import dev.lattice.runtime.MetadataStore;
+import dev.lattice.runtime.MetadataStore.Versioned;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The latest known record, plan and forced recovery of every shard. Records also arrive from peers. */
+public final class ShardDirectory {
+    /** Receives changes. */
+    public interface Listener {
+        /** The shard has a record with a higher epoch; {@code changedLocally} means that this node wrote it. */
+        void onRecordChanged(int shard, boolean changedLocally);
+
+        /** The shard's plan or forced recovery changed. */
+        void onInstructionChanged(int shard);
+    }
+
+    private final NodeContext context;
+    private final List<Versioned<ShardRecord>> records;
+    private final @Nullable ShardPlan[] plans;
+    private final @Nullable ForcedRecovery[] recoveries;
+    private final long[] changeNanos;
+    private final BitSet changingShards = new BitSet();
+    private @Nullable Listener listener;
+
+    public ShardDirectory(NodeContext context, List<Versioned<ShardRecord>> initialRecords) {
+        this.context = context;
+        this.records = new ArrayList<>(initialRecords);
+        this.plans = new ShardPlan[records.size()];
+        this.recoveries = new ForcedRecovery[records.size()];
+        this.changeNanos = new long[records.size()];
+        Arrays.fill(changeNanos, context.clock().getNanos());
+    }
+
+    public void start(Listener newListener) {
+        listener = newListener;
+        MetadataStore metadata = context.environment().metadata();
+        metadata.watchTable(MetadataTable.SHARDS, (key, record) -> learnRecord(record));
+        metadata.watchTable(MetadataTable.PLANS, (key, plan) -> {
+            plans[plan.value().shard()] = plan.value();
+            reportInstruction(plan.value().shard());
+        });
+        metadata.watchTable(MetadataTable.RECOVERIES, (key, recovery) -> {
+            recoveries[recovery.value().shard()] = recovery.value();
+            reportInstruction(recovery.value().shard());
+        });
+    }
+
+    public void stop() {
+        listener = null;
+    }
+
+    public ShardRecord getRecord(int shard) {
+        return records.get(shard).value();
+    }
+
+    public Versioned<ShardRecord> getVersionedRecord(int shard) {
+        return records.get(shard);
+    }
+
+    /** Returns when this node learned the shard's current record. */
+    public long getChangeNanos(int shard) {
+        return changeNanos[shard];
+    }
+
+    public @Nullable ShardPlan getPlan(int shard) {
+        return plans[shard];
+    }
+
+    /** Returns the owner that placement prefers, or an empty string. */
+    public String getPreferredOwner(int shard) {
+        ShardPlan plan = plans[shard];
+        return plan == null ? "" : plan.preferredOwner();
+    }
+
+    /** Returns the forced recovery that an operator requested while the shard was at {@code epoch}. */
+    public @Nullable ForcedRecovery findRecovery(int shard, long epoch) {
+        ForcedRecovery recovery = recoveries[shard];
+        return recovery != null && recovery.epoch() == epoch ? recovery : null;
+    }
+
+    /** Adopts a record that the coordinators have stored, if it is newer than the known one. */
+    public void learnRecord(Versioned<ShardRecord> record) {
+        adoptRecord(record, false);
+    }
+
+    /** Returns whether a compare-and-set of this node is in progress for {@code shard}. */
+    public boolean isChanging(int shard) {
+        return changingShards.get(shard);
+    }
+
+    /** Tries to replace the known record. If the outcome is unknown, the watch reports it later. */
+    public void changeRecord(ShardRecord newRecord) {
+        int shard = newRecord.shard();
+        int version = records.get(shard).version();
+        changingShards.set(shard);
+        context.environment()
+                .metadata()
+                .compareAndSet(MetadataTable.SHARDS, Integer.toString(shard), version, newRecord, outcome -> {
+                    changingShards.clear(shard);
+                    if (outcome == MetadataStore.Outcome.APPLIED) {
+                        adoptRecord(new Versioned<>(newRecord, version + 1), true);
+                    }
+                });
+    }
+
+    private void adoptRecord(Versioned<ShardRecord> record, boolean changedLocally) {
+        int shard = record.value().shard();
+        if (record.value().epoch() > getRecord(shard).epoch()) {
+            records.set(shard, record);
+            changeNanos[shard] = context.clock().getNanos();
+            if (listener != null) {
+                listener.onRecordChanged(shard, changedLocally);
+            }
+        }
+    }
+
+    private void reportInstruction(int shard) {
+        if (listener != null) {
+            listener.onInstructionChanged(shard);
+        }
+    }
+}

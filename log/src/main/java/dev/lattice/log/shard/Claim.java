@@ -1,0 +1,141 @@
+package dev.lattice.log.shard;
+
+import dev.lattice.log.NodeContext;
+import dev.lattice.log.storage.Replica;
+import dev.lattice.log.transport.PeerRequest;
+import dev.lattice.log.transport.PeerResponse;
+import dev.lattice.protocol.cluster.ForcedRecovery;
+import dev.lattice.protocol.cluster.ShardRecord;
+import java.util.ArrayList;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Acquires a shard whose lease nobody holds: a pre-vote, then a compare-and-set. The pre-vote applies the same test as
+ * the takeover, so a node that is cut off, or that could not finish, never raises the epoch.
+ */
+final class Claim {
+    private static final Logger LOGGER = LoggerFactory.getLogger(Claim.class);
+    private static final int MAX_BACKOFF_TICKS = 5;
+    private static final long NOT_SCHEDULED = -1;
+
+    private final ShardServices services;
+    private final NodeContext context;
+    private final Replica replica;
+    private final int shard;
+    private final ReplicaAnswers votes = new ReplicaAnswers();
+    private long nextAttemptNanos = NOT_SCHEDULED;
+    private int attemptCount;
+
+    Claim(ShardServices services, Replica replica) {
+        this.services = services;
+        this.context = services.context();
+        this.replica = replica;
+        this.shard = replica.getShard();
+    }
+
+    void reset() {
+        votes.clear();
+        nextAttemptNanos = NOT_SCHEDULED;
+        attemptCount = 0;
+    }
+
+    /** Starts a pre-vote if one is due. Called at every review while nobody holds the lease. */
+    void pursueLease() {
+        if (!canClaim()) {
+            return;
+        }
+        if (nextAttemptNanos == NOT_SCHEDULED) {
+            nextAttemptNanos = services.getNanos() + chooseInitialDelayNanos();
+        }
+        if (services.getNanos() < nextAttemptNanos || isAwaitingFirstOwner()) {
+            return;
+        }
+        long maxBackoffNanos = Math.min(++attemptCount, MAX_BACKOFF_TICKS) * getTickNanos();
+        nextAttemptNanos = services.getNanos() + context.getLoop().getRandom().nextLong(maxBackoffNanos) + 1;
+        var preVote = new PeerRequest.PreVote(
+                services.directory().getVersionedRecord(shard),
+                replica.getTail().getLastIndex());
+        services.listPeers(getRecord().replicas()).forEach(peer -> peer.sendRequest(preVote));
+        claimIfSupported();
+    }
+
+    void handleVote(String voterId, PeerResponse.Vote vote) {
+        if (attemptCount == 0 || vote.epoch() != getRecord().epoch()) {
+            return;
+        }
+        if (vote.granted()) {
+            votes.addAnswer(voterId, vote.summary());
+            claimIfSupported();
+            return;
+        }
+        votes.removeAnswer(voterId);
+        // The voter would be the better owner, but may be unable to reach the coordinators.
+        if (vote.claimantBehind()) {
+            services.transfers().startCatchUp(replica, voterId, () -> {});
+        }
+    }
+
+    private void claimIfSupported() {
+        if (!canClaim() || services.leases().isHeld(shard)) {
+            return;
+        }
+        votes.addAnswer(context.getNodeId(), replica.createSummary());
+        ShardRecord record = getRecord();
+        long epoch = Math.max(record.epoch(), votes.getHighestPromisedEpoch()) + 1;
+        // A claim aborts any membership change, because every entry of a joint epoch is on a majority of the replicas.
+        var claimed = new ShardRecord(shard, epoch, context.getNodeId(), record.replicas(), List.of());
+        if (!votes.isSufficient(claimed)) {
+            ForcedRecovery recovery = services.directory().findRecovery(shard, record.epoch());
+            if (recovery == null) {
+                return;
+            }
+            var survivors = new ArrayList<>(record.replicas());
+            survivors.removeAll(recovery.lostNodes());
+            if (!survivors.contains(context.getNodeId()) || !votes.hasAnswers(survivors)) {
+                return;
+            }
+            LOGGER.warn("Forcing the recovery of shard={} from replicas={}", shard, survivors);
+            claimed = new ShardRecord(shard, epoch, context.getNodeId(), List.copyOf(survivors), List.of());
+        }
+        votes.clear();
+        services.directory().changeRecord(claimed);
+    }
+
+    private boolean canClaim() {
+        return services.health().isDiskHealthy()
+                && !services.health().isStopping()
+                && !replica.getState().needsCopy()
+                && !services.directory().isChanging(shard)
+                && getRecord().replicas().contains(context.getNodeId());
+    }
+
+    /** In a new cluster, the preferred owner gets time to start, which saves a handover. */
+    private boolean isAwaitingFirstOwner() {
+        return getRecord().epoch() == 0
+                && !context.isLocalNode(services.directory().getPreferredOwner(shard))
+                && context.isWithinLeaseTimeout(services.directory().getChangeNanos(shard));
+    }
+
+    /** One candidate goes first, so that claims rarely collide and a failed node's shards spread over the others. */
+    private long chooseInitialDelayNanos() {
+        ShardRecord record = getRecord();
+        List<String> candidates = record.replicas().stream()
+                .filter(nodeId -> context.isLocalNode(nodeId)
+                        ? services.health().isEligibleOwner()
+                        : !nodeId.equals(record.owner())
+                                && services.network().getPeer(nodeId).isEligibleOwner())
+                .toList();
+        String first = ShardSpread.chooseNode(shard, services.directory().getPreferredOwner(shard), candidates);
+        return context.isLocalNode(first) ? 0 : 2 * getTickNanos();
+    }
+
+    private ShardRecord getRecord() {
+        return services.directory().getRecord(shard);
+    }
+
+    private long getTickNanos() {
+        return context.settings().tickIntervalNanos();
+    }
+}

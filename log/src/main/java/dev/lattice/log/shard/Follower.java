@@ -1,0 +1,97 @@
+package dev.lattice.log.shard;
+
+import dev.lattice.log.storage.Replica;
+import dev.lattice.log.storage.ReplicaState;
+import dev.lattice.log.storage.Verification;
+import dev.lattice.log.transport.InboundLink;
+import dev.lattice.log.transport.PeerRequest;
+import dev.lattice.log.transport.PeerResponse;
+import dev.lattice.protocol.cluster.ShardRecord;
+
+/** A replica's side of the protocol: answers the requests of owners and claimants. */
+final class Follower {
+    private final ShardServices services;
+    private final Replica replica;
+    private final int shard;
+
+    Follower(ShardServices services, Replica replica) {
+        this.services = services;
+        this.replica = replica;
+        this.shard = replica.getShard();
+    }
+
+    void handlePreVote(InboundLink link, PeerRequest.PreVote preVote) {
+        ShardRecord record = services.directory().getRecord(shard);
+        if (preVote.record().value().epoch() < record.epoch()) {
+            link.sendResponse(new PeerResponse.NewerRecord(services.directory().getVersionedRecord(shard)));
+            return;
+        }
+        // A recorded owner that asks has restarted or given up, so its lease does not count against it.
+        boolean vacant =
+                record.owner().equals(link.getNodeId()) || !services.leases().isHeld(shard);
+        boolean behind = preVote.lastIndex() < replica.getTail().getBase().index();
+        boolean granted = vacant && !behind && services.health().isDiskHealthy();
+        link.sendResponse(
+                new PeerResponse.Vote(shard, record.epoch(), granted, vacant && behind, replica.createSummary()));
+    }
+
+    void handleFence(InboundLink link, long epoch) {
+        if (replica.promiseEpoch(epoch, link.getNodeId())) {
+            link.sendAfterSync(new PeerResponse.FenceReply(
+                    shard, epoch, services.storage().isOverloaded(), replica.createSummary()));
+        } else {
+            link.sendResponse(new PeerResponse.Superseded(shard, epoch));
+        }
+    }
+
+    void handleAppend(InboundLink link, PeerRequest.Append append) {
+        if (!checkEpoch(link, append.epoch())) {
+            return;
+        }
+        if (replica.getState().needsCopy()
+                || services.storage().isOverloaded()
+                || replica.mergeEntries(append.batch()) != Replica.MergeResult.MERGED) {
+            link.sendResponse(new PeerResponse.ProbeRequired(shard, append.epoch()));
+            return;
+        }
+        long matchIndex = append.batch().getLastIndex();
+        replica.advanceCommitIndex(Math.min(append.commitIndex(), matchIndex));
+        if (!replica.getState().isVerified()
+                && append.verificationIndex() > 0
+                && matchIndex >= append.verificationIndex()) {
+            replica.setVerification(Verification.VERIFIED);
+        }
+        link.sendAfterSync(new PeerResponse.Ack(
+                shard, append.epoch(), matchIndex, replica.getState().isVerified()));
+    }
+
+    void handleCatchUp(InboundLink link, PeerRequest.CatchUp catchUp) {
+        if (!checkEpoch(link, catchUp.epoch())) {
+            return;
+        }
+        if (catchUp.diverged()) {
+            replica.requireCopy();
+        }
+        services.transfers()
+                .startCatchUp(
+                        replica,
+                        link.getNodeId(),
+                        () -> link.sendResponse(new PeerResponse.ProbeRequired(shard, catchUp.epoch())));
+    }
+
+    void handleConfirm(InboundLink link, PeerRequest.Confirm confirm) {
+        if (checkEpoch(link, confirm.epoch()) && replica.getState().isVerified()) {
+            link.sendResponse(new PeerResponse.ConfirmReply(shard, confirm.epoch(), confirm.round()));
+        }
+    }
+
+    /** Returns whether the sender holds the promise for {@code epoch}, and tells it otherwise. */
+    private boolean checkEpoch(InboundLink link, long epoch) {
+        ReplicaState state = replica.getState();
+        if (epoch == state.promisedEpoch() && link.getNodeId().equals(state.promisedOwner())) {
+            return true;
+        }
+        link.sendResponse(new PeerResponse.Superseded(shard, epoch));
+        return false;
+    }
+}

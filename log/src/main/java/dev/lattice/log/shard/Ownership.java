@@ -1,0 +1,211 @@
+package dev.lattice.log.shard;
+
+import dev.lattice.log.storage.EntryBatch;
+import dev.lattice.log.storage.LogTail;
+import dev.lattice.log.storage.Replica;
+import dev.lattice.log.transport.Peer;
+import dev.lattice.log.transport.PeerRequest;
+import dev.lattice.log.transport.PeerResponse;
+import dev.lattice.protocol.cluster.ShardRecord;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The second phase of an epoch: appends the epoch-start entry, serves once that is committed, and replicates until a
+ * higher epoch appears. Each epoch has its own instance, so a late disk completion cannot count for another epoch.
+ */
+final class Ownership {
+    private final ShardServices services;
+    private final Replica replica;
+    private final int shard;
+    private final ShardRecord record;
+    private final PeerRequest.Fence fence;
+    private final LocalVoter localVoter;
+    private final List<FollowerProgress> followers = new ArrayList<>();
+    private final List<Voter> voters;
+    private final List<Voter> nextVoters;
+    private final EpochConfirmations confirmations;
+    private final long epochStartIndex;
+    private long flushedIndex;
+    private boolean serving;
+    private boolean stopped;
+
+    Ownership(ShardServices services, Replica replica) {
+        this.services = services;
+        this.replica = replica;
+        this.shard = replica.getShard();
+        this.fence = new PeerRequest.Fence(services.directory().getVersionedRecord(shard));
+        this.record = fence.record().value();
+        this.localVoter = new LocalVoter(replica);
+        this.confirmations = new EpochConfirmations(services.context());
+        this.epochStartIndex = replica.appendEntry(record.epoch(), new byte[0]);
+        setLearners(List.of());
+        this.voters = record.replicas().stream().map(this::getVoter).toList();
+        this.nextVoters = record.nextReplicas().stream().map(this::getVoter).toList();
+        services.scheduler().markDirty(shard);
+    }
+
+    boolean isServing() {
+        return serving;
+    }
+
+    boolean hasQuorum() {
+        return serving && getQuorumValue(Voter::getAvailability) > 0;
+    }
+
+    long appendEntry(byte[] payload) {
+        services.scheduler().markDirty(shard);
+        return replica.appendEntry(record.epoch(), payload);
+    }
+
+    void confirmEpoch(Consumer<Boolean> callback) {
+        confirmations.addConfirmation(callback);
+        services.scheduler().markDirty(shard);
+        services.scheduler().activateShard(shard);
+    }
+
+    /** Replicates to the members and to {@code learnerIds}, which receive the log but are in no quorum. */
+    void setLearners(List<String> learnerIds) {
+        var nodeIds = new ArrayList<>(Quorum.listMembers(record));
+        nodeIds.addAll(learnerIds);
+        List<Peer> peers = services.listPeers(nodeIds);
+        followers.removeIf(follower -> !peers.contains(follower.getPeer()));
+        for (Peer peer : peers) {
+            if (findFollower(peer) == null) {
+                var follower = new FollowerProgress(services, replica, peer, fence);
+                followers.add(follower);
+                follower.review();
+            }
+        }
+    }
+
+    /** Returns whether {@code nodeId} is this node, or a verified follower that keeps up and whose disk is healthy. */
+    boolean isCaughtUp(String nodeId) {
+        if (services.context().isLocalNode(nodeId)) {
+            return true;
+        }
+        FollowerProgress follower = findFollower(services.network().getPeer(nodeId));
+        return follower != null && follower.isCaughtUp() && follower.getPeer().isEligibleOwner();
+    }
+
+    /** Sends what was appended since the last flush, and counts it for this replica once it is fsynced. */
+    void flush() {
+        long lastIndex = replica.getTail().getLastIndex();
+        if (flushedIndex < lastIndex) {
+            flushedIndex = lastIndex;
+            services.storage().getGroupCommit().runAfterSync(() -> handleLocalSync(lastIndex));
+        }
+        for (int index = 0; index < followers.size(); index++) {
+            followers.get(index).sendEntries();
+        }
+        if (!confirmations.isEmpty()) {
+            long round = confirmations.startRound();
+            followers.forEach(follower -> follower.sendConfirm(round));
+            if (getQuorumValue(Voter::getCountedRound) >= round) {
+                services.context().getLoop().execute(this::completeConfirmations);
+            }
+        }
+    }
+
+    /** Handles timeouts, and returns whether a later review is needed. */
+    boolean review() {
+        boolean pending = false;
+        for (FollowerProgress follower : followers) {
+            pending |= follower.review();
+        }
+        confirmations.failExpired();
+        if (!confirmations.isEmpty()) {
+            services.scheduler().markDirty(shard);
+            return true;
+        }
+        return pending;
+    }
+
+    void handleLinkReset(Peer peer) {
+        FollowerProgress follower = findFollower(peer);
+        if (follower != null) {
+            follower.handleLinkReset();
+        }
+    }
+
+    /** Handles a response that carries this epoch. */
+    void handleResponse(Peer peer, PeerResponse response) {
+        FollowerProgress follower = findFollower(peer);
+        if (follower == null) {
+            return;
+        }
+        if (response instanceof PeerResponse.Ack ack) {
+            follower.handleAck(ack);
+            advanceCommitIndex();
+        } else if (response instanceof PeerResponse.ConfirmReply reply) {
+            follower.handleConfirmReply(reply.round());
+            completeConfirmations();
+        } else if (response instanceof PeerResponse.FenceReply reply) {
+            follower.handleFenceReply(reply);
+        } else if (response instanceof PeerResponse.ProbeRequired) {
+            follower.handleProbeRequired();
+        }
+    }
+
+    void stop() {
+        stopped = true;
+        if (serving) {
+            serving = false;
+            services.listener().onServingStopped(shard);
+        }
+        confirmations.failAll();
+    }
+
+    private void handleLocalSync(long index) {
+        if (!stopped) {
+            localVoter.recordSync(index);
+            advanceCommitIndex();
+        }
+    }
+
+    private void advanceCommitIndex() {
+        long quorumIndex = getQuorumValue(Voter::getCountedIndex);
+        // An earlier epoch's entry can be on a quorum and still be replaced, until an entry of this epoch follows it.
+        if (quorumIndex < epochStartIndex || (serving && quorumIndex <= replica.getCommitIndex())) {
+            return;
+        }
+        replica.advanceCommitIndex(quorumIndex);
+        services.scheduler().activateShard(shard);
+        if (serving) {
+            services.listener().onCommitted(shard, quorumIndex);
+            return;
+        }
+        serving = true;
+        LogTail tail = replica.getTail();
+        EntryBatch unapplied = tail.readBatch(tail.getBase().index(), quorumIndex, Long.MAX_VALUE);
+        services.listener().onServingStarted(shard, record.epoch(), unapplied.getUserEntries());
+    }
+
+    private void completeConfirmations() {
+        confirmations.completeRounds(getQuorumValue(Voter::getCountedRound));
+    }
+
+    private long getQuorumValue(ToLongFunction<Voter> getValue) {
+        long value = Quorum.getMajorityValue(voters, getValue);
+        return nextVoters.isEmpty() ? value : Math.min(value, Quorum.getMajorityValue(nextVoters, getValue));
+    }
+
+    private Voter getVoter(String nodeId) {
+        return services.context().isLocalNode(nodeId)
+                ? localVoter
+                : Objects.requireNonNull(findFollower(services.network().getPeer(nodeId)));
+    }
+
+    private @Nullable FollowerProgress findFollower(Peer peer) {
+        for (int index = 0; index < followers.size(); index++) {
+            if (followers.get(index).getPeer() == peer) {
+                return followers.get(index);
+            }
+        }
+        return null;
+    }
+}

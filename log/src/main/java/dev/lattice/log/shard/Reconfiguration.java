@@ -1,0 +1,115 @@
+package dev.lattice.log.shard;
+
+import dev.lattice.log.NodeContext;
+import dev.lattice.protocol.cluster.ShardPlan;
+import dev.lattice.protocol.cluster.ShardRecord;
+import java.util.HashSet;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The record changes that an owner makes: handovers, and the steps of a membership change. The owner serves until its
+ * compare-and-set has applied, so a change that the coordinators cannot store causes no pause.
+ */
+final class Reconfiguration {
+    private static final Logger LOGGER = LoggerFactory.getLogger(Reconfiguration.class);
+
+    private final ShardServices services;
+    private final NodeContext context;
+    private final Ownership ownership;
+    private final ShardRecord record;
+    private final long startNanos;
+
+    Reconfiguration(ShardServices services, Ownership ownership, ShardRecord record) {
+        this.services = services;
+        this.context = services.context();
+        this.ownership = ownership;
+        this.record = record;
+        this.startNanos = services.getNanos();
+    }
+
+    /** Takes the next step if it is possible, and returns whether one remains. */
+    boolean review() {
+        if (services.directory().isChanging(record.shard())) {
+            return true;
+        }
+        if (!record.nextReplicas().isEmpty()) {
+            leaveJointQuorum();
+            return true;
+        }
+        if (services.health().mustHandOver()) {
+            handOverShard();
+            return true;
+        }
+        ShardPlan plan = services.directory().getPlan(record.shard());
+        if (plan == null || plan.targetReplicas().isEmpty()) {
+            return false;
+        }
+        ownership.setLearners(plan.targetReplicas());
+        boolean replicasDiffer = !new HashSet<>(plan.targetReplicas()).equals(new HashSet<>(record.replicas()));
+        boolean ownerDiffers =
+                !context.isLocalNode(plan.preferredOwner()) && record.replicas().contains(plan.preferredOwner());
+        if (ownership.hasQuorum() && !(replicasDiffer && enterJointQuorum(plan.targetReplicas())) && ownerDiffers) {
+            moveToPreferredOwner(plan.preferredOwner());
+        }
+        return replicasDiffer || ownerDiffers;
+    }
+
+    private void handOverShard() {
+        String successor = chooseSuccessor(record.replicas());
+        boolean urgent = !services.health().isStopping();
+        if (!successor.isEmpty() && (urgent || services.scheduler().tryAcquirePlannedChange())) {
+            changeRecord(successor, record.replicas(), List.of());
+        }
+    }
+
+    private void moveToPreferredOwner(String preferredOwner) {
+        if (services.network().getPeer(preferredOwner).isStable()
+                && ownership.isCaughtUp(preferredOwner)
+                && services.scheduler().tryAcquirePlannedChange()) {
+            changeRecord(preferredOwner, record.replicas(), List.of());
+        }
+    }
+
+    private boolean enterJointQuorum(List<String> targetReplicas) {
+        List<String> nextReplicas = targetReplicas.stream()
+                .filter(nodeId -> record.replicas().contains(nodeId) || ownership.isCaughtUp(nodeId))
+                .toList();
+        // A shard that is short of replicas takes the learners that are ready without waiting for the rest.
+        boolean ready = nextReplicas.size() == targetReplicas.size()
+                || nextReplicas.size() > record.replicas().size();
+        if (!ready
+                || !Quorum.isMajority(nextReplicas, ownership::isCaughtUp)
+                || !services.scheduler().tryAcquirePlannedChange()) {
+            return false;
+        }
+        changeRecord(context.getNodeId(), record.replicas(), nextReplicas);
+        return true;
+    }
+
+    /** Finalizes the move, which only the owner that committed its epoch-start entry under this record may do. */
+    private void leaveJointQuorum() {
+        List<String> nextReplicas = record.nextReplicas();
+        String owner = nextReplicas.contains(context.getNodeId()) ? context.getNodeId() : chooseSuccessor(nextReplicas);
+        if (ownership.hasQuorum() && !owner.isEmpty()) {
+            changeRecord(owner, nextReplicas, List.of());
+        } else if (!context.isWithinLeaseTimeout(startNanos)) {
+            changeRecord(context.getNodeId(), record.replicas(), List.of());
+        }
+    }
+
+    private String chooseSuccessor(List<String> nodeIds) {
+        List<String> candidates = nodeIds.stream()
+                .filter(nodeId -> !context.isLocalNode(nodeId) && ownership.isCaughtUp(nodeId))
+                .toList();
+        return ShardSpread.chooseNode(
+                record.shard(), services.directory().getPreferredOwner(record.shard()), candidates);
+    }
+
+    private void changeRecord(String owner, List<String> replicas, List<String> nextReplicas) {
+        var newRecord = new ShardRecord(record.shard(), record.epoch() + 1, owner, replicas, nextReplicas);
+        LOGGER.debug("Changing record={} to newRecord={}", record, newRecord);
+        services.directory().changeRecord(newRecord);
+    }
+}

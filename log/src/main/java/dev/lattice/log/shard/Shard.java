@@ -1,0 +1,215 @@
+package dev.lattice.log.shard;
+
+import dev.lattice.log.storage.Replica;
+import dev.lattice.log.transport.InboundLink;
+import dev.lattice.log.transport.Peer;
+import dev.lattice.log.transport.PeerRequest;
+import dev.lattice.log.transport.PeerResponse;
+import dev.lattice.protocol.cluster.ShardRecord;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * This node's role in one shard. The replica always answers as a {@link Follower}; in addition:
+ *
+ * <pre>
+ * no role   -> Takeover    a record names this node, after its Claim or another owner's handover
+ * Takeover  -> Ownership   the highest log is adopted
+ * either    -> no role     a higher epoch appears, the replica is damaged, or the takeover times out
+ * </pre>
+ */
+final class Shard {
+    private static final Logger LOGGER = LoggerFactory.getLogger(Shard.class);
+
+    private record OwnerRole(Ownership ownership, Reconfiguration reconfiguration) {}
+
+    private final ShardServices services;
+    private final Replica replica;
+    private final int shard;
+    private final Follower follower;
+    private final Claim claim;
+    private final ReplicaRemoval removal;
+    private @Nullable Takeover takeover;
+    private @Nullable OwnerRole owner;
+
+    Shard(ShardServices services, Replica replica) {
+        this.services = services;
+        this.replica = replica;
+        this.shard = replica.getShard();
+        this.follower = new Follower(services, replica);
+        this.claim = new Claim(services, replica);
+        this.removal = new ReplicaRemoval(services, replica);
+    }
+
+    /** Returns the ownership if this node serves the shard. */
+    @Nullable
+    Ownership findServingOwnership() {
+        return owner != null && owner.ownership().isServing() ? owner.ownership() : null;
+    }
+
+    boolean hasRole() {
+        return takeover != null || owner != null;
+    }
+
+    boolean isUnverifiedMember() {
+        return Quorum.isMember(getRecord(), services.context().getNodeId())
+                && (!replica.getState().isVerified() || replica.getState().needsCopy());
+    }
+
+    /** Returns whether a stopping node should stay for this shard, to hand it over or to supply its successor. */
+    boolean isHandoverPending() {
+        ShardRecord record = getRecord();
+        boolean successorStarting =
+                record.replicas().contains(services.context().getNodeId())
+                        && replica.getTail().getLastPosition().epoch() < record.epoch()
+                        && services.leases().isHeld(shard);
+        return (hasRole() || successorStarting)
+                && services.listPeers(record.replicas()).stream().anyMatch(Peer::isEligibleOwner);
+    }
+
+    /** Handles timeouts and pending steps, and returns whether the shard needs another review at the next tick. */
+    boolean review() {
+        ShardRecord record = getRecord();
+        if (hasRole()) {
+            return reviewRole(record);
+        }
+        if (!Quorum.isMember(record, services.context().getNodeId())) {
+            return removal.review();
+        }
+        if (services.leases().isHeld(shard)) {
+            claim.reset();
+            return !services.leases().isRenewed(shard);
+        }
+        claim.pursueLease();
+        return true;
+    }
+
+    void flush() {
+        if (owner != null) {
+            owner.ownership().flush();
+        }
+    }
+
+    /**
+     * Ends any role under the previous record, and takes over if the new one names this node. Only records newer than
+     * those read at startup come here, so a restarted process never resumes an epoch of an earlier start.
+     */
+    void handleRecordChange(boolean changedLocally) {
+        resignRole();
+        claim.reset();
+        ShardRecord record = getRecord();
+        if (!services.context().isLocalNode(record.owner())) {
+            if (changedLocally) {
+                services.context().incrementCounter("handovers", 1);
+                services.network()
+                        .getPeer(record.owner())
+                        .sendRequest(new PeerRequest.RecordNotice(
+                                services.directory().getVersionedRecord(shard)));
+            }
+        } else if (!replica.getState().needsCopy() && replica.promiseEpoch(record.epoch(), record.owner())) {
+            takeover = new Takeover(services, replica, this::beginOwnership);
+            services.leases().setRenewedEpoch(shard, record.epoch());
+            takeover.start();
+        }
+    }
+
+    void handleLinkReset(Peer peer) {
+        if (owner != null) {
+            owner.ownership().handleLinkReset(peer);
+        }
+    }
+
+    void handleRequest(InboundLink link, PeerRequest request) {
+        if (request instanceof PeerRequest.Append append) {
+            follower.handleAppend(link, append);
+        } else if (request instanceof PeerRequest.Confirm confirm) {
+            follower.handleConfirm(link, confirm);
+        } else if (request instanceof PeerRequest.Fence fence) {
+            // Learning the record ends this node's own role before the replica promises the higher epoch.
+            services.directory().learnRecord(fence.record());
+            removal.postponeRemoval();
+            follower.handleFence(link, fence.record().value().epoch());
+        } else if (request instanceof PeerRequest.PreVote preVote) {
+            services.directory().learnRecord(preVote.record());
+            follower.handlePreVote(link, preVote);
+        } else if (request instanceof PeerRequest.CatchUp catchUp) {
+            follower.handleCatchUp(link, catchUp);
+        } else if (request instanceof PeerRequest.RecordNotice notice) {
+            services.directory().learnRecord(notice.record());
+        }
+    }
+
+    void handleResponse(Peer peer, PeerResponse response) {
+        if (response instanceof PeerResponse.EpochResponse epochResponse) {
+            if (epochResponse.epoch() == getRecord().epoch()) {
+                handleCurrentResponse(peer, response);
+            }
+        } else if (response instanceof PeerResponse.NewerRecord newer) {
+            services.directory().learnRecord(newer.record());
+        }
+    }
+
+    void resignRole() {
+        services.leases().setRenewedEpoch(shard, 0);
+        services.scheduler().activateShard(shard);
+        if (takeover != null) {
+            takeover.cancel();
+            takeover = null;
+        }
+        if (owner != null) {
+            Ownership ownership = owner.ownership();
+            owner = null;
+            ownership.stop();
+        }
+    }
+
+    private void handleCurrentResponse(Peer peer, PeerResponse response) {
+        if (response instanceof PeerResponse.Superseded) {
+            resignRole();
+        } else if (owner != null) {
+            owner.ownership().handleResponse(peer, response);
+        } else if (takeover != null) {
+            if (response instanceof PeerResponse.FenceReply reply) {
+                takeover.handleFenceReply(peer.getNodeId(), reply.summary());
+            }
+        } else if (response instanceof PeerResponse.Vote vote) {
+            claim.handleVote(peer.getNodeId(), vote);
+        }
+    }
+
+    private boolean reviewRole(ShardRecord record) {
+        // Without a quorum the owner stops renewing, so that replicas which still hear it can replace it.
+        boolean quorumReachable = services.isQuorumReachable(record);
+        services.leases().setRenewedEpoch(shard, quorumReachable ? record.epoch() : 0);
+        if ((takeover != null && takeover.hasTimedOut())
+                || (!quorumReachable && services.directory().findRecovery(shard, record.epoch()) != null)) {
+            resignRole();
+        } else if (takeover != null) {
+            takeover.review();
+        } else if (owner != null) {
+            boolean reconfiguring = owner.reconfiguration().review();
+            return owner.ownership().review() || reconfiguring;
+        }
+        return true;
+    }
+
+    private void beginOwnership() {
+        ShardRecord record = getRecord();
+        takeover = null;
+        // The fetched entries may be of a higher epoch, which this replica has then promised.
+        if (replica.getState().promisedEpoch() != record.epoch()) {
+            resignRole();
+            return;
+        }
+        LOGGER.debug("Starting epoch={} of shard={}", record.epoch(), shard);
+        services.context().incrementCounter("takeovers", 1);
+        var ownership = new Ownership(services, replica);
+        owner = new OwnerRole(ownership, new Reconfiguration(services, ownership, record));
+        services.scheduler().activateShard(shard);
+    }
+
+    private ShardRecord getRecord() {
+        return services.directory().getRecord(shard);
+    }
+}

@@ -1,0 +1,193 @@
+package dev.lattice.log.shard;
+
+import dev.lattice.log.LogSettings;
+import dev.lattice.log.NodeContext;
+import dev.lattice.log.OwnershipListener;
+import dev.lattice.log.cluster.NodeHealth;
+import dev.lattice.log.cluster.Registration;
+import dev.lattice.log.cluster.ShardDirectory;
+import dev.lattice.log.storage.NodeStorage;
+import dev.lattice.log.storage.Replica;
+import dev.lattice.log.transfer.TransferServer;
+import dev.lattice.log.transfer.Transfers;
+import dev.lattice.log.transport.Hello;
+import dev.lattice.log.transport.PeerNetwork;
+import dev.lattice.log.transport.PeerRequest;
+import dev.lattice.protocol.cluster.NodeRecord;
+import io.micrometer.core.instrument.Gauge;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+
+/** All shards of a registered node, wired to its storage and links. */
+public final class ShardHost {
+    /** A shard may always have this many unapplied bytes, so that others without a quorum cannot block it. */
+    private static final long RESERVED_BACKLOG_BYTES = 64 << 10;
+
+    private final NodeContext context;
+    private final NodeStorage storage;
+    private final List<Shard> shards = new ArrayList<>();
+    private final ShardServices services;
+    private final ShardEvents events;
+    private final TransferServer transferServer;
+    private boolean closed;
+
+    public ShardHost(NodeContext context, Registration.Result registration, OwnershipListener listener) {
+        this.context = context;
+        this.storage = registration.storage();
+        int shardCount = registration.config().shardCount();
+        NodeRecord node = registration.nodeRecord().value();
+        var hello = new Hello(registration.config().clusterId(), node.nodeId(), node.address(), node.incarnation(), "");
+        events = new ShardEvents(shards, this::getServices);
+        var network = new PeerNetwork(context, hello, shardCount, events);
+        var directory = new ShardDirectory(context, registration.shardRecords());
+        services = new ShardServices(
+                context,
+                storage,
+                directory,
+                network,
+                new Transfers(context, storage, network),
+                new LeaseTable(context, directory, network, shardCount),
+                new NodeHealth(context, storage),
+                new ShardScheduler(context.getLoop(), storage.getGroupCommit(), shardCount, this::reviewShard),
+                listener);
+        transferServer = new TransferServer(context, storage, hello);
+        for (Replica replica : storage.getReplicas()) {
+            shards.add(new Shard(services, replica));
+        }
+    }
+
+    public void start() {
+        storage.setListener(events);
+        storage.getGroupCommit().setFlushListener(() -> {
+            services.scheduler().flushDirtyShards(shard -> shards.get(shard).flush());
+            services.network().sendQueuedRequests();
+        });
+        services.network().start(storage.getGroupCommit());
+        services.directory().start(events);
+        transferServer.start();
+        services.scheduler().activateAllShards();
+        registerGauge("shards.serving", () -> countShards(shard -> shard.findServingOwnership() != null));
+        registerGauge("shards.unverified", () -> countShards(Shard::isUnverifiedMember));
+        registerGauge("unapplied.bytes", storage::getUnappliedBytes);
+        registerGauge("disk.healthy", () -> services.health().isDiskHealthy() ? 1 : 0);
+    }
+
+    public NodeHealth getNodeHealth() {
+        return services.health();
+    }
+
+    public void handleTick() {
+        if (services.health()
+                .updateHealth(!services.leases().getLeaseSet().leases().isEmpty())) {
+            services.scheduler().activateAllShards();
+        }
+        services.network().handleTick(services.leases().getLeaseSet());
+        services.scheduler().handleTick();
+        services.transfers().handleTick();
+        transferServer.handleTick();
+        storage.handleTick(transferServer::isBeingCopied);
+    }
+
+    public long appendEntry(int shard, byte[] payload) {
+        Ownership ownership = shards.get(shard).findServingOwnership();
+        if (ownership == null) {
+            throw new IllegalStateException("Cannot append to shard=" + shard + ", which this node does not serve");
+        }
+        return ownership.appendEntry(payload);
+    }
+
+    public boolean canAppend(int shard) {
+        long shardBytes = storage.getReplica(shard).getTail().getSizeBytes();
+        LogSettings settings = context.settings();
+        return shards.get(shard).findServingOwnership() != null
+                && shardBytes < settings.maxShardBacklogBytes()
+                && (shardBytes < RESERVED_BACKLOG_BYTES
+                        || storage.getUnappliedBytes() < settings.maxNodeBacklogBytes());
+    }
+
+    public boolean hasQuorum(int shard) {
+        Ownership ownership = shards.get(shard).findServingOwnership();
+        return ownership != null && ownership.hasQuorum();
+    }
+
+    public void confirmEpoch(int shard, Consumer<Boolean> callback) {
+        Ownership ownership = shards.get(shard).findServingOwnership();
+        if (ownership == null) {
+            context.getLoop().execute(() -> callback.accept(false));
+        } else {
+            ownership.confirmEpoch(callback);
+        }
+    }
+
+    /** Takes the replica out of service, unless no peer could repair it; its intact documents then stay available. */
+    public void reportCorruption(int shard) {
+        Replica replica = storage.getReplica(shard);
+        long resetCount = replica.getResetCount();
+        context.getLoop().execute(() -> {
+            if (!closed
+                    && replica.getResetCount() == resetCount
+                    && services.directory().getRecord(shard).replicas().size() > 1) {
+                replica.requireCopy();
+            }
+        });
+    }
+
+    public void reportUnreachableNode(String gatewayId, String nodeId) {
+        // A report about this node, or about one that never linked to it, has no use.
+        if (services.network().findInboundLink(nodeId) != null) {
+            services.network().getPeer(nodeId).sendRequest(new PeerRequest.UnreachableReport(gatewayId));
+        }
+    }
+
+    public List<Integer> listUnverifiedShards() {
+        return IntStream.range(0, shards.size())
+                .filter(shard -> shards.get(shard).isUnverifiedMember())
+                .boxed()
+                .toList();
+    }
+
+    /** Starts handing over every shard. */
+    public void beginShutdown() {
+        services.health().beginShutdown();
+        services.scheduler().activateAllShards();
+        services.scheduler().scheduleReview();
+    }
+
+    public boolean isHandoverPending() {
+        return shards.stream().anyMatch(Shard::isHandoverPending);
+    }
+
+    /** Ends every role and link. Afterwards the node acknowledges nothing. */
+    public void close() {
+        closed = true;
+        services.directory().stop();
+        services.network().close();
+        transferServer.close();
+        for (int shard = 0; shard < shards.size(); shard++) {
+            shards.get(shard).resignRole();
+            services.transfers().cancelTransfer(shard);
+        }
+    }
+
+    private ShardServices getServices() {
+        return services;
+    }
+
+    private boolean reviewShard(int shard) {
+        return !closed && shards.get(shard).review();
+    }
+
+    private long countShards(Predicate<Shard> isIncluded) {
+        return shards.stream().filter(isIncluded).count();
+    }
+
+    /** Registers a gauge. It is read from another thread without synchronization, so it may be slightly stale. */
+    private void registerGauge(String name, Supplier<Number> getValue) {
+        Gauge.builder("lattice.log." + name, getValue)
+                .register(context.environment().metrics());
+    }
+}

@@ -1,0 +1,115 @@
+package dev.lattice.log.shard;
+
+import dev.lattice.log.LogSettings;
+import dev.lattice.log.storage.Replica;
+import dev.lattice.log.storage.ReplicaSummary;
+import dev.lattice.log.transport.Peer;
+import dev.lattice.log.transport.PeerRequest;
+import dev.lattice.protocol.cluster.ShardRecord;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The first phase of an epoch: fences the members, and makes the local log the highest one among sufficient answers.
+ * If the fetched log does not end at the reported position, it starts again with new answers.
+ */
+final class Takeover {
+    private final ShardServices services;
+    private final Replica replica;
+    private final ShardRecord record;
+    private final PeerRequest.Fence fence;
+    private final Runnable onLogAdopted;
+    private final ReplicaAnswers answers = new ReplicaAnswers();
+    private final long startNanos;
+    private long nextFenceNanos;
+    private boolean promiseSynced;
+    private @Nullable Peer fetchSource;
+    private boolean cancelled;
+
+    Takeover(ShardServices services, Replica replica, Runnable onLogAdopted) {
+        this.services = services;
+        this.replica = replica;
+        this.fence = new PeerRequest.Fence(services.directory().getVersionedRecord(replica.getShard()));
+        this.record = fence.record().value();
+        this.onLogAdopted = onLogAdopted;
+        this.startNanos = services.getNanos();
+    }
+
+    void start() {
+        services.transfers().cancelTransfer(record.shard());
+        sendFences();
+        services.storage().getGroupCommit().runAfterSync(() -> {
+            promiseSynced = true;
+            adoptLogIfSufficient();
+        });
+    }
+
+    void cancel() {
+        cancelled = true;
+        services.transfers().cancelTransfer(record.shard());
+    }
+
+    /** Returns whether the takeover should be given up, so that another node can try. */
+    boolean hasTimedOut() {
+        LogSettings settings = services.context().settings();
+        long timeoutNanos = fetchSource == null ? 2 * settings.leaseTimeoutNanos() : 2 * settings.getLinkTimeoutNanos();
+        return services.getNanos() - startNanos > timeoutNanos;
+    }
+
+    void review() {
+        if (fetchSource != null && !fetchSource.isReachable()) {
+            services.transfers().cancelTransfer(record.shard());
+            restart();
+        }
+        if (fetchSource == null && services.getNanos() >= nextFenceNanos) {
+            sendFences();
+        }
+    }
+
+    void handleFenceReply(String nodeId, ReplicaSummary summary) {
+        answers.addAnswer(nodeId, summary);
+        adoptLogIfSufficient();
+    }
+
+    private void sendFences() {
+        nextFenceNanos = services.getNanos() + services.context().settings().getRetryDelayNanos();
+        for (Peer peer : services.listPeers(Quorum.listMembers(record))) {
+            if (!answers.hasAnswer(peer.getNodeId())) {
+                peer.sendRequest(fence);
+            }
+        }
+    }
+
+    private void adoptLogIfSufficient() {
+        if (cancelled || !promiseSynced || fetchSource != null) {
+            return;
+        }
+        answers.addAnswer(services.context().getNodeId(), replica.createSummary());
+        boolean forced = services.directory().findRecovery(record.shard(), record.epoch() - 1) != null
+                && answers.hasAnswers(Quorum.listMembers(record));
+        if (!forced && !answers.isSufficient(record)) {
+            return;
+        }
+        ReplicaAnswers.HighestLog highest = answers.findHighestLog();
+        if (isAdopted(highest)) {
+            onLogAdopted.run();
+            return;
+        }
+        fetchSource = services.network().getPeer(highest.nodeId());
+        services.transfers().startLogFetch(replica, highest.nodeId(), highest.last(), () -> {
+            if (isAdopted(highest)) {
+                onLogAdopted.run();
+            } else {
+                restart();
+            }
+        });
+    }
+
+    private boolean isAdopted(ReplicaAnswers.HighestLog highest) {
+        return replica.getTail().getLastPosition().equals(highest.last());
+    }
+
+    private void restart() {
+        fetchSource = null;
+        answers.clear();
+    }
+}

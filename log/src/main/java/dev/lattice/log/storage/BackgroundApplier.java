@@ -1,0 +1,140 @@
+package dev.lattice.log.storage;
+
+import dev.lattice.log.EntryApplier;
+import dev.lattice.log.LogEntry;
+import dev.lattice.log.NodeContext;
+import dev.lattice.runtime.storage.KeyValueStore;
+import dev.lattice.runtime.storage.WriteBatch;
+import java.util.BitSet;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** Moves committed entries from memory into the store, a shard at a time, after a random delay or at a size limit. */
+final class BackgroundApplier {
+    private final NodeContext context;
+    private final EntryApplier entryApplier;
+    private final GroupCommit groupCommit;
+    private final StoreWriter storeWriter;
+    private final BatchRetention retention;
+    private final Consumer<Replica> onApplied;
+    private final BitSet waitingShards = new BitSet();
+    private final BitSet applyingShards = new BitSet();
+    private final long[] dueNanos;
+
+    BackgroundApplier(
+            NodeContext context,
+            int shardCount,
+            EntryApplier entryApplier,
+            GroupCommit groupCommit,
+            StoreWriter storeWriter,
+            BatchRetention retention,
+            Consumer<Replica> onApplied) {
+        this.context = context;
+        this.entryApplier = entryApplier;
+        this.groupCommit = groupCommit;
+        this.storeWriter = storeWriter;
+        this.retention = retention;
+        this.onApplied = onApplied;
+        this.dueNanos = new long[shardCount];
+    }
+
+    void scheduleApply(Replica replica) {
+        int shard = replica.getShard();
+        if (applyingShards.get(shard)) {
+            return;
+        }
+        if (replica.getTail().getSizeBytes() >= context.settings().batchBytes()) {
+            startApply(replica);
+        } else if (!waitingShards.get(shard)) {
+            long intervalNanos = context.settings().applyIntervalNanos();
+            long delayNanos = intervalNanos / 2 + context.getLoop().getRandom().nextLong(intervalNanos);
+            waitingShards.set(shard);
+            dueNanos[shard] = context.clock().getNanos() + delayNanos;
+        }
+    }
+
+    /** Starts the applies that are due, or all that wait if {@code urgent}. */
+    void startDueApplies(List<Replica> replicas, boolean urgent) {
+        long nowNanos = context.clock().getNanos();
+        for (int shard = waitingShards.nextSetBit(0); shard >= 0; shard = waitingShards.nextSetBit(shard + 1)) {
+            if (urgent || dueNanos[shard] <= nowNanos) {
+                startApply(replicas.get(shard));
+            }
+        }
+    }
+
+    private void startApply(Replica replica) {
+        int shard = replica.getShard();
+        waitingShards.clear(shard);
+        if (!hasEntriesToApply(replica)) {
+            return;
+        }
+        applyingShards.set(shard);
+        LogTail tail = replica.getTail();
+        EntryBatch entries = tail.readBatch(
+                tail.getBase().index(),
+                replica.getCommitIndex(),
+                context.settings().batchBytes());
+        long resetCount = replica.getResetCount();
+        // The store must not get ahead of the journal, or recovery would find a tail that does not connect to it.
+        groupCommit.runAfterSync(() -> submitEntries(replica, resetCount, entries));
+    }
+
+    private void submitEntries(Replica replica, long resetCount, EntryBatch entries) {
+        if (replica.getResetCount() != resetCount || replica.getState().needsCopy()) {
+            finishApply(replica);
+            return;
+        }
+        int shard = replica.getShard();
+        storeWriter.submitTask(
+                store -> writeEntries(store, shard, entries),
+                retainedBytes -> {
+                    retention.addBatch(shard, entries.getLastIndex(), retainedBytes);
+                    if (replica.getResetCount() == resetCount) {
+                        replica.discardAppliedEntries(entries.getLastIndex());
+                        onApplied.accept(replica);
+                    }
+                    finishApply(replica);
+                },
+                failure -> {
+                    if (failure.isCorruption() && replica.getResetCount() == resetCount) {
+                        replica.requireCopy();
+                    }
+                    context.scheduleRetry(() -> submitEntries(replica, resetCount, entries));
+                });
+    }
+
+    private void finishApply(Replica replica) {
+        applyingShards.clear(replica.getShard());
+        if (hasEntriesToApply(replica)) {
+            scheduleApply(replica);
+        }
+    }
+
+    /** Runs on the apply thread, and returns the bytes retained for catch-up. */
+    private int writeEntries(KeyValueStore store, int shard, EntryBatch entries) {
+        var batch = new WriteBatch();
+        int retainedBytes = StoreFormat.putRetainedEntries(batch, shard, entries);
+        LogPosition storedPosition = StoreFormat.readAppliedPosition(store, shard);
+        // A write that reported a failure may have been applied, and must then not be applied again.
+        if (!storedPosition.equals(entries.getLastPosition())) {
+            if (!storedPosition.equals(entries.previous())) {
+                throw new IllegalStateException(
+                        "Cannot apply entries after position=%s to shard=%d at storedPosition=%s"
+                                .formatted(entries.previous(), shard, storedPosition));
+            }
+            List<LogEntry> userEntries = entries.getUserEntries();
+            if (!userEntries.isEmpty()) {
+                entryApplier.applyEntries(shard, userEntries, store, batch);
+            }
+            StoreFormat.putAppliedPosition(batch, shard, entries.getLastPosition());
+            store.write(batch, false);
+        }
+        return retainedBytes;
+    }
+
+    private static boolean hasEntriesToApply(Replica replica) {
+        return !replica.getState().needsCopy()
+                && replica.getCommitIndex() > replica.getTail().getBase().index();
+    }
+}

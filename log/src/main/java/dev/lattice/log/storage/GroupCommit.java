@@ -1,0 +1,189 @@
+package dev.lattice.log.storage;
+
+import dev.lattice.log.NodeContext;
+import dev.lattice.protocol.codec.ByteWriter;
+import dev.lattice.runtime.EventLoop;
+import dev.lattice.runtime.storage.Journal;
+import dev.lattice.runtime.storage.StorageException;
+import io.micrometer.core.instrument.Timer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Collects the writes of all shards into one journal record per flush. A quiet node flushes at once; a busy one at most
+ * once per flush interval, with one record in flight.
+ */
+public final class GroupCommit {
+    private static final Logger LOGGER = LoggerFactory.getLogger(GroupCommit.class);
+    private static final int INITIAL_BUFFER_BYTES = 16 << 10;
+    private static final int MAX_REUSED_BUFFER_BYTES = 1 << 20;
+
+    private final NodeContext context;
+    private final EventLoop loop;
+    private final Timer syncTimer;
+    private final Runnable flushTask = this::flushGroup;
+    private Runnable flushListener = () -> {};
+    private ByteWriter openRecord = new ByteWriter(INITIAL_BUFFER_BYTES);
+    private List<Runnable> openCallbacks = new ArrayList<>();
+    private long groupNumber;
+    private long lastRecordNumber;
+    private long writeCounter;
+    private long incarnation;
+    private long writtenBytes;
+    private long nextFlushNanos;
+    private long writeStartNanos;
+    private boolean flushRequested;
+    private boolean writing;
+    private boolean failing;
+    private boolean closed;
+
+    GroupCommit(NodeContext context, long writeCounter) {
+        this.context = context;
+        this.loop = context.getLoop();
+        this.syncTimer = context.environment().metrics().timer("lattice.log.journal.sync");
+        this.lastRecordNumber = writeCounter;
+        this.writeCounter = writeCounter;
+    }
+
+    /** Sets the task that runs at the start of each flush. What it writes joins that flush. */
+    public void setFlushListener(Runnable listener) {
+        flushListener = listener;
+    }
+
+    /** Runs {@code callback} once every earlier write is fsynced, and never before this method returns. */
+    public void runAfterSync(Runnable callback) {
+        openCallbacks.add(callback);
+        requestFlush();
+    }
+
+    public void requestFlush() {
+        if (flushRequested) {
+            return;
+        }
+        flushRequested = true;
+        long delayNanos = nextFlushNanos - loop.getNanoTime();
+        if (delayNanos > 0) {
+            loop.schedule(delayNanos, flushTask);
+        } else {
+            loop.execute(flushTask);
+        }
+    }
+
+    /** Returns a number that changes whenever later callbacks start to wait for another sync. */
+    public long getGroupNumber() {
+        return groupNumber;
+    }
+
+    /** Returns the number of the last fsynced record. */
+    public long getWriteCounter() {
+        return writeCounter;
+    }
+
+    /** Returns whether the record in flight has failed, or has taken longer than {@code timeoutNanos}. */
+    public boolean isStalled(long timeoutNanos) {
+        return failing || (writing && context.clock().getNanosSince(writeStartNanos) > timeoutNanos);
+    }
+
+    /** Returns the writer for the next operation, and requests its flush. */
+    ByteWriter beginOperation() {
+        requestFlush();
+        return openRecord.size() == 0 ? openRecord.writeByte(JournalFormat.VERSION) : openRecord;
+    }
+
+    /** Writes the crash marker, now and after each sync. The disk must already hold {@code confirmedIncarnation}. */
+    public void enableCrashMarker(long confirmedIncarnation) {
+        incarnation = confirmedIncarnation;
+        context.environment().crashMarker().writePosition(incarnation, writeCounter);
+    }
+
+    /** Returns a lower bound on the number of the record that will hold the next operation. */
+    long getNextRecordNumber() {
+        return lastRecordNumber + 1;
+    }
+
+    int getPendingBytes() {
+        return openRecord.size();
+    }
+
+    long getWrittenBytes() {
+        return writtenBytes;
+    }
+
+    void close() {
+        closed = true;
+    }
+
+    private void flushGroup() {
+        if (closed) {
+            return;
+        }
+        nextFlushNanos = loop.getNanoTime() + context.settings().flushIntervalNanos();
+        flushListener.run();
+        flushRequested = false;
+        if (writing) {
+            return;
+        }
+        List<Runnable> callbacks = openCallbacks;
+        openCallbacks = new ArrayList<>();
+        groupNumber++;
+        if (openRecord.size() == 0) {
+            callbacks.forEach(Runnable::run);
+            return;
+        }
+        byte[] record = openRecord.toByteArray();
+        openRecord.clear();
+        if (record.length > MAX_REUSED_BUFFER_BYTES) {
+            openRecord = new ByteWriter(INITIAL_BUFFER_BYTES);
+        }
+        writing = true;
+        writeStartNanos = context.clock().getNanos();
+        writtenBytes += record.length;
+        writeRecord(record, callbacks);
+    }
+
+    private void writeRecord(byte[] record, List<Runnable> callbacks) {
+        if (closed) {
+            return;
+        }
+        // A failed record may exist, so a retry takes a new number.
+        long recordNumber = ++lastRecordNumber;
+        Journal journal = context.environment().journal();
+        context.environment()
+                .journalExecutor()
+                .submit(
+                        () -> {
+                            journal.appendRecord(recordNumber, record);
+                            return recordNumber;
+                        },
+                        syncedNumber -> completeWrite(syncedNumber, callbacks),
+                        failure -> {
+                            StorageException cause = StorageFailures.requireStorageFailure(failure);
+                            if (!failing) {
+                                LOGGER.error("Cannot write journal recordNumber={}; retrying", recordNumber, cause);
+                            }
+                            failing = true;
+                            context.scheduleRetry(() -> writeRecord(record, callbacks));
+                        });
+    }
+
+    private void completeWrite(long recordNumber, List<Runnable> callbacks) {
+        if (closed) {
+            return;
+        }
+        writing = false;
+        failing = false;
+        writeCounter = recordNumber;
+        syncTimer.record(context.clock().getNanosSince(writeStartNanos), TimeUnit.NANOSECONDS);
+        // The marker must cover a record before anything in that record is acknowledged.
+        if (incarnation > 0) {
+            context.environment().crashMarker().writePosition(incarnation, recordNumber);
+        }
+        callbacks.forEach(Runnable::run);
+        if (openRecord.size() > 0 || !openCallbacks.isEmpty()) {
+            requestFlush();
+        }
+    }
+}

@@ -1,0 +1,59 @@
+package dev.lattice.log.storage;
+
+import dev.lattice.protocol.codec.ByteReader;
+import dev.lattice.protocol.codec.ByteWriter;
+import dev.lattice.protocol.codec.MalformedDataException;
+
+/**
+ * The content of a journal record: a version byte, then operations. Each operation overwrites state, so replaying a
+ * record twice, or starting from any record before the second-last checkpoint, gives the same result.
+ */
+final class JournalFormat {
+    static final int VERSION = 1;
+
+    private static final int IDENTITY = 1;
+    private static final int STATE = 2;
+    private static final int ENTRIES = 3;
+
+    /** Receives the operations of a record. */
+    interface Visitor {
+        void visitIdentity(DiskIdentity identity);
+
+        void visitState(int shard, ReplicaState state);
+
+        /** The shard's log now ends with {@code batch}. */
+        void visitEntries(int shard, EntryBatch batch);
+    }
+
+    private JournalFormat() {}
+
+    static void writeIdentity(ByteWriter writer, DiskIdentity identity) {
+        identity.writeTo(writer.writeByte(IDENTITY));
+    }
+
+    static void writeState(ByteWriter writer, int shard, ReplicaState state) {
+        state.writeTo(writer.writeByte(STATE).writeVarint(shard));
+    }
+
+    static void writeEntries(ByteWriter writer, int shard, EntryBatch batch) {
+        batch.writeTo(writer.writeByte(ENTRIES).writeVarint(shard));
+    }
+
+    static void readRecord(byte[] record, Visitor visitor) {
+        var reader = new ByteReader(record);
+        int version = reader.readByte();
+        if (version != VERSION) {
+            throw new IllegalStateException(
+                    "Cannot read journal format version=%d: this release reads version=%d".formatted(version, VERSION));
+        }
+        while (reader.hasRemaining()) {
+            int operation = reader.readByte();
+            switch (operation) {
+                case IDENTITY -> visitor.visitIdentity(DiskIdentity.readFrom(reader));
+                case STATE -> visitor.visitState(reader.readVarint32(), ReplicaState.readFrom(reader));
+                case ENTRIES -> visitor.visitEntries(reader.readVarint32(), EntryBatch.readFrom(reader));
+                default -> throw new MalformedDataException("Unknown journal operation=" + operation);
+            }
+        }
+    }
+}

@@ -1,0 +1,206 @@
+package dev.lattice.log.storage;
+
+import dev.lattice.log.LogEntry;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * This node's copy of one shard log. Changes take effect in memory at once and join the open group commit, so a
+ * message that reveals one must wait for {@link GroupCommit#runAfterSync}.
+ */
+public final class Replica {
+    /** The result of {@link #mergeEntries}. */
+    public enum MergeResult {
+        MERGED,
+        /** The tail does not contain the position before the entries. */
+        UNMATCHED,
+        /** The entries contradict committed ones, which only a forced recovery can cause. */
+        DIVERGED
+    }
+
+    /** Observes the replicas of a node. */
+    interface Observer {
+        void onSizeChanged(long deltaBytes);
+
+        void onCommitAdvanced(Replica replica);
+
+        void onCopyRequired(Replica replica);
+    }
+
+    private final int shard;
+    private final LogTail tail;
+    private final GroupCommit groupCommit;
+    private final Observer observer;
+    private ReplicaState state;
+    private @Nullable CopyCursor copyCursor;
+    private long commitIndex;
+    private long resetCount;
+    private long reportedBytes;
+    private long lastIndexAtCheckpoint = Long.MAX_VALUE;
+
+    Replica(int shard, DiskContents.StoredReplica stored, GroupCommit groupCommit, Observer observer) {
+        this.shard = shard;
+        this.tail = stored.tail();
+        this.state = stored.state();
+        this.copyCursor = stored.copyCursor();
+        this.commitIndex = tail.getBase().index();
+        this.groupCommit = groupCommit;
+        this.observer = observer;
+        reportSize();
+    }
+
+    public int getShard() {
+        return shard;
+    }
+
+    public LogTail getTail() {
+        return tail;
+    }
+
+    public ReplicaState getState() {
+        return state;
+    }
+
+    public long getCommitIndex() {
+        return commitIndex;
+    }
+
+    /** Returns how often the log was replaced. Background work that started under another count is obsolete. */
+    public long getResetCount() {
+        return resetCount;
+    }
+
+    public @Nullable CopyCursor getCopyCursor() {
+        return copyCursor;
+    }
+
+    public void setCopyCursor(CopyCursor cursor) {
+        copyCursor = cursor;
+    }
+
+    public ReplicaSummary createSummary() {
+        return new ReplicaSummary(state, tail.getPosition(commitIndex), tail.getLastPosition());
+    }
+
+    /** Promises {@code epoch} to {@code owner}. Returns false if a higher epoch, or another owner, has the promise. */
+    public boolean promiseEpoch(long epoch, String owner) {
+        if (epoch > state.promisedEpoch()
+                || (epoch == state.promisedEpoch() && state.promisedOwner().isEmpty())) {
+            setState(state.withPromise(epoch, owner));
+        }
+        return epoch == state.promisedEpoch() && owner.equals(state.promisedOwner());
+    }
+
+    public void setVerification(Verification verification) {
+        setState(state.withVerification(verification));
+    }
+
+    /** Appends an entry of this node's own epoch and returns its index. */
+    public long appendEntry(long epoch, byte[] payload) {
+        var entry = new LogEntry(epoch, tail.getLastIndex() + 1, payload);
+        overwriteEntries(new EntryBatch(tail.getLastPosition(), List.of(entry)));
+        return entry.index();
+    }
+
+    /** Adds the entries that are missing, and truncates the tail only where it contradicts {@code batch}. */
+    public MergeResult mergeEntries(EntryBatch batch) {
+        long matchIndex = batch.previous().index();
+        if (!tail.containsPosition(batch.previous())) {
+            boolean committed = matchIndex >= tail.getBase().index() && matchIndex <= commitIndex;
+            return committed ? MergeResult.DIVERGED : MergeResult.UNMATCHED;
+        }
+        for (LogEntry entry : batch.entries()) {
+            if (entry.index() > tail.getLastIndex() || tail.getEpoch(entry.index()) != entry.epoch()) {
+                break;
+            }
+            matchIndex++;
+        }
+        if (matchIndex < batch.getLastIndex()) {
+            if (matchIndex < commitIndex) {
+                return MergeResult.DIVERGED;
+            }
+            overwriteEntries(batch.sliceAfter(matchIndex));
+        }
+        return MergeResult.MERGED;
+    }
+
+    public void advanceCommitIndex(long index) {
+        if (index > tail.getLastIndex()) {
+            throw new IllegalStateException("Cannot commit index=%d of shard=%d beyond lastIndex=%d"
+                    .formatted(index, shard, tail.getLastIndex()));
+        }
+        if (index > commitIndex) {
+            commitIndex = index;
+            observer.onCommitAdvanced(this);
+        }
+    }
+
+    /** Takes the replica out of service. Its data stays until a peer has begun to send a replacement. */
+    public void requireCopy() {
+        if (!state.needsCopy()) {
+            setState(state.withNeedsCopy(true));
+            observer.onCopyRequired(this);
+        }
+    }
+
+    /** Drops the log. The caller deletes the stored state, but only after this change is fsynced. */
+    public void discardLog() {
+        requireCopy();
+        setState(state.withDiscardedPosition(tail.getLastPosition()));
+        resetLog(LogPosition.START);
+    }
+
+    /** Returns the replica to service, once the store durably holds the shard's state at {@code appliedPosition}. */
+    public void restoreLog(LogPosition appliedPosition) {
+        resetLog(appliedPosition);
+        setState(state.withNeedsCopy(false));
+    }
+
+    void discardAppliedEntries(long appliedIndex) {
+        tail.discardThrough(appliedIndex);
+        reportSize();
+    }
+
+    /** Writes whatever the records before the previous checkpoint hold and the store does not. */
+    void writeCheckpoint() {
+        long lastIndex = tail.getLastIndex();
+        long appliedIndex = tail.getBase().index();
+        JournalFormat.writeState(groupCommit.beginOperation(), shard, state);
+        // Without entries, the operation still records the last position, which exposes a store that lost writes.
+        long afterIndex = appliedIndex < lastIndexAtCheckpoint ? appliedIndex : lastIndex;
+        JournalFormat.writeEntries(
+                groupCommit.beginOperation(), shard, tail.readBatch(afterIndex, lastIndex, Long.MAX_VALUE));
+        lastIndexAtCheckpoint = lastIndex;
+    }
+
+    private void resetLog(LogPosition base) {
+        resetCount++;
+        copyCursor = null;
+        commitIndex = base.index();
+        tail.resetTo(base);
+        overwriteEntries(new EntryBatch(base, List.of()));
+    }
+
+    private void overwriteEntries(EntryBatch batch) {
+        tail.overwriteEntries(batch);
+        JournalFormat.writeEntries(groupCommit.beginOperation(), shard, batch);
+        // Catch-up can deliver entries of an epoch whose fence has not arrived. They fence earlier owners as well.
+        long lastEpoch = tail.getEpoch(tail.getLastIndex());
+        if (lastEpoch > state.promisedEpoch()) {
+            setState(state.withPromise(lastEpoch, ""));
+        }
+        reportSize();
+    }
+
+    private void setState(ReplicaState newState) {
+        if (!newState.equals(state)) {
+            state = newState;
+            JournalFormat.writeState(groupCommit.beginOperation(), shard, state);
+        }
+    }
+
+    private void reportSize() {
+        observer.onSizeChanged(tail.getSizeBytes() - reportedBytes);
+        reportedBytes = tail.getSizeBytes();
+    }
+}

@@ -1,0 +1,20 @@
+package dev.lattice.log.storage;
+
+import dev.lattice.protocol.codec.ByteReader;
+import dev.lattice.protocol.codec.ByteWriter;
+import dev.lattice.protocol.codec.Encodable;
+
+/** What a replica reports in a pre-vote or in answer to a fence. */
+public record ReplicaSummary(ReplicaState state, LogPosition committed, LogPosition last) implements Encodable {
+    public static ReplicaSummary readFrom(ByteReader reader) {
+        return new ReplicaSummary(
+                ReplicaState.readFrom(reader), LogPosition.readFrom(reader), LogPosition.readFrom(reader));
+    }
+
+    @Override
+    public void writeTo(ByteWriter writer) {
+        state.writeTo(writer);
+        committed.writeTo(writer);
+        last.writeTo(writer);
+    }
+}

@@ -1,0 +1,122 @@
+package dev.lattice.log.storage;
+
+import dev.lattice.log.EntryApplier;
+import dev.lattice.log.LogEntry;
+import dev.lattice.protocol.codec.ByteReader;
+import dev.lattice.protocol.codec.ByteWriter;
+import dev.lattice.protocol.codec.Encodable;
+import dev.lattice.protocol.codec.MalformedDataException;
+import dev.lattice.runtime.storage.KeyValueReader;
+import dev.lattice.runtime.storage.StorageException;
+import dev.lattice.runtime.storage.WriteBatch;
+import java.util.ArrayList;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** The log's own keys and values in the key-value store. Each value starts with a version byte. */
+public final class StoreFormat {
+    private static final int VERSION = 1;
+    private static final int POSITION_TAG = 'p';
+    private static final int BATCH_TAG = 'e';
+    private static final int CURSOR_TAG = 'c';
+
+    private StoreFormat() {}
+
+    /** Returns the first key after the applier's keys of {@code shard}. */
+    public static byte[] createStateEndKey(int shard) {
+        return EntryApplier.createKeyPrefix(shard + 1);
+    }
+
+    public static LogPosition readAppliedPosition(KeyValueReader store, int shard) {
+        byte[] value = store.get(createKey(POSITION_TAG, shard));
+        return value == null ? LogPosition.START : decodeValue(value, LogPosition::readFrom);
+    }
+
+    public static void putAppliedPosition(WriteBatch batch, int shard, LogPosition position) {
+        batch.put(createKey(POSITION_TAG, shard), encodeValue(position));
+    }
+
+    /** Returns applied entries that directly follow {@code afterIndex}, or null if they are no longer retained. */
+    public static @Nullable EntryBatch readRetainedEntries(
+            KeyValueReader store, int shard, long afterIndex, int maxBytes) {
+        var values = new ArrayList<byte[]>();
+        var remainingBytes = new long[] {maxBytes};
+        store.scanRange(createBatchKey(shard, afterIndex + 1), createKey(BATCH_TAG, shard + 1), stored -> {
+            values.add(stored.value());
+            remainingBytes[0] -= stored.value().length;
+            return remainingBytes[0] > 0;
+        });
+        LogPosition previous = null;
+        var entries = new ArrayList<LogEntry>();
+        for (byte[] value : values) {
+            EntryBatch batch = decodeValue(value, EntryBatch::readFrom);
+            long lastIndex = afterIndex + entries.size();
+            if (batch.previous().index() > lastIndex) {
+                break;
+            }
+            EntryBatch slice = batch.sliceAfter(lastIndex);
+            previous = previous == null ? slice.previous() : previous;
+            entries.addAll(slice.entries());
+        }
+        return previous == null ? null : new EntryBatch(previous, entries);
+    }
+
+    /** Adds {@code entries} for catch-up and returns their stored size. */
+    static int putRetainedEntries(WriteBatch batch, int shard, EntryBatch entries) {
+        byte[] value = encodeValue(entries);
+        batch.put(createBatchKey(shard, entries.getLastIndex()), value);
+        return value.length;
+    }
+
+    static byte[] createBatchKey(int shard, long lastIndex) {
+        return new ByteWriter(11)
+                .writeRaw(createKey(BATCH_TAG, shard))
+                .writeInt64(lastIndex)
+                .toByteArray();
+    }
+
+    static @Nullable CopyCursor readCopyCursor(KeyValueReader store, int shard) {
+        byte[] value = store.get(createKey(CURSOR_TAG, shard));
+        return value == null ? null : decodeValue(value, CopyCursor::readFrom);
+    }
+
+    public static void putCopyCursor(WriteBatch batch, int shard, CopyCursor cursor) {
+        batch.put(createKey(CURSOR_TAG, shard), encodeValue(cursor));
+    }
+
+    public static void deleteCopyCursor(WriteBatch batch, int shard) {
+        batch.delete(createKey(CURSOR_TAG, shard));
+    }
+
+    /** Deletes everything that the store holds for {@code shard}. */
+    public static void deleteShard(WriteBatch batch, int shard) {
+        batch.deleteRange(EntryApplier.createKeyPrefix(shard), createStateEndKey(shard));
+        batch.deleteRange(createKey(BATCH_TAG, shard), createKey(BATCH_TAG, shard + 1));
+        batch.delete(createKey(POSITION_TAG, shard));
+        deleteCopyCursor(batch, shard);
+    }
+
+    private static byte[] createKey(int tag, int shard) {
+        return new byte[] {(byte) tag, (byte) (shard >>> 8), (byte) shard};
+    }
+
+    private static byte[] encodeValue(Encodable value) {
+        var writer = new ByteWriter().writeByte(VERSION);
+        value.writeTo(writer);
+        return writer.toByteArray();
+    }
+
+    private static <T> T decodeValue(byte[] value, Function<ByteReader, T> readValue) {
+        try {
+            var reader = new ByteReader(value);
+            int version = reader.readByte();
+            if (version != VERSION) {
+                throw new IllegalStateException("Cannot read store format version=%d: this release reads version=%d"
+                        .formatted(version, VERSION));
+            }
+            return readValue.apply(reader);
+        } catch (MalformedDataException exception) {
+            throw new StorageException("Malformed log value of length=" + value.length, true, exception);
+        }
+    }
+}

@@ -1,0 +1,65 @@
+package dev.lattice.log.transfer;
+
+import dev.lattice.log.storage.StoreFormat;
+import dev.lattice.runtime.storage.KeyValueReader.KeyValue;
+import dev.lattice.runtime.storage.KeyValueStore;
+import java.util.ArrayList;
+
+/** The state of one shard as a peer is copying it. It outlives links, so that an interrupted copy resumes. */
+final class CopySnapshot {
+    private final long id;
+    private final int shard;
+    private final KeyValueStore.Snapshot snapshot;
+    private long lastUsedNanos;
+    private int readCount;
+    private boolean released;
+
+    CopySnapshot(long id, int shard, KeyValueStore.Snapshot snapshot) {
+        this.id = id;
+        this.shard = shard;
+        this.snapshot = snapshot;
+    }
+
+    long getId() {
+        return id;
+    }
+
+    long getLastUsedNanos() {
+        return lastUsedNanos;
+    }
+
+    void beginRead(long nowNanos) {
+        lastUsedNanos = nowNanos;
+        readCount++;
+    }
+
+    /** Blocks; called between {@link #beginRead} and {@link #endRead}. */
+    TransferResponse.Chunk readChunk(byte[] startKey, int maxBytes) {
+        var items = new ArrayList<KeyValue>();
+        var remainingBytes = new long[] {maxBytes};
+        snapshot.scanRange(startKey, StoreFormat.createStateEndKey(shard), item -> {
+            items.add(item);
+            remainingBytes[0] -= item.key().length + (long) item.value().length;
+            return remainingBytes[0] > 0;
+        });
+        return new TransferResponse.Chunk(
+                id, StoreFormat.readAppliedPosition(snapshot, shard), items, remainingBytes[0] > 0);
+    }
+
+    void endRead() {
+        readCount--;
+        closeIfUnused();
+    }
+
+    /** Closes the snapshot once no read uses it. */
+    void release() {
+        released = true;
+        closeIfUnused();
+    }
+
+    private void closeIfUnused() {
+        if (released && readCount == 0) {
+            snapshot.close();
+        }
+    }
+}

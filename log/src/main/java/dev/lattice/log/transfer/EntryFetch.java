@@ -1,0 +1,71 @@
+package dev.lattice.log.transfer;
+
+import dev.lattice.log.storage.LogPosition;
+import dev.lattice.log.storage.NodeStorage;
+import dev.lattice.log.storage.Replica;
+import java.util.function.Consumer;
+
+/**
+ * Fetches entries page by page: for a takeover, the log that ends at a target position; for catch-up, committed entries
+ * until the rest is in the source's memory. Committed entries are valid under every epoch, so catch-up needs none.
+ */
+final class EntryFetch extends Transfer {
+    private final NodeStorage storage;
+    private final TransferClient client;
+    private final String sourceId;
+    private final LogPosition target;
+
+    EntryFetch(
+            NodeStorage storage,
+            TransferClient client,
+            Replica replica,
+            String sourceId,
+            LogPosition target,
+            Consumer<Outcome> onFinished) {
+        super(replica, onFinished);
+        this.storage = storage;
+        this.client = client;
+        this.sourceId = sourceId;
+        this.target = target;
+    }
+
+    @Override
+    void start() {
+        requestPage(0);
+    }
+
+    private void requestPage(long fetchedIndex) {
+        long afterIndex = Math.max(fetchedIndex, replica.getCommitIndex());
+        var request = new TransferRequest.ReadEntries(replica.getShard(), afterIndex, target);
+        client.sendRequest(sourceId, request, guardHandler(this::handleResponse));
+    }
+
+    private void handleResponse(TransferResponse response) {
+        if (response instanceof TransferResponse.NotRetained
+                || replica.getState().needsCopy()) {
+            finish(Outcome.COPY_REQUIRED);
+        } else if (response instanceof TransferResponse.Entries page && !storage.isOverloaded()) {
+            switch (replica.mergeEntries(page.batch())) {
+                case MERGED -> continueAfter(page);
+                case UNMATCHED -> finish(Outcome.FAILED);
+                case DIVERGED -> {
+                    replica.requireCopy();
+                    finish(Outcome.COPY_REQUIRED);
+                }
+            }
+        } else {
+            finish(Outcome.FAILED);
+        }
+    }
+
+    private void continueAfter(TransferResponse.Entries page) {
+        long fetchedIndex = page.batch().getLastIndex();
+        replica.advanceCommitIndex(Math.min(page.commitIndex(), fetchedIndex));
+        if (fetchedIndex >= Math.max(target.index(), page.appliedIndex())) {
+            finish(Outcome.COMPLETED);
+        } else {
+            // Waiting for the disk keeps one page per transfer in the open group commit.
+            storage.getGroupCommit().runAfterSync(guardTask(() -> requestPage(fetchedIndex)));
+        }
+    }
+}

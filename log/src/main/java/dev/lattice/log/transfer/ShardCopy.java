@@ -1,0 +1,100 @@
+package dev.lattice.log.transfer;
+
+import dev.lattice.log.storage.CopyCursor;
+import dev.lattice.log.storage.NodeStorage;
+import dev.lattice.log.storage.Replica;
+import dev.lattice.log.storage.StoreFormat;
+import dev.lattice.runtime.storage.KeyValueReader.KeyValue;
+import dev.lattice.runtime.storage.WriteBatch;
+import java.util.Arrays;
+import java.util.Objects;
+import java.util.function.Consumer;
+
+/** Replaces a replica's stored state with a peer's snapshot, one chunk at a time. */
+final class ShardCopy extends Transfer {
+    private final NodeStorage storage;
+    private final TransferClient client;
+    private final CopyThrottle throttle;
+    private final String defaultSourceId;
+
+    ShardCopy(
+            NodeStorage storage,
+            TransferClient client,
+            CopyThrottle throttle,
+            Replica replica,
+            String defaultSourceId,
+            Consumer<Outcome> onFinished) {
+        super(replica, onFinished);
+        this.storage = storage;
+        this.client = client;
+        this.throttle = throttle;
+        this.defaultSourceId = defaultSourceId;
+    }
+
+    @Override
+    void start() {
+        CopyCursor cursor = replica.getCopyCursor();
+        // The source of an interrupted copy may no longer be the owner, but only it has the snapshot.
+        boolean resumable = cursor != null && client.isReachable(cursor.sourceNodeId());
+        requestChunk(resumable ? Objects.requireNonNull(cursor) : createInitialCursor());
+    }
+
+    private CopyCursor createInitialCursor() {
+        return new CopyCursor(defaultSourceId, 0, new byte[0]);
+    }
+
+    private void requestChunk(CopyCursor cursor) {
+        var request = new TransferRequest.ReadChunk(replica.getShard(), cursor.snapshotId(), cursor.nextKey());
+        throttle.runWhenAllowed(guardTask(() -> client.sendRequest(
+                cursor.sourceNodeId(), request, guardHandler(response -> handleResponse(cursor, response)))));
+    }
+
+    private void handleResponse(CopyCursor cursor, TransferResponse response) {
+        String sourceId = cursor.sourceNodeId();
+        if (!(response instanceof TransferResponse.Chunk chunk)) {
+            if (sourceId.equals(defaultSourceId)) {
+                finish(Outcome.FAILED);
+            } else {
+                requestChunk(createInitialCursor());
+            }
+            return;
+        }
+        var batch = new WriteBatch();
+        if (chunk.snapshotId() == cursor.snapshotId()) {
+            writeChunk(sourceId, chunk, batch);
+            return;
+        }
+        // The old state is given up only now that a replacement is arriving, and only after the journal says so.
+        replica.discardLog();
+        StoreFormat.deleteShard(batch, replica.getShard());
+        storage.getGroupCommit().runAfterSync(guardTask(() -> writeChunk(sourceId, chunk, batch)));
+    }
+
+    private void writeChunk(String sourceId, TransferResponse.Chunk chunk, WriteBatch batch) {
+        long byteCount = 0;
+        for (KeyValue item : chunk.items()) {
+            batch.put(item.key(), item.value());
+            byteCount += item.key().length + (long) item.value().length;
+        }
+        throttle.recordBytes(byteCount);
+        Runnable onWritten;
+        if (chunk.last()) {
+            StoreFormat.deleteCopyCursor(batch, replica.getShard());
+            StoreFormat.putAppliedPosition(batch, replica.getShard(), chunk.position());
+            onWritten = () -> {
+                replica.restoreLog(chunk.position());
+                finish(Outcome.COMPLETED);
+            };
+        } else {
+            byte[] lastKey = chunk.items().get(chunk.items().size() - 1).key();
+            var cursor = new CopyCursor(sourceId, chunk.snapshotId(), Arrays.copyOf(lastKey, lastKey.length + 1));
+            StoreFormat.putCopyCursor(batch, replica.getShard(), cursor);
+            onWritten = () -> {
+                replica.setCopyCursor(cursor);
+                requestChunk(cursor);
+            };
+        }
+        storage.getStoreWriter()
+                .writeBatch(batch, chunk.last(), guardTask(onWritten), guardTask(() -> finish(Outcome.FAILED)));
+    }
+}

@@ -1,0 +1,198 @@
+package dev.lattice.log.transfer;
+
+import dev.lattice.log.EntryApplier;
+import dev.lattice.log.NodeContext;
+import dev.lattice.log.storage.EntryBatch;
+import dev.lattice.log.storage.LogPosition;
+import dev.lattice.log.storage.LogTail;
+import dev.lattice.log.storage.NodeStorage;
+import dev.lattice.log.storage.Replica;
+import dev.lattice.log.storage.StorageFailures;
+import dev.lattice.log.storage.StoreFormat;
+import dev.lattice.log.transport.Hello;
+import dev.lattice.log.transport.ShardMessage;
+import dev.lattice.protocol.codec.ByteReader;
+import dev.lattice.runtime.Link;
+import dev.lattice.runtime.LinkListener;
+import dev.lattice.runtime.Network;
+import dev.lattice.runtime.storage.KeyValueStore;
+import dev.lattice.runtime.storage.StorageException;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Answers the transfer requests of peers. Any replica can be a source, whether or not it owns the shard. */
+public final class TransferServer {
+    private static final Logger LOGGER = LoggerFactory.getLogger(TransferServer.class);
+
+    /** An unused snapshot is kept for this many link timeouts, which covers a restart of its receiver. */
+    private static final int SNAPSHOT_LINK_TIMEOUTS = 20;
+
+    private record SnapshotKey(String receiverId, int shard) {}
+
+    private final NodeContext context;
+    private final NodeStorage storage;
+    private final Hello localHello;
+    private final Map<SnapshotKey, CopySnapshot> snapshots = new LinkedHashMap<>();
+    private final Map<String, Link> linksByNode = new LinkedHashMap<>();
+    private final int[] snapshotCounts;
+    private boolean closed;
+
+    public TransferServer(NodeContext context, NodeStorage storage, Hello localHello) {
+        this.context = context;
+        this.storage = storage;
+        this.localHello = localHello;
+        this.snapshotCounts = new int[storage.getReplicas().size()];
+    }
+
+    public void start() {
+        context.environment().network().listen(Network.Service.REPLICATION_BULK, link -> new RequestReader());
+    }
+
+    /** Returns whether a peer is copying {@code shard}, or did so recently. */
+    public boolean isBeingCopied(int shard) {
+        return snapshotCounts[shard] > 0;
+    }
+
+    public void handleTick() {
+        long timeoutNanos = SNAPSHOT_LINK_TIMEOUTS * context.settings().getLinkTimeoutNanos();
+        releaseSnapshots(snapshot -> context.clock().getNanosSince(snapshot.getLastUsedNanos()) > timeoutNanos);
+    }
+
+    public void close() {
+        closed = true;
+        linksByNode.values().forEach(Link::close);
+        releaseSnapshots(snapshot -> true);
+    }
+
+    private void readEntries(TransferRequest.ReadEntries request, Consumer<TransferResponse> respond) {
+        Replica replica = storage.getReplica(request.shard());
+        LogTail tail = replica.getTail();
+        long afterIndex = request.afterIndex();
+        long commitIndex = replica.getCommitIndex();
+        long appliedIndex = tail.getBase().index();
+        int maxBytes = context.settings().batchBytes();
+        boolean hasTarget = !request.target().equals(LogPosition.START);
+        long lastIndex = hasTarget ? request.target().index() : commitIndex;
+        // A log that no longer contains the target has changed since it was reported, and must not be adopted.
+        if ((hasTarget && !tail.containsPosition(request.target())) || afterIndex > lastIndex) {
+            respond.accept(new TransferResponse.Unavailable());
+        } else if (afterIndex >= appliedIndex) {
+            respond.accept(new TransferResponse.Entries(
+                    tail.readBatch(afterIndex, lastIndex, maxBytes), commitIndex, appliedIndex));
+        } else {
+            KeyValueStore store = context.environment().store();
+            readStore(replica, respond, () -> {
+                EntryBatch batch = StoreFormat.readRetainedEntries(store, request.shard(), afterIndex, maxBytes);
+                return batch == null
+                        ? new TransferResponse.NotRetained()
+                        : new TransferResponse.Entries(batch, commitIndex, appliedIndex);
+            });
+        }
+    }
+
+    private void readChunk(String receiverId, TransferRequest.ReadChunk request, Consumer<TransferResponse> respond) {
+        int shard = request.shard();
+        Replica replica = storage.getReplica(shard);
+        if (!replica.getState().isVerified() || replica.getState().needsCopy()) {
+            respond.accept(new TransferResponse.Unavailable());
+            return;
+        }
+        CopySnapshot snapshot = getSnapshot(new SnapshotKey(receiverId, shard), request.snapshotId());
+        byte[] startKey =
+                snapshot.getId() == request.snapshotId() ? request.startKey() : EntryApplier.createKeyPrefix(shard);
+        snapshot.beginRead(context.clock().getNanos());
+        readStore(
+                replica,
+                response -> {
+                    snapshot.endRead();
+                    respond.accept(response);
+                },
+                () -> snapshot.readChunk(startKey, context.settings().batchBytes()));
+    }
+
+    /** Returns the snapshot with {@code snapshotId} if it is still open, and otherwise a new one. */
+    private CopySnapshot getSnapshot(SnapshotKey key, long snapshotId) {
+        CopySnapshot previous = snapshots.get(key);
+        if (previous != null && previous.getId() == snapshotId) {
+            return previous;
+        }
+        releaseSnapshots(snapshot -> snapshot == previous);
+        var snapshot = new CopySnapshot(
+                context.getLoop().getRandom().nextLong(1, Long.MAX_VALUE),
+                key.shard(),
+                context.environment().store().openSnapshot());
+        snapshots.put(key, snapshot);
+        snapshotCounts[key.shard()]++;
+        return snapshot;
+    }
+
+    private void releaseSnapshots(Predicate<CopySnapshot> isObsolete) {
+        for (var iterator = snapshots.entrySet().iterator(); iterator.hasNext(); ) {
+            Map.Entry<SnapshotKey, CopySnapshot> item = iterator.next();
+            if (isObsolete.test(item.getValue())) {
+                snapshotCounts[item.getKey().shard()]--;
+                item.getValue().release();
+                iterator.remove();
+            }
+        }
+    }
+
+    private void readStore(Replica replica, Consumer<TransferResponse> respond, Supplier<TransferResponse> read) {
+        long resetCount = replica.getResetCount();
+        context.environment().readExecutor().submit(read, respond, failure -> {
+            StorageException cause = StorageFailures.requireStorageFailure(failure);
+            LOGGER.error("Cannot read shard={} for a peer", replica.getShard(), cause);
+            if (cause.isCorruption() && !closed && replica.getResetCount() == resetCount) {
+                replica.requireCopy();
+            }
+            respond.accept(new TransferResponse.Unavailable());
+        });
+    }
+
+    private final class RequestReader implements LinkListener {
+        private @Nullable Hello hello;
+
+        @Override
+        public void onFrame(Link link, ByteReader frame) {
+            if (closed) {
+                link.close();
+            } else if (hello == null) {
+                hello = Hello.readFrom(frame, localHello);
+                Link previous = linksByNode.put(hello.nodeId(), link);
+                if (previous != null) {
+                    previous.close();
+                }
+            } else {
+                handleRequest(hello.nodeId(), link, frame);
+            }
+        }
+
+        @Override
+        public void onClose(Link link) {
+            linksByNode.values().remove(link);
+        }
+
+        private void handleRequest(String nodeId, Link link, ByteReader frame) {
+            long requestId = frame.readVarint();
+            Consumer<TransferResponse> respond =
+                    response -> link.send(writer -> response.writeTo(writer.writeVarint(requestId)));
+            TransferRequest request = TransferRequest.readFrom(frame);
+            if (request == null) {
+                respond.accept(new TransferResponse.Unavailable());
+                return;
+            }
+            ShardMessage.checkShard(request, snapshotCounts.length);
+            if (request instanceof TransferRequest.ReadEntries readEntries) {
+                readEntries(readEntries, respond);
+            } else if (request instanceof TransferRequest.ReadChunk readChunk) {
+                readChunk(nodeId, readChunk, respond);
+            }
+        }
+    }
+}

@@ -1,0 +1,103 @@
+package dev.lattice.log.transfer;
+
+import dev.lattice.log.NodeContext;
+import dev.lattice.log.storage.LogPosition;
+import dev.lattice.log.storage.NodeStorage;
+import dev.lattice.log.storage.Replica;
+import dev.lattice.log.transport.Peer;
+import dev.lattice.log.transport.PeerNetwork;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The transfers that a node receives, at most one per shard. Long copies never delay catch-up or a takeover. */
+public final class Transfers {
+    private static final Logger LOGGER = LoggerFactory.getLogger(Transfers.class);
+    private static final int MAX_RUNNING_CATCH_UPS = 16;
+    private static final int MAX_RUNNING_COPIES = 4;
+
+    private final NodeContext context;
+    private final NodeStorage storage;
+    private final TransferClient client;
+    private final CopyThrottle throttle;
+    private final TransferQueue catchUps = new TransferQueue(MAX_RUNNING_CATCH_UPS);
+    private final TransferQueue copies = new TransferQueue(MAX_RUNNING_COPIES);
+    private final @Nullable Transfer[] transfers;
+
+    public Transfers(NodeContext context, NodeStorage storage, PeerNetwork network) {
+        this.context = context;
+        this.storage = storage;
+        this.client = new TransferClient(context, network);
+        this.throttle = new CopyThrottle(context);
+        this.transfers = new Transfer[storage.getReplicas().size()];
+    }
+
+    /**
+     * Brings {@code replica} up to the entries that {@code sourceId} has in memory, through a copy if necessary. Does
+     * nothing while the shard has a transfer. A failure is silent: whoever needs the replica asks again.
+     */
+    public void startCatchUp(Replica replica, String sourceId, Runnable onCompleted) {
+        int shard = replica.getShard();
+        if (transfers[shard] != null) {
+            return;
+        }
+        if (replica.getState().needsCopy()) {
+            startCopy(replica, sourceId, onCompleted);
+            return;
+        }
+        var fetch = new EntryFetch(storage, client, replica, sourceId, LogPosition.START, outcome -> {
+            cancelTransfer(shard);
+            if (outcome == Transfer.Outcome.COMPLETED) {
+                onCompleted.run();
+            } else if (outcome == Transfer.Outcome.COPY_REQUIRED) {
+                startCopy(replica, sourceId, onCompleted);
+            }
+        });
+        transfers[shard] = fetch;
+        catchUps.addTransfer(fetch);
+    }
+
+    /** Fetches the log that ends at {@code target} at once, and then calls {@code onFinished}, even after a failure. */
+    public void startLogFetch(Replica replica, String sourceId, LogPosition target, Runnable onFinished) {
+        int shard = replica.getShard();
+        cancelTransfer(shard);
+        var fetch = new EntryFetch(storage, client, replica, sourceId, target, outcome -> {
+            cancelTransfer(shard);
+            onFinished.run();
+        });
+        transfers[shard] = fetch;
+        fetch.start();
+    }
+
+    public void cancelTransfer(int shard) {
+        Transfer transfer = transfers[shard];
+        if (transfer != null) {
+            transfers[shard] = null;
+            transfer.cancel();
+            catchUps.removeTransfer(transfer);
+            copies.removeTransfer(transfer);
+        }
+    }
+
+    public void handleLinkReset(Peer peer) {
+        client.resetLink(peer);
+    }
+
+    public void handleTick() {
+        client.handleTick();
+    }
+
+    private void startCopy(Replica replica, String sourceId, Runnable onCompleted) {
+        int shard = replica.getShard();
+        var copy = new ShardCopy(storage, client, throttle, replica, sourceId, outcome -> {
+            cancelTransfer(shard);
+            if (outcome == Transfer.Outcome.COMPLETED) {
+                LOGGER.info("Copied shard={} through index={}", shard, replica.getCommitIndex());
+                context.incrementCounter("copies", 1);
+                onCompleted.run();
+            }
+        });
+        transfers[shard] = copy;
+        copies.addTransfer(copy);
+    }
+}

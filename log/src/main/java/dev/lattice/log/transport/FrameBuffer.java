@@ -1,0 +1,38 @@
+package dev.lattice.log.transport;
+
+import dev.lattice.protocol.codec.ByteWriter;
+import dev.lattice.protocol.codec.Encodable;
+import dev.lattice.runtime.Link;
+
+/** Collects messages into one frame. */
+final class FrameBuffer implements Encodable {
+    private static final int INITIAL_BYTES = 1 << 10;
+    private static final int FULL_BYTES = 256 << 10;
+
+    private ByteWriter messages = new ByteWriter(INITIAL_BYTES);
+
+    void addMessage(Encodable message) {
+        message.writeTo(messages);
+    }
+
+    boolean isFull() {
+        return messages.size() >= FULL_BYTES;
+    }
+
+    /** Sends the messages, if there are any, and empties the buffer. */
+    void sendFrame(Link link) {
+        if (messages.size() == 0) {
+            return;
+        }
+        link.send(this);
+        if (isFull()) {
+            messages = new ByteWriter(INITIAL_BYTES);
+        }
+        messages.clear();
+    }
+
+    @Override
+    public void writeTo(ByteWriter writer) {
+        writer.writeRaw(messages.getBuffer(), 0, messages.size());
+    }
+}

@@ -1,0 +1,190 @@
+package dev.lattice.log.transport;
+
+import dev.lattice.log.LogSettings;
+import dev.lattice.log.NodeContext;
+import dev.lattice.protocol.codec.ByteReader;
+import dev.lattice.runtime.Link;
+import dev.lattice.runtime.LinkListener;
+import dev.lattice.runtime.Network;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Another sequencer, and the link on which this node sends it requests. A link reaches one incarnation of the peer, so
+ * a request that follows a response is never delivered to a later start.
+ */
+public final class Peer {
+    private final NodeContext context;
+    private final Hello hello;
+    private final PeerListener listener;
+    private final int shardCount;
+    private final FrameBuffer requests = new FrameBuffer();
+    private @Nullable Link link;
+    private String address = "";
+    private long incarnation;
+    private long nextConnectNanos;
+    private long lastHeardNanos;
+    private long eligibleSinceNanos;
+    private @Nullable PeerRequest sentLeaseSet;
+    private boolean connected;
+    private boolean reachable;
+    private boolean eligible;
+
+    Peer(NodeContext context, Hello hello, PeerListener listener, int shardCount) {
+        this.context = context;
+        this.hello = hello;
+        this.listener = listener;
+        this.shardCount = shardCount;
+    }
+
+    public String getNodeId() {
+        return hello.receiverId();
+    }
+
+    public String getAddress() {
+        return address;
+    }
+
+    /** Returns whether the peer has answered on the current link. Requests are dropped otherwise. */
+    public boolean isConnected() {
+        return connected;
+    }
+
+    /** Returns whether the peer has answered within the lease timeout. */
+    public boolean isReachable() {
+        return reachable;
+    }
+
+    public boolean isEligibleOwner() {
+        return eligible;
+    }
+
+    /** Returns whether the peer has been an eligible owner throughout the stable period. */
+    public boolean isStable() {
+        return eligible
+                && context.clock().getNanosSince(eligibleSinceNanos)
+                        >= context.settings().stablePeriodNanos();
+    }
+
+    public boolean isWritable() {
+        return connected && link != null && link.isWritable();
+    }
+
+    public void sendRequest(PeerRequest request) {
+        queueRequest(request);
+        sendQueuedRequests();
+    }
+
+    /** Adds {@code request} to the frame that {@link PeerNetwork#sendQueuedRequests} sends. */
+    public void queueRequest(PeerRequest request) {
+        if (connected) {
+            requests.addMessage(request);
+            if (requests.isFull()) {
+                sendQueuedRequests();
+            }
+        }
+    }
+
+    void sendQueuedRequests() {
+        if (link != null) {
+            requests.sendFrame(link);
+        }
+    }
+
+    /** Records that the peer has started as {@code newIncarnation}. A link to an earlier one may never close by itself. */
+    void learnIncarnation(long newIncarnation, String newAddress) {
+        if (newIncarnation < incarnation) {
+            return;
+        }
+        if (newIncarnation > incarnation) {
+            closeLink();
+        }
+        incarnation = newIncarnation;
+        address = newAddress;
+        nextConnectNanos = 0;
+    }
+
+    /** Maintains the link and sends a heartbeat. */
+    void handleTick(PeerRequest.LeaseSet leaseSet) {
+        LogSettings settings = context.settings();
+        long timeoutNanos = connected ? settings.getLinkTimeoutNanos() : 2 * settings.leaseTimeoutNanos();
+        if (link != null && context.clock().getNanosSince(lastHeardNanos) > timeoutNanos) {
+            closeLink();
+        }
+        if (!context.isWithinLeaseTimeout(lastHeardNanos)) {
+            setStatus(false, false);
+        }
+        if (link == null) {
+            if (address.isEmpty() || context.clock().getNanos() < nextConnectNanos) {
+                return;
+            }
+            link = context.environment().network().connect(address, Network.Service.REPLICATION, new ResponseReader());
+            link.send(hello);
+            lastHeardNanos = context.clock().getNanos();
+        }
+        if (sentLeaseSet != leaseSet) {
+            sentLeaseSet = leaseSet;
+            requests.addMessage(leaseSet);
+        }
+        requests.addMessage(new PeerRequest.Heartbeat());
+        sendQueuedRequests();
+    }
+
+    void closeLink() {
+        if (link == null) {
+            return;
+        }
+        link.close();
+        // Sending on the closed link empties the buffer.
+        sendQueuedRequests();
+        link = null;
+        sentLeaseSet = null;
+        nextConnectNanos = context.clock().getNanos() + context.settings().getRetryDelayNanos();
+        setStatus(false, false);
+        setConnected(false);
+    }
+
+    private void setConnected(boolean newConnected) {
+        if (connected != newConnected) {
+            connected = newConnected;
+            listener.onLinkReset(this);
+        }
+    }
+
+    private void setStatus(boolean newReachable, boolean newEligible) {
+        if (reachable == newReachable && eligible == newEligible) {
+            return;
+        }
+        reachable = newReachable;
+        eligible = newEligible;
+        eligibleSinceNanos = context.clock().getNanos();
+        listener.onPeerChanged();
+    }
+
+    private final class ResponseReader implements LinkListener {
+        @Override
+        public void onFrame(Link frameLink, ByteReader frame) {
+            lastHeardNanos = context.clock().getNanos();
+            while (frame.hasRemaining() && link == frameLink) {
+                PeerResponse response = PeerResponse.readFrom(frame);
+                if (response instanceof PeerResponse.HeartbeatReply reply) {
+                    incarnation = Math.max(incarnation, reply.incarnation());
+                    setStatus(true, reply.eligibleOwner());
+                    setConnected(true);
+                } else if (response != null) {
+                    ShardMessage.checkShard(response, shardCount);
+                    listener.onResponse(Peer.this, response);
+                }
+            }
+        }
+
+        @Override
+        public void onWritable(Link writableLink) {
+            listener.onPeerChanged();
+        }
+
+        @Override
+        public void onClose(Link closedLink) {
+            closeLink();
+        }
+    }
+}

@@ -1,0 +1,96 @@
+package dev.lattice.log.transport;
+
+import dev.lattice.log.NodeContext;
+import dev.lattice.log.storage.GroupCommit;
+import dev.lattice.protocol.cluster.MetadataTable;
+import dev.lattice.runtime.Network;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** The replication links of a node: one to and one from every registered sequencer. */
+public final class PeerNetwork {
+    private final NodeContext context;
+    private final Hello localHello;
+    private final int shardCount;
+    private final PeerListener listener;
+    private final Map<String, Peer> peers = new LinkedHashMap<>();
+    private final List<InboundLink> acceptedLinks = new ArrayList<>();
+    private final Map<String, InboundLink> latestLinks = new HashMap<>();
+    private boolean closed;
+
+    public PeerNetwork(NodeContext context, Hello localHello, int shardCount, PeerListener listener) {
+        this.context = context;
+        this.localHello = localHello;
+        this.shardCount = shardCount;
+        this.listener = listener;
+    }
+
+    public void start(GroupCommit groupCommit) {
+        context.environment().network().listen(Network.Service.REPLICATION, link -> {
+            var inboundLink = new InboundLink(context, this, groupCommit, listener, link, shardCount);
+            acceptedLinks.add(inboundLink);
+            if (closed) {
+                context.getLoop().execute(inboundLink::close);
+            }
+            return inboundLink;
+        });
+        context.environment().metadata().watchTable(MetadataTable.NODES, (nodeId, record) -> {
+            if (!context.isLocalNode(nodeId)) {
+                getPeer(nodeId)
+                        .learnIncarnation(
+                                record.value().incarnation(), record.value().address());
+            }
+        });
+    }
+
+    public Hello getLocalHello() {
+        return localHello;
+    }
+
+    /** Returns the peer with {@code nodeId}, which stays unreachable until its address is known. */
+    public Peer getPeer(String nodeId) {
+        return peers.computeIfAbsent(
+                nodeId, key -> new Peer(context, localHello.withReceiver(key), listener, shardCount));
+    }
+
+    /** Returns the latest link from {@code nodeId}, which may be closed, or null if there never was one. */
+    public @Nullable InboundLink findInboundLink(String nodeId) {
+        return latestLinks.get(nodeId);
+    }
+
+    public void sendQueuedRequests() {
+        peers.values().forEach(Peer::sendQueuedRequests);
+    }
+
+    /** Expires silent links, and sends the heartbeats. Pass the same {@code leaseSet} instance until it changes. */
+    public void handleTick(PeerRequest.LeaseSet leaseSet) {
+        acceptedLinks.forEach(InboundLink::handleTick);
+        acceptedLinks.removeIf(InboundLink::isClosed);
+        for (Peer peer : List.copyOf(peers.values())) {
+            peer.handleTick(leaseSet);
+        }
+    }
+
+    public void close() {
+        closed = true;
+        acceptedLinks.forEach(InboundLink::close);
+        List.copyOf(peers.values()).forEach(Peer::closeLink);
+    }
+
+    void registerLink(InboundLink link, Hello hello) {
+        InboundLink previous = latestLinks.get(hello.nodeId());
+        if (closed || (previous != null && previous.getIncarnation() > hello.incarnation())) {
+            link.close();
+            return;
+        }
+        if (previous != null) {
+            previous.close();
+        }
+        latestLinks.put(hello.nodeId(), link);
+        getPeer(hello.nodeId()).learnIncarnation(hello.incarnation(), hello.address());
+    }
+}

@@ -1,0 +1,204 @@
+package dev.lattice.log.transport;
+
+import dev.lattice.log.storage.EntryBatch;
+import dev.lattice.protocol.cluster.ShardRecord;
+import dev.lattice.protocol.codec.ByteReader;
+import dev.lattice.protocol.codec.ByteWriter;
+import dev.lattice.protocol.codec.Encodable;
+import dev.lattice.protocol.codec.TypedMessage;
+import dev.lattice.runtime.MetadataStore.Versioned;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** What a sequencer sends on a replication link that it opened. A frame holds one or more messages. */
+public sealed interface PeerRequest extends TypedMessage {
+    /** Reads one message, or returns null for a type from a newer release. */
+    static @Nullable PeerRequest readFrom(ByteReader reader) {
+        int type = reader.readByte();
+        ByteReader fields = reader.readDelimited();
+        return switch (type) {
+            case Heartbeat.TYPE -> new Heartbeat();
+            case LeaseSet.TYPE -> new LeaseSet(fields.readList(Lease::readFrom));
+            case PreVote.TYPE -> new PreVote(RecordCodec.readRecord(fields), fields.readVarint());
+            case RecordNotice.TYPE -> new RecordNotice(RecordCodec.readRecord(fields));
+            case Fence.TYPE -> new Fence(RecordCodec.readRecord(fields));
+            case Append.TYPE ->
+                new Append(
+                        fields.readVarint32(),
+                        fields.readVarint(),
+                        fields.readVarint(),
+                        fields.readVarint(),
+                        EntryBatch.readFrom(fields));
+            case CatchUp.TYPE -> new CatchUp(fields.readVarint32(), fields.readVarint(), fields.readBoolean());
+            case Confirm.TYPE -> new Confirm(fields.readVarint32(), fields.readVarint(), fields.readVarint());
+            case UnreachableReport.TYPE -> new UnreachableReport(fields.readString());
+            default -> null;
+        };
+    }
+
+    /** A shard that the sender serves or is taking over. */
+    record Lease(int shard, long epoch) implements Encodable, ShardMessage {
+        static Lease readFrom(ByteReader reader) {
+            return new Lease(reader.readVarint32(), reader.readVarint());
+        }
+
+        @Override
+        public void writeTo(ByteWriter writer) {
+            writer.writeVarint(shard).writeVarint(epoch);
+        }
+    }
+
+    /** Renews the leases of the last {@link LeaseSet} on this link. */
+    record Heartbeat() implements PeerRequest {
+        static final int TYPE = 1;
+
+        @Override
+        public int getType() {
+            return TYPE;
+        }
+
+        @Override
+        public void writeFields(ByteWriter writer) {}
+    }
+
+    /** Replaces the set of leases that the sender renews. Sent when the set changes, and on every new link. */
+    record LeaseSet(List<Lease> leases) implements PeerRequest {
+        static final int TYPE = 2;
+
+        @Override
+        public int getType() {
+            return TYPE;
+        }
+
+        @Override
+        public void writeFields(ByteWriter writer) {
+            writer.writeList(leases, (target, lease) -> lease.writeTo(target));
+        }
+    }
+
+    /** Asks whether the receiver would support a claim that replaces {@code record}. */
+    record PreVote(Versioned<ShardRecord> record, long lastIndex) implements PeerRequest, ShardMessage {
+        static final int TYPE = 3;
+
+        @Override
+        public int shard() {
+            return record.value().shard();
+        }
+
+        @Override
+        public int getType() {
+            return TYPE;
+        }
+
+        @Override
+        public void writeFields(ByteWriter writer) {
+            RecordCodec.writeRecord(writer, record);
+            writer.writeVarint(lastIndex);
+        }
+    }
+
+    /** Tells the new owner about a handover sooner than its watch would. */
+    record RecordNotice(Versioned<ShardRecord> record) implements PeerRequest, ShardMessage {
+        static final int TYPE = 4;
+
+        @Override
+        public int shard() {
+            return record.value().shard();
+        }
+
+        @Override
+        public int getType() {
+            return TYPE;
+        }
+
+        @Override
+        public void writeFields(ByteWriter writer) {
+            RecordCodec.writeRecord(writer, record);
+        }
+    }
+
+    /** Asks the receiver to promise the epoch of {@code record} and to report its log. Repeats serve as probes. */
+    record Fence(Versioned<ShardRecord> record) implements PeerRequest, ShardMessage {
+        static final int TYPE = 5;
+
+        @Override
+        public int shard() {
+            return record.value().shard();
+        }
+
+        @Override
+        public int getType() {
+            return TYPE;
+        }
+
+        @Override
+        public void writeFields(ByteWriter writer) {
+            RecordCodec.writeRecord(writer, record);
+        }
+    }
+
+    /** Replicates entries. An unverified receiver is verified once it matches through a positive {@code verificationIndex}. */
+    record Append(int shard, long epoch, long commitIndex, long verificationIndex, EntryBatch batch)
+            implements PeerRequest, ShardMessage {
+        static final int TYPE = 6;
+
+        @Override
+        public int getType() {
+            return TYPE;
+        }
+
+        @Override
+        public void writeFields(ByteWriter writer) {
+            writer.writeVarint(shard)
+                    .writeVarint(epoch)
+                    .writeVarint(commitIndex)
+                    .writeVarint(verificationIndex);
+            batch.writeTo(writer);
+        }
+    }
+
+    /** Tells a replica to fetch what the owner no longer has in memory, or a whole copy if it has {@code diverged}. */
+    record CatchUp(int shard, long epoch, boolean diverged) implements PeerRequest, ShardMessage {
+        static final int TYPE = 7;
+
+        @Override
+        public int getType() {
+            return TYPE;
+        }
+
+        @Override
+        public void writeFields(ByteWriter writer) {
+            writer.writeVarint(shard).writeVarint(epoch).writeBoolean(diverged);
+        }
+    }
+
+    /** Asks whether {@code epoch} is still the promised one. */
+    record Confirm(int shard, long epoch, long round) implements PeerRequest, ShardMessage {
+        static final int TYPE = 8;
+
+        @Override
+        public int getType() {
+            return TYPE;
+        }
+
+        @Override
+        public void writeFields(ByteWriter writer) {
+            writer.writeVarint(shard).writeVarint(epoch).writeVarint(round);
+        }
+    }
+
+    /** Relays that a gateway cannot reach the receiver. */
+    record UnreachableReport(String gatewayId) implements PeerRequest {
+        static final int TYPE = 9;
+
+        @Override
+        public int getType() {
+            return TYPE;
+        }
+
+        @Override
+        public void writeFields(ByteWriter writer) {
+            writer.writeString(gatewayId);
+        }
+    }
+}
