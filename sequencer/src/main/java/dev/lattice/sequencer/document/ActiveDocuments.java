@@ -24,6 +24,8 @@ public final class ActiveDocuments {
     /** Bounds one pass on the event loop. */
     private static final int MAX_EVICTION_STEPS = 512;
 
+    private static final long EVICTION_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+
     private final EventLoop loop;
     private final SequencerSettings settings;
     private final ByteBudget waitingBytes;
@@ -46,7 +48,6 @@ public final class ActiveDocuments {
         if (document != null) {
             document.sequencer.submitEdit(submission);
         } else if (heapBytes > settings.cacheBytes() + Math.max(settings.cacheBytes() / 4, 1 << 20)) {
-            scheduleEviction();
             submission.listener().onFailure(Failures.createOverloaded("too many documents are being edited"));
         } else {
             document = new ActiveDocument(this, log, loop, settings);
@@ -80,7 +81,7 @@ public final class ActiveDocuments {
     void addHeapBytes(long byteCount) {
         heapBytes += byteCount;
         if (heapBytes > settings.cacheBytes()) {
-            scheduleEviction();
+            evictDocuments();
         }
     }
 
@@ -89,15 +90,10 @@ public final class ActiveDocuments {
         heapBytes -= documentBytes;
     }
 
-    private void scheduleEviction() {
-        if (!evictionScheduled) {
-            evictionScheduled = true;
-            loop.schedule(TimeUnit.MILLISECONDS.toNanos(1), this::evictDocuments);
-        }
-    }
-
     private void evictDocuments() {
-        evictionScheduled = false;
+        if (evictionScheduled) {
+            return;
+        }
         int stepCount = Math.min(MAX_EVICTION_STEPS, 2 * documents.size());
         for (int step = 0; step < stepCount && heapBytes > settings.cacheBytes(); step++) {
             ActiveDocument document = documents.values().iterator().next();
@@ -106,6 +102,14 @@ public final class ActiveDocuments {
                 documents.remove(document.log);
                 documents.put(document.log, document);
             }
+        }
+        if (heapBytes > settings.cacheBytes()) {
+            // The documents in this pass were busy, and another pass for every keystroke would find the same.
+            evictionScheduled = true;
+            loop.schedule(EVICTION_RETRY_NANOS, () -> {
+                evictionScheduled = false;
+                evictDocuments();
+            });
         }
     }
 }
