@@ -17,11 +17,15 @@ import java.util.stream.Stream;
  * counts, so the two goals never undo each other's moves (journal/placement.md).
  */
 final class OwnerPlanner {
-    private static final double HOT_SHARD_EDITS_PER_SECOND = 100;
     /** A node with less load than this has nothing to gain from a move. */
     private static final double BUSY_NODE_EDITS_PER_SECOND = 500;
-    /** A move must leave the destination under this fraction of the source's present load. */
-    private static final double MAX_LOAD_RATIO = 0.85;
+    /**
+     * A move must leave the destination under this fraction of the source's present load. Rebalancing starts at the first
+     * ratio and continues to the second, so that it does not stop where noise would start it again.
+     */
+    private static final double STARTING_LOAD_RATIO = 0.75;
+
+    private static final double CONTINUING_LOAD_RATIO = 0.9;
 
     private record Handover(ShardView shard, String source, String destination) {}
 
@@ -75,21 +79,22 @@ final class OwnerPlanner {
 
     /** Starts at most one move, because loads are measured with a delay. It picks the largest drop in a node's load. */
     private void balanceLoad() {
-        findHandovers(shard -> isHot(shard) && !loads.isCoolingDown(shard))
+        double maxRatio = loads.isRebalancing() ? CONTINUING_LOAD_RATIO : STARTING_LOAD_RATIO;
+        findHandovers(shard -> loads.isHot(shard) && !loads.isCoolingDown(shard))
                 .filter(handover -> getNodeLoad(handover.source()) >= BUSY_NODE_EDITS_PER_SECOND)
-                .filter(handover -> getDestinationLoad(handover) < MAX_LOAD_RATIO * getNodeLoad(handover.source()))
+                .filter(handover -> getDestinationLoad(handover) < maxRatio * getNodeLoad(handover.source()))
                 .max(Comparator.comparingDouble(handover -> Math.min(
                         loads.getEditsPerSecond(handover.shard()),
                         getNodeLoad(handover.source()) - getDestinationLoad(handover))))
                 .ifPresent(handover -> {
-                    loads.startCooldown(handover.shard());
+                    loads.recordMove(handover.shard());
                     executeHandover(handover);
                 });
     }
 
     private void balanceCounts() {
         while (true) {
-            Optional<Handover> handover = findHandovers(shard -> !isHot(shard) && !loads.isCoolingDown(shard))
+            Optional<Handover> handover = findHandovers(shard -> !loads.isHot(shard) && !loads.isCoolingDown(shard))
                     .filter(candidate -> getCountDifference(candidate) > 1)
                     .max(Comparator.comparingInt(this::getCountDifference)
                             .thenComparingDouble(candidate -> -loads.getEditsPerSecond(candidate.shard())));
@@ -134,10 +139,6 @@ final class OwnerPlanner {
         }
         shardCounts.merge(nodeId, 1, Integer::sum);
         nodeLoads.merge(nodeId, load, Double::sum);
-    }
-
-    private boolean isHot(ShardView shard) {
-        return loads.getEditsPerSecond(shard) >= HOT_SHARD_EDITS_PER_SECOND;
     }
 
     private double getDestinationLoad(Handover handover) {

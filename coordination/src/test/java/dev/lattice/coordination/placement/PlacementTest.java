@@ -1,0 +1,251 @@
+package dev.lattice.coordination.placement;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.lattice.protocol.cluster.NodeIntent.Action;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class PlacementTest {
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "a",
+                "ab",
+                "abc",
+                "aaaa",
+                "abcd",
+                "aabb",
+                "aabc",
+                "abcde",
+                "aaabbc",
+                "abcabcabcabc",
+                "abcdefghijklmnopqrstuvwx"
+            })
+    void leavesNewClusterUnchanged(String zones) {
+        ModelCluster cluster = createCluster(256, zones);
+
+        cluster.runSeconds(5);
+
+        assertThat(cluster.getPlanChangeCount()).isZero();
+        long expectedZoneCount = Math.min(3, zones.chars().distinct().count());
+        assertThat(cluster.getShards()).allMatch(shard -> cluster.countZones(shard) == expectedZoneCount);
+    }
+
+    @Test
+    void givesNewNodeItsShareWithinLimits() {
+        ModelCluster cluster = createCluster(256, "abc");
+
+        cluster.startNode("n3", "d");
+        cluster.runSeconds(120);
+
+        assertThat(cluster.countReplicas("n3")).isBetween(180L, 192L).isEqualTo(cluster.moveCount);
+        assertThat(cluster.getOwnedShards("n3")).hasSize(64);
+        assertThat(cluster.maxCopiesToOneNode).isEqualTo(ModelCluster.SETTINGS.maxMovesPerNode());
+        assertSteady(cluster);
+    }
+
+    @Test
+    void keepsZonesDistinctWhenNewNodeSharesOne() {
+        ModelCluster cluster = createCluster(64, "abc");
+
+        cluster.startNode("n3", "a");
+        cluster.runSeconds(60);
+
+        assertThat(cluster.getShards()).allMatch(shard -> cluster.countZones(shard) == 3);
+        assertThat(cluster.countReplicas("n3")).isBetween(31L, 33L);
+        assertSteady(cluster);
+    }
+
+    @Test
+    void growsToThreeReplicasAndSpreadsThemOverNewZones() {
+        ModelCluster cluster = createCluster(16, "a");
+
+        cluster.startNode("n1", "a");
+        cluster.startNode("n2", "b");
+        cluster.runSeconds(40);
+        assertThat(cluster.getShards()).allMatch(shard -> shard.replicas().size() == 3);
+        cluster.startNode("n3", "c");
+        cluster.runSeconds(40);
+
+        assertThat(cluster.getShards()).allMatch(shard -> cluster.countZones(shard) == 3);
+    }
+
+    @Test
+    void drainsNodeAndRefillsItAfterActivation() {
+        ModelCluster cluster = createCluster(64, "abcd");
+
+        cluster.setIntent("n0", Action.DRAIN);
+        cluster.runSeconds(40);
+        assertThat(cluster.countReplicas("n0")).isZero();
+        assertThat(cluster.moveCount).isEqualTo(48);
+
+        cluster.setIntent("n0", Action.ACTIVE);
+        cluster.runSeconds(60);
+        assertThat(cluster.getOwnedShards("n0")).hasSize(16);
+    }
+
+    @Test
+    void movesOnlyOwnershipWhenNoNodeCanTakeDrainedReplicas() {
+        ModelCluster cluster = createCluster(64, "abc");
+
+        cluster.setIntent("n0", Action.DRAIN);
+        cluster.runSeconds(20);
+
+        assertThat(cluster.getOwnedShards("n0")).isEmpty();
+        assertThat(cluster.countReplicas("n0")).isEqualTo(64);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void replacesNodeOnlyAfterReplaceAfter(boolean onlyDiskFails) {
+        ModelCluster cluster = createCluster(64, "abcd");
+
+        if (onlyDiskFails) {
+            cluster.failedDisks.add("n0");
+        } else {
+            cluster.stopNode("n0");
+        }
+        cluster.runSeconds(ModelCluster.REPLACE_AFTER.toSeconds() - 1);
+        assertThat(cluster.moveCount).isZero();
+        assertThat(cluster.getGauge("shards.under.replicated")).isEqualTo(48);
+        assertThat(cluster.getGauge("sequencers.missing")).isEqualTo(onlyDiskFails ? 0 : 1);
+
+        cluster.runSeconds(30);
+        assertThat(cluster.countReplicas("n0")).isZero();
+        assertThat(cluster.getGauge("shards.under.replicated")).isZero();
+    }
+
+    @Test
+    void replacesRemovedDeadNodeWithoutWaiting() {
+        ModelCluster cluster = createCluster(64, "abcd");
+        cluster.stopNode("n0");
+
+        cluster.setIntent("n0", Action.REMOVE);
+        cluster.runSeconds(30);
+
+        assertThat(cluster.countReplicas("n0")).isZero();
+        assertThat(cluster.getGauge("sequencers.missing")).isZero();
+    }
+
+    @Test
+    void cancelsMovesToNodeThatDies() {
+        ModelCluster cluster = createCluster(64, "abc");
+        cluster.startNode("n3", "d");
+        cluster.runSeconds(2);
+
+        cluster.stopNode("n3");
+        cluster.runSeconds(3);
+        assertThat(cluster.getGauge("shards.moving")).isPositive();
+        cluster.runSeconds(10);
+
+        assertThat(cluster.getGauge("shards.moving")).isZero();
+        assertThat(cluster.countReplicas("n3")).isZero();
+    }
+
+    @Test
+    void reportsShardsWithoutQuorumAsUnserved() {
+        ModelCluster cluster = createCluster(64, "abc");
+
+        cluster.stopNode("n0");
+        cluster.stopNode("n1");
+        cluster.runSeconds(10);
+
+        assertThat(cluster.getGauge("shards.unserved")).isEqualTo(64);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 20})
+    void returnsShardsToRestartedNodeGradually(int downtimeSeconds) {
+        ModelCluster cluster = createCluster(255, "abc");
+        cluster.stopNode("n0");
+        cluster.runSeconds(downtimeSeconds);
+
+        cluster.startNode("n0", "a");
+        cluster.runSeconds(ModelCluster.SETTINGS.recoveryPeriod().toSeconds() - 1);
+        assertThat(cluster.getOwnedShards("n0")).isEmpty();
+        cluster.runSeconds(20);
+
+        assertThat(cluster.getOwnedShards("n0")).hasSize(85);
+        assertThat(cluster.maxHandoversInOneSecond).isEqualTo(ModelCluster.SETTINGS.maxHandoversPerSecond());
+        assertThat(cluster.moveCount).isZero();
+    }
+
+    @Test
+    void changesNothingAfterLongCoordinatorOutage() {
+        ModelCluster cluster = createCluster(64, "abcd");
+
+        cluster.setCoordinatorAvailable(false);
+        cluster.runSeconds(2 * ModelCluster.REPLACE_AFTER.toSeconds());
+        assertThat(cluster.getGauge("shards.unserved")).isNaN();
+        cluster.setCoordinatorAvailable(true);
+        cluster.runSeconds(30);
+
+        assertThat(cluster.getPlanChangeCount()).isZero();
+    }
+
+    @Test
+    void leavesSingleHotShardWithItsOwner() {
+        ModelCluster cluster = createCluster(64, "abc");
+        cluster.loadNoise = 0.3;
+
+        cluster.shardLoads.put(0, 1_500);
+
+        assertSteady(cluster);
+    }
+
+    @Test
+    void separatesHotShardsOfOneOwner() {
+        ModelCluster cluster = createCluster(63, "abc");
+        cluster.loadNoise = 0.3;
+        List<Integer> hotShards = cluster.getOwnedShards("n0").subList(0, 3);
+
+        hotShards.forEach(shard -> cluster.shardLoads.put(shard, 1_500));
+        cluster.runSeconds(20);
+
+        for (String nodeId : List.of("n0", "n1", "n2")) {
+            assertThat(cluster.getOwnedShards(nodeId))
+                    .hasSize(21)
+                    .filteredOn(hotShards::contains)
+                    .hasSize(1);
+        }
+        assertSteady(cluster);
+    }
+
+    @Test
+    void settlesUnderNoisyPeakLoad() {
+        ModelCluster cluster = createCluster(256, "abcabcabcabc");
+        cluster.loadNoise = 0.3;
+        var random = new SplittableRandom(1);
+        IntStream.range(0, 256).forEach(shard -> cluster.shardLoads.put(shard, random.nextInt(50, 300)));
+        random.ints(10, 0, 256).forEach(shard -> cluster.shardLoads.merge(shard, 1_500, Integer::sum));
+        double meanLoad =
+                cluster.shardLoads.values().stream().mapToInt(Integer::intValue).sum() / 12.0;
+
+        cluster.runSeconds(300);
+
+        for (int index = 0; index < 12; index++) {
+            int load = cluster.getOwnedShards("n" + index).stream()
+                    .mapToInt(shard -> cluster.shardLoads.getOrDefault(shard, 0))
+                    .sum();
+            assertThat(load / meanLoad).isLessThan(1.2);
+        }
+        assertSteady(cluster);
+    }
+
+    private static void assertSteady(ModelCluster cluster) {
+        double expectedCount = cluster.getPlanChangeCount();
+        cluster.runSeconds(150);
+        assertThat(cluster.getPlanChangeCount()).isEqualTo(expectedCount);
+    }
+
+    /** Creates one node for each character of {@code zones}. */
+    private static ModelCluster createCluster(int shardCount, String zones) {
+        return new ModelCluster(
+                shardCount, zones.chars().mapToObj(Character::toString).toList());
+    }
+}
