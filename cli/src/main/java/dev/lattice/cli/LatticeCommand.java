@@ -1,0 +1,72 @@
+package dev.lattice.cli;
+
+import dev.lattice.cli.admin.AdminCommand;
+import dev.lattice.cli.local.ClusterCommand;
+import dev.lattice.cli.node.CoordinatorCommand;
+import dev.lattice.cli.node.GatewayCommand;
+import dev.lattice.cli.node.SequencerCommand;
+import dev.lattice.cli.security.CredentialsCommand;
+import dev.lattice.cli.security.TokenCommand;
+import java.time.Duration;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.ArgSpec;
+import picocli.CommandLine.Model.OptionSpec;
+import picocli.CommandLine.ScopeType;
+
+/** The entry point. Every option {@code --some-name} also reads the variable {@code LATTICE_SOME_NAME}. */
+@Command(
+        name = "lattice",
+        description = "A real-time collaborative document service.",
+        mixinStandardHelpOptions = true,
+        showDefaultValues = true,
+        scope = ScopeType.INHERIT,
+        subcommands = {
+            ClusterCommand.class,
+            GatewayCommand.class,
+            SequencerCommand.class,
+            CoordinatorCommand.class,
+            TokenCommand.class,
+            AdminCommand.class,
+            CredentialsCommand.class
+        })
+public final class LatticeCommand {
+    private static final Logger LOGGER = LoggerFactory.getLogger(LatticeCommand.class);
+
+    private LatticeCommand() {}
+
+    public static void main(String[] arguments) {
+        System.exit(createCommandLine().execute(arguments));
+    }
+
+    /** Creates the parser of every command. */
+    public static CommandLine createCommandLine() {
+        var commandLine = new CommandLine(new LatticeCommand());
+        commandLine
+                .getCommandSpec()
+                .version("lattice " + LatticeCommand.class.getPackage().getImplementationVersion());
+        return commandLine
+                .setCaseInsensitiveEnumValuesAllowed(true)
+                .setExpandAtFiles(false)
+                .registerConverter(Duration.class, DurationParser::parseDuration)
+                .setDefaultValueProvider(LatticeCommand::readEnvironmentDefault)
+                .setExecutionExceptionHandler((exception, command, parseResult) -> {
+                    LOGGER.debug("Command failed", exception);
+                    boolean selfExplanatory =
+                            exception instanceof IllegalArgumentException || exception instanceof IllegalStateException;
+                    command.getErr().println("lattice: " + (selfExplanatory ? exception.getMessage() : exception));
+                    return 1;
+                });
+    }
+
+    private static @Nullable String readEnvironmentDefault(ArgSpec argument) {
+        return argument instanceof OptionSpec option && !option.usageHelp() && !option.versionHelp()
+                ? System.getenv("LATTICE_"
+                        + option.longestName().substring(2).replace('-', '_').toUpperCase(Locale.ROOT))
+                : null;
+    }
+}

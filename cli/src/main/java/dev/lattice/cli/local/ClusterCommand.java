@@ -1,0 +1,112 @@
+package dev.lattice.cli.local;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Objects;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+        name = "cluster",
+        description = "Runs a cluster on this machine, with each node as its own process.",
+        subcommands = {ClusterCommand.Start.class, ClusterCommand.Stop.class, ClusterCommand.StartNode.class})
+public final class ClusterCommand {
+    /** The option that selects a local cluster. */
+    static final class DirectoryOption {
+        @Option(
+                names = "--data-dir",
+                paramLabel = "DIR",
+                defaultValue = LocalCluster.DEFAULT_DIRECTORY,
+                description = "The cluster's data, logs and cluster.json.")
+        Path dataDirectory;
+    }
+
+    @Command(
+            name = "start",
+            description = "Starts every node, waits until edits are accepted, and prints an editor link.")
+    static final class Start implements Callable<Integer> {
+        @Mixin
+        private DirectoryOption directory;
+
+        @Option(names = "--gateways", paramLabel = "N", description = "Default: as in the previous start, or 2.")
+        private @Nullable Integer gatewayCount;
+
+        @Option(names = "--sequencers", paramLabel = "N", description = "Default: as in the previous start, or 3.")
+        private @Nullable Integer sequencerCount;
+
+        @Option(names = "--coordinators", paramLabel = "N", description = "Default: as in the previous start, or 3.")
+        private @Nullable Integer coordinatorCount;
+
+        @Option(
+                names = "--base-port",
+                paramLabel = "PORT",
+                description = "The first of 200 ports. Default: as in the previous start, or 8080.")
+        private @Nullable Integer basePort;
+
+        @Option(names = "--detach", description = "Returns once the cluster is ready, and leaves it running.")
+        private boolean detach;
+
+        @Override
+        public Integer call() throws IOException, InterruptedException {
+            LocalCluster cluster = LocalCluster.create(directory.dataDirectory, createSpec());
+            var stopHook = new Thread(cluster::stop, "cluster-stop");
+            Runtime.getRuntime().addShutdownHook(stopHook);
+            System.out.printf("Starting %d nodes in %s%n", cluster.getNodes().size(), cluster.getDataDirectory());
+            cluster.start();
+            System.out.printf(
+                    "Lattice is ready. Gateways: %s%nEditor: %s%n",
+                    cluster.getGatewayUrls(), SampleContract.createEditorLink(cluster));
+            if (!detach) {
+                System.out.println("Press Ctrl-C to stop.");
+                while (cluster.getNodes().stream()
+                        .anyMatch(node -> node.findProcess().isPresent())) {
+                    Thread.sleep(500);
+                }
+                return 0;
+            }
+            Runtime.getRuntime().removeShutdownHook(stopHook);
+            return 0;
+        }
+
+        private LocalClusterSpec createSpec() {
+            LocalClusterSpec defaults = LocalCluster.exists(directory.dataDirectory)
+                    ? LocalCluster.open(directory.dataDirectory).getSpec()
+                    : new LocalClusterSpec(2, 3, 3, 8080);
+            return new LocalClusterSpec(
+                    Objects.requireNonNullElse(gatewayCount, defaults.gatewayCount()),
+                    Objects.requireNonNullElse(sequencerCount, defaults.sequencerCount()),
+                    Objects.requireNonNullElse(coordinatorCount, defaults.coordinatorCount()),
+                    Objects.requireNonNullElse(basePort, defaults.basePort()),
+                    defaults.shardCount());
+        }
+    }
+
+    @Command(name = "stop", description = "Stops every node gracefully.")
+    static final class Stop implements Runnable {
+        @Mixin
+        private DirectoryOption directory;
+
+        @Override
+        public void run() {
+            LocalCluster.open(directory.dataDirectory).stop();
+        }
+    }
+
+    @Command(name = "start-node", description = "Starts one stopped node again, detached, and returns at once.")
+    static final class StartNode implements Runnable {
+        @Mixin
+        private DirectoryOption directory;
+
+        @Parameters(paramLabel = "NODE_ID", description = "For example sequencer-1.")
+        private String nodeId;
+
+        @Override
+        public void run() {
+            LocalCluster.open(directory.dataDirectory).startNode(nodeId);
+        }
+    }
+}

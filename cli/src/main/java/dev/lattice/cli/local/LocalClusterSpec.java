@@ -1,0 +1,100 @@
+package dev.lattice.cli.local;
+
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.List;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * The nodes of a local cluster and their ports, which all lie in {@code [basePort, basePort + 199]}.
+ *
+ * @param shardCount used only when the cluster is created
+ */
+public record LocalClusterSpec(
+        int gatewayCount, int sequencerCount, int coordinatorCount, int basePort, int shardCount) {
+    public static final int PORT_COUNT = 200;
+    public static final int DEFAULT_SHARD_COUNT = 256;
+    public static final String HOST = "127.0.0.1";
+
+    private static final int MAX_NODES_PER_ROLE = 40;
+    private static final int SEQUENCER_PORT_OFFSET = 40;
+    private static final int COORDINATOR_PORT_OFFSET = 80;
+    private static final int PORTS_PER_COORDINATOR = 4;
+    private static final int MONITORING_PORT_OFFSET = 100;
+
+    /** One node. {@code role} is also the command that runs it. */
+    record NodeSpec(String id, String role, int port) {
+        String getAddress() {
+            return HOST + ":" + port;
+        }
+
+        int getMonitoringPort() {
+            return port + MONITORING_PORT_OFFSET;
+        }
+    }
+
+    public LocalClusterSpec {
+        requireRange("--gateways", gatewayCount, 1, MAX_NODES_PER_ROLE);
+        requireRange("--sequencers", sequencerCount, 3, MAX_NODES_PER_ROLE);
+        requireRange("--base-port", basePort, 1024, 65536 - PORT_COUNT);
+        if (coordinatorCount != 1 && coordinatorCount != 3 && coordinatorCount != 5) {
+            throw new IllegalArgumentException("--coordinators must be 1, 3 or 5, not " + coordinatorCount);
+        }
+    }
+
+    public LocalClusterSpec(int gatewayCount, int sequencerCount, int coordinatorCount, int basePort) {
+        this(gatewayCount, sequencerCount, coordinatorCount, basePort, DEFAULT_SHARD_COUNT);
+    }
+
+    /** Returns a base port whose whole range is free now, below the range of ephemeral ports. */
+    public static int findFreeBasePort() {
+        return new java.util.Random()
+                .ints(100, 100, 160)
+                .map(block -> block * PORT_COUNT)
+                .filter(basePort ->
+                        IntStream.range(basePort, basePort + PORT_COUNT).allMatch(LocalClusterSpec::isPortFree))
+                .findFirst()
+                .orElseThrow(() ->
+                        new IllegalStateException("No range of " + PORT_COUNT + " free ports between 20000 and 32000"));
+    }
+
+    static boolean isPortFree(int port) {
+        try (var socket = new java.net.ServerSocket()) {
+            socket.bind(new InetSocketAddress(HOST, port));
+            return true;
+        } catch (IOException exception) {
+            return false;
+        }
+    }
+
+    List<NodeSpec> listNodes() {
+        return Stream.of(
+                        createNodes("coordinator", coordinatorCount, COORDINATOR_PORT_OFFSET, PORTS_PER_COORDINATOR),
+                        createNodes("sequencer", sequencerCount, SEQUENCER_PORT_OFFSET, 1),
+                        createNodes("gateway", gatewayCount, 0, 1))
+                .flatMap(Function.identity())
+                .toList();
+    }
+
+    List<String> listAddresses(String role) {
+        return listNodes().stream()
+                .filter(node -> node.role().equals(role))
+                .map(NodeSpec::getAddress)
+                .toList();
+    }
+
+    private Stream<NodeSpec> createNodes(String role, int nodeCount, int portOffset, int portStride) {
+        return IntStream.range(0, nodeCount)
+                .mapToObj(index ->
+                        new NodeSpec(role + "-" + (index + 1), role, basePort + portOffset + index * portStride));
+    }
+
+    private static void requireRange(String option, int value, int minimum, int maximum) {
+        if (value < minimum || value > maximum) {
+            throw new IllegalArgumentException(
+                    "%s must be between %d and %d, not %d".formatted(option, minimum, maximum, value));
+        }
+    }
+}

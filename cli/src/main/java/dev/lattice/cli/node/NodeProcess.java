@@ -1,0 +1,92 @@
+package dev.lattice.cli.node;
+
+import ch.qos.logback.classic.LoggerContext;
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
+import io.micrometer.core.instrument.binder.jvm.JvmGcMetrics;
+import io.micrometer.core.instrument.binder.jvm.JvmMemoryMetrics;
+import io.micrometer.core.instrument.binder.system.FileDescriptorMetrics;
+import io.micrometer.core.instrument.binder.system.ProcessorMetrics;
+import io.micrometer.core.instrument.binder.system.UptimeMetrics;
+import io.micrometer.prometheusmetrics.PrometheusConfig;
+import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.Executors;
+import java.util.function.BooleanSupplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** What every role's process has: metrics, the monitoring port, a graceful stop on SIGTERM, and a halt on any bug. */
+final class NodeProcess {
+    private static final Logger LOGGER = LoggerFactory.getLogger(NodeProcess.class);
+
+    private final PrometheusMeterRegistry metrics = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
+    private volatile BooleanSupplier readiness = () -> false;
+
+    NodeProcess(NodeOptions options) throws IOException {
+        Thread.setDefaultUncaughtExceptionHandler((thread, failure) -> {
+            try {
+                LOGGER.error("Halting after an unexpected failure on thread={}", thread.getName(), failure);
+            } finally {
+                haltProcess(1);
+            }
+        });
+        List.of(
+                        new JvmMemoryMetrics(),
+                        new JvmGcMetrics(),
+                        new FileDescriptorMetrics(),
+                        new ProcessorMetrics(),
+                        new UptimeMetrics())
+                .forEach(binder -> binder.bindTo(metrics));
+        var server = HttpServer.create(new InetSocketAddress(options.bindHost, options.monitoringPort), 0);
+        server.createContext("/healthz", exchange -> sendText(exchange, 200, "ok\n"));
+        server.createContext("/readyz", exchange -> {
+            boolean ready = readiness.getAsBoolean();
+            sendText(exchange, ready ? 200 : 503, ready ? "ready\n" : "not ready\n");
+        });
+        server.createContext("/metrics", exchange -> sendText(exchange, 200, metrics.scrape()));
+        server.setExecutor(Executors.newFixedThreadPool(2));
+        server.start();
+    }
+
+    PrometheusMeterRegistry getMetrics() {
+        return metrics;
+    }
+
+    /** Reports readiness through {@code isReady} and never returns. SIGTERM or SIGINT runs {@code node.close()}. */
+    void runUntilSignal(BooleanSupplier isReady, AutoCloseable node) throws InterruptedException {
+        readiness = isReady;
+        Runtime.getRuntime().addShutdownHook(new Thread(() -> stopNode(node), "shutdown"));
+        new CountDownLatch(1).await();
+    }
+
+    private void stopNode(AutoCloseable node) {
+        readiness = () -> false;
+        LOGGER.info("Stopping");
+        try {
+            node.close();
+            haltProcess(0);
+        } catch (Exception exception) {
+            LOGGER.error("The node did not stop cleanly", exception);
+            haltProcess(1);
+        }
+    }
+
+    private static void haltProcess(int exitCode) {
+        ((LoggerContext) LoggerFactory.getILoggerFactory()).stop();
+        Runtime.getRuntime().halt(exitCode);
+    }
+
+    private static void sendText(HttpExchange exchange, int status, String text) throws IOException {
+        try (exchange) {
+            byte[] body = text.getBytes(StandardCharsets.UTF_8);
+            exchange.getResponseHeaders().set("Content-Type", "text/plain; version=0.0.4; charset=utf-8");
+            exchange.sendResponseHeaders(status, body.length);
+            exchange.getResponseBody().write(body);
+        }
+    }
+}

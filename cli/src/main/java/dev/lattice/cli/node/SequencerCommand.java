@@ -1,0 +1,113 @@
+package dev.lattice.cli.node;
+
+import dev.lattice.coordination.zookeeper.Ensemble;
+import dev.lattice.coordination.zookeeper.ZooKeeperMetadataStore;
+import dev.lattice.log.LogEnvironment;
+import dev.lattice.log.LogNode;
+import dev.lattice.log.LogSettings;
+import dev.lattice.runtime.EventLoop;
+import dev.lattice.runtime.netty.ClusterCredentials;
+import dev.lattice.runtime.netty.NettyEventLoop;
+import dev.lattice.runtime.netty.NettyNetwork;
+import dev.lattice.sequencer.SequencerNode;
+import dev.lattice.sequencer.SequencerSettings;
+import dev.lattice.sequencer.store.DocumentApplier;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Objects;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+        name = "sequencer",
+        description = "Runs one sequencer: it stores replicas and orders the edits of the shards that it owns.")
+public final class SequencerCommand implements Callable<Integer> {
+    private static final Logger LOGGER = LoggerFactory.getLogger(SequencerCommand.class);
+    private static final int STOP_TIMEOUT_SECONDS = 10;
+    private static final int READ_THREAD_COUNT = 4;
+
+    @Mixin
+    private NodeOptions options;
+
+    @Option(names = "--id", required = true, description = "The node's permanent name.")
+    private String nodeId;
+
+    @Option(names = "--data-dir", required = true, paramLabel = "DIR", description = "Where the replicas are stored.")
+    private Path dataDirectory;
+
+    @Option(names = "--coordinators", required = true, paramLabel = "HOST:PORT,...", description = "Every coordinator.")
+    private String coordinators;
+
+    @Option(names = "--port", defaultValue = "7100", description = "The port of cluster links.")
+    private int port;
+
+    @Option(
+            names = "--advertise",
+            paramLabel = "HOST",
+            description = "The host name at which other nodes reach this one. Default: --bind.")
+    private @Nullable String advertisedHost;
+
+    @Option(names = "--zone", description = "The failure domain. Default: the advertised host.")
+    private @Nullable String zone;
+
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+        ClusterCredentials credentials = options.loadCredentials();
+        String host = Objects.requireNonNullElse(advertisedHost, options.bindHost);
+        if (java.net.InetAddress.getByName(host).isAnyLocalAddress()) {
+            throw new IllegalArgumentException(
+                    "--bind " + host + " needs --advertise with a host name that other nodes can reach");
+        }
+        var process = new NodeProcess(options);
+        var loop = new NettyEventLoop("sequencer");
+        var network = new NettyNetwork(loop, credentials);
+        var metadata = new ZooKeeperMetadataStore(Ensemble.parse(coordinators, credentials), loop);
+        var disk = SequencerDisk.open(dataDirectory);
+        var environment = new LogEnvironment(
+                nodeId,
+                host + ":" + port,
+                Objects.requireNonNullElse(zone, host),
+                loop,
+                network,
+                metadata,
+                disk.journal,
+                disk.store,
+                disk.crashMarker,
+                loop.createExecutor("journal", 1),
+                loop.createExecutor("apply", 1),
+                loop.createExecutor("read", READ_THREAD_COUNT),
+                process.getMetrics());
+        SequencerNode node = callOnLoop(
+                loop,
+                () -> new SequencerNode(
+                        environment,
+                        new LogNode(environment, LogSettings.DEFAULT, new DocumentApplier()),
+                        SequencerSettings.DEFAULT.withCacheBytes(
+                                Runtime.getRuntime().maxMemory() * 3 / 8)));
+        network.bind(options.bindHost, port);
+        loop.execute(node::start);
+        process.runUntilSignal(() -> callOnLoop(loop, node::isReady), () -> {
+            var stopped = new CountDownLatch(1);
+            loop.execute(() -> node.stop(stopped::countDown));
+            if (!stopped.await(STOP_TIMEOUT_SECONDS, TimeUnit.SECONDS)) {
+                LOGGER.warn(
+                        "The handover did not finish within {} s; the next start recovers as after a crash",
+                        STOP_TIMEOUT_SECONDS);
+            }
+        });
+        return 0;
+    }
+
+    private static <T> T callOnLoop(EventLoop loop, Supplier<T> task) {
+        return CompletableFuture.supplyAsync(task, loop::execute).join();
+    }
+}

@@ -1,0 +1,60 @@
+package dev.lattice.cli.node;
+
+import dev.lattice.log.disk.KeyValueJournal;
+import dev.lattice.log.disk.MappedCrashMarker;
+import dev.lattice.log.rocksdb.RocksDbStore;
+import dev.lattice.runtime.storage.CrashMarker;
+import dev.lattice.runtime.storage.Journal;
+import dev.lattice.runtime.storage.StorageException;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.UUID;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The files of a sequencer: its journal, its store and its crash marker. */
+final class SequencerDisk {
+    private static final Logger LOGGER = LoggerFactory.getLogger(SequencerDisk.class);
+    private static final Path SHARED_MEMORY_DIRECTORY = Path.of("/dev/shm");
+
+    final RocksDbStore store;
+    final Journal journal;
+    final CrashMarker crashMarker;
+
+    private SequencerDisk(Path replicaDirectory) throws IOException {
+        store = RocksDbStore.open(replicaDirectory.resolve("store"));
+        try {
+            journal = new KeyValueJournal(RocksDbStore.open(replicaDirectory.resolve("journal")));
+        } catch (StorageException exception) {
+            store.close();
+            throw exception;
+        }
+        String markerName = "lattice-"
+                + UUID.nameUUIDFromBytes(
+                        replicaDirectory.toRealPath().toString().getBytes(StandardCharsets.UTF_8));
+        boolean hasSharedMemory = Files.isDirectory(SHARED_MEMORY_DIRECTORY);
+        // Without shared memory the marker lasts for one start only, so every crash is treated as a power loss.
+        Path markerFile =
+                hasSharedMemory ? SHARED_MEMORY_DIRECTORY.resolve(markerName) : Files.createTempFile("lattice-", null);
+        crashMarker = new MappedCrashMarker(markerFile);
+    }
+
+    /** Opens the files. If they are too damaged to open, it moves them aside, and the node starts as an empty replica. */
+    static SequencerDisk open(Path dataDirectory) throws IOException {
+        Path replicaDirectory = dataDirectory.resolve("replicas");
+        try {
+            return new SequencerDisk(replicaDirectory);
+        } catch (StorageException exception) {
+            if (!exception.isCorruption()) {
+                throw exception;
+            }
+            Path damagedDirectory = dataDirectory.resolve("damaged-" + System.currentTimeMillis());
+            LOGGER.error(
+                    "Moving damaged data to {}; the replicas will be copied from peers", damagedDirectory, exception);
+            Files.move(replicaDirectory, damagedDirectory);
+            return new SequencerDisk(replicaDirectory);
+        }
+    }
+}

@@ -1,0 +1,24 @@
+<configuration>
+  <appender name="json" class="ch.qos.logback.core.ConsoleAppender">
+    <encoder class="ch.qos.logback.classic.encoder.JsonEncoder">
+      <withSequenceNumber>false</withSequenceNumber>
+      <withNanoseconds>false</withNanoseconds>
+      <withContext>false</withContext>
+      <withMDC>false</withMDC>
+      <withMessage>false</withMessage>
+      <withArguments>false</withArguments>
+      <withFormattedMessage>true</withFormattedMessage>
+    </encoder>
+  </appender>
+  <!-- An event loop must not block on a slow log consumer. -->
+  <appender name="queue" class="ch.qos.logback.classic.AsyncAppender">
+    <queueSize>8192</queueSize>
+    <neverBlock>true</neverBlock>
+    <appender-ref ref="json"/>
+  </appender>
+  <logger name="org.apache.zookeeper" level="ERROR"/>
+  <logger name="org.apache.curator" level="ERROR"/>
+  <root level="${LATTICE_LOG_LEVEL:-INFO}">
+    <appender-ref ref="queue"/>
+  </root>
+</configuration>

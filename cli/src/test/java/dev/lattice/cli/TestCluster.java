@@ -1,0 +1,78 @@
+package dev.lattice.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import dev.lattice.cli.local.LocalCluster;
+import dev.lattice.cli.local.LocalClusterSpec;
+import dev.lattice.gateway.auth.Role;
+import java.io.IOException;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpRequest.BodyPublishers;
+import java.net.http.HttpResponse.BodyHandlers;
+import java.nio.file.Path;
+import java.time.Duration;
+
+/** A local cluster on free ports, with an HTTP client that holds an admin token. */
+public final class TestCluster implements AutoCloseable {
+    private static final ObjectMapper JSON = new ObjectMapper();
+    private static final Duration RETRY_TIMEOUT = Duration.ofSeconds(60);
+
+    /** A response with a JSON body. */
+    public record Response(int status, JsonNode body) {}
+
+    private final HttpClient client =
+            HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+    private final LocalCluster cluster;
+    private final String token;
+
+    public TestCluster(Path dataDirectory) throws IOException, InterruptedException {
+        cluster =
+                LocalCluster.create(dataDirectory, new LocalClusterSpec(2, 3, 3, LocalClusterSpec.findFreeBasePort()));
+        cluster.start();
+        token = cluster.createTokenIssuer().issueToken("tester", "Tester", "*", Role.ADMIN, true, Duration.ofHours(1));
+    }
+
+    public LocalCluster getCluster() {
+        return cluster;
+    }
+
+    /** Sends a request to {@code /v1/documents/PATH}, and repeats it after a 503, as the API prescribes. */
+    public Response sendRequest(String method, String path, String body) throws IOException, InterruptedException {
+        var request = HttpRequest.newBuilder(cluster.getGatewayUrls().get(0).resolve("/v1/documents/" + path))
+                .header("Authorization", "Bearer " + token)
+                .header("Content-Type", "application/json")
+                .method(method, BodyPublishers.ofString(body))
+                .build();
+        long startNanos = System.nanoTime();
+        while (true) {
+            var response = client.send(request, BodyHandlers.ofString());
+            if (response.statusCode() != 503 || System.nanoTime() - startNanos > RETRY_TIMEOUT.toNanos()) {
+                return new Response(response.statusCode(), JSON.readTree(response.body()));
+            }
+            Thread.sleep(100);
+        }
+    }
+
+    public Response submitEdit(String documentId, String clientId, long clientSeq, long baseSeq, String ops)
+            throws IOException, InterruptedException {
+        return sendRequest(
+                "POST",
+                documentId + "/edits",
+                "{\"clientId\":\"%s\",\"clientSeq\":%d,\"baseSeq\":%d,\"delta\":{\"ops\":%s}}"
+                        .formatted(clientId, clientSeq, baseSeq, ops));
+    }
+
+    public String readText(String documentId) throws IOException, InterruptedException {
+        Response response = sendRequest("GET", documentId, "");
+        assertThat(response.status()).as("%s", response.body()).isEqualTo(200);
+        return String.join("", response.body().at("/content/ops").findValuesAsText("insert"));
+    }
+
+    @Override
+    public void close() {
+        cluster.killAllNodes();
+    }
+}
