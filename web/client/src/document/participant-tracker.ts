@@ -19,6 +19,8 @@ interface TrackedParticipant {
   seq: number;
   anchor: number;
   head: number;
+  /** The participant's last entry that moved its cursor. */
+  lastEditSeq: number;
   silentCheckCount: number;
 }
 
@@ -66,7 +68,7 @@ export class ParticipantTracker {
     participant.silentCheckCount = 0;
     const changesText = logged.insertedLength + logged.deletedLength > 0;
     if (changesText && seq > participant.seq) {
-      participant.seq = seq;
+      participant.seq = participant.lastEditSeq = seq;
       participant.anchor = participant.head = logged.index + logged.baseLength + logged.lengthChange;
     }
   }
@@ -82,7 +84,9 @@ export class ParticipantTracker {
       const participant = this.#participants.get(author.key) ?? this.#addParticipant(author);
       if (participant === undefined) continue;
       Object.assign(participant, { name, silentCheckCount: 0 });
-      if (seq >= this.#state.seq - this.#entries.length) Object.assign(participant, { seq, anchor, head });
+      // A report from before the participant's last edit would move its cursor back.
+      const minSeq = Math.max(participant.lastEditSeq, this.#state.seq - this.#entries.length);
+      if (seq >= minSeq) Object.assign(participant, { seq, anchor, head });
     }
     this.#hasChanged = true;
   }
@@ -119,7 +123,7 @@ export class ParticipantTracker {
   #addParticipant(author: Author): TrackedParticipant | undefined {
     if (this.#participants.size >= MAX_PARTICIPANT_COUNT) return undefined;
     if (this.#participants.size === 0) this.#expiryTimer.setDelay(EXPIRY_CHECK_MILLIS);
-    const participant = { author, name: author.user, seq: -1, anchor: 0, head: 0, silentCheckCount: 0 };
+    const participant = { author, name: author.user, seq: -1, anchor: 0, head: 0, lastEditSeq: 0, silentCheckCount: 0 };
     this.#participants.set(author.key, participant);
     this.#hasChanged = this.#hasNewParticipant = true;
     return participant;

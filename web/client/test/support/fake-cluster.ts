@@ -1,0 +1,107 @@
+import { afterEach, beforeEach, vi } from "vitest";
+import { BaseClient } from "../../src/base-client.js";
+import { Delta } from "../../src/delta/delta.js";
+import type { Platform, SocketListener } from "../../src/platform/platform.js";
+import type { ClientOptions, DocumentEvents, LatticeDocument, OpenOptions } from "../../src/types.js";
+import { FakeConnection, type TokenClaims } from "./fake-gateway.js";
+import { FakeLog, type Submission } from "./fake-log.js";
+
+export function useFakeTimers(): void {
+  beforeEach(() => vi.useFakeTimers());
+  afterEach(() => vi.useRealTimers());
+}
+
+export async function advanceTime(millis: number): Promise<void> {
+  await vi.advanceTimersByTimeAsync(millis);
+}
+
+export function createToken(claims: TokenClaims): string {
+  return JSON.stringify(claims);
+}
+
+export function insertAt(index: number, text: string): Delta {
+  return new Delta().retain(index).insert(text);
+}
+
+export function recordEvents<Name extends keyof DocumentEvents>(
+  document: LatticeDocument,
+  name: Name,
+): DocumentEvents[Name][] {
+  const events: DocumentEvents[Name][] = [];
+  document.on(name, (event) => events.push(event));
+  return events;
+}
+
+/** Two gateways that serve one document, as a `Platform` on fake timers. */
+export class FakeCluster implements Platform {
+  readonly log = new FakeLog();
+  readonly connections = new Set<FakeConnection>();
+  /** Every SUBMIT that reached a gateway. */
+  readonly submissions: Submission[] = [];
+  /** One way. */
+  latencyMillis = 5;
+  generation = 1;
+  connectionCount = 0;
+  snapshotCount = 0;
+  isReachable: (url: string) => boolean = () => true;
+  openError: { code: string; isRetryable: boolean } | null = null;
+  ignoresSubmissions = false;
+  prefersSnapshots = false;
+  sendsChecksums = true;
+
+  constructor(content: string | Delta) {
+    this.appendRemoteEdit(typeof content === "string" ? insertAt(0, content) : content);
+  }
+
+  openSocket(url: string, listener: SocketListener): FakeConnection {
+    const connection = new FakeConnection(this, url, listener);
+    this.connections.add(connection);
+    this.connectionCount++;
+    return connection;
+  }
+
+  scheduleTask(task: () => void): void {
+    setTimeout(task);
+  }
+
+  createDefaultStore(): null {
+    return null;
+  }
+
+  createClient(options: Partial<ClientOptions> = {}): BaseClient {
+    const urls = ["http://gateway-1.test", "http://gateway-2.test"];
+    return new BaseClient({ urls, token: createToken({ user: "alice" }), ...options }, this);
+  }
+
+  async openDocument(options: Partial<ClientOptions> & OpenOptions & { user?: string } = {}): Promise<LatticeDocument> {
+    const client = this.createClient({ token: createToken({ user: options.user ?? "alice" }), ...options });
+    const opening = client.openDocument("contract", options);
+    const progress = { isSettled: false };
+    const markSettled = () => (progress.isSettled = true);
+    opening.then(markSettled, markSettled);
+    while (!progress.isSettled) await advanceTime(this.latencyMillis);
+    return opening;
+  }
+
+  /** Returns the oldest open connection of `document`. */
+  getConnection({ clientId }: LatticeDocument): FakeConnection {
+    const connection = [...this.connections].find((candidate) => candidate.clientId === clientId);
+    if (connection === undefined) throw new Error(`clientId=${clientId} has no connection`);
+    return connection;
+  }
+
+  /** Logs an edit of the user "remote" to the current version. */
+  appendRemoteEdit(delta: Delta): void {
+    this.log.entries.push({ user: "remote", clientId: "remote-client", clientSeq: this.log.seq + 1, delta });
+    this.deliverEntries();
+  }
+
+  deliverEntries(): void {
+    this.connections.forEach((connection) => connection.sendNewEntries());
+  }
+
+  setOnline(isOnline: boolean): void {
+    this.isReachable = () => isOnline;
+    if (!isOnline) this.connections.forEach((connection) => connection.disconnect());
+  }
+}

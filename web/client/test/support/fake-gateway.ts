@@ -1,0 +1,206 @@
+// The server side of docs/protocol.md for one connection, over an in-memory socket with faults.
+import { Delta } from "../../src/delta/delta.js";
+import { Edit } from "../../src/delta/edit.js";
+import type { Socket, SocketListener } from "../../src/platform/platform.js";
+import { ByteReader } from "../../src/protocol/byte-reader.js";
+import { ByteWriter } from "../../src/protocol/byte-writer.js";
+import { encodeEdit, readEdit } from "../../src/protocol/edit-codec.js";
+import type { FakeCluster } from "./fake-cluster.js";
+import { computeChecksum, type Submission } from "./fake-log.js";
+import { encodeEdits, encodeMessage, writeUint32 } from "./server-encoding.js";
+
+const HEARTBEAT_INTERVAL_MILLIS = 500;
+const SNAPSHOT_PART_BYTES = 64 << 10;
+const PAGE_ENTRY_COUNT = 1000;
+
+/** The fake's tokens are JSON. */
+export interface TokenClaims {
+  user: string;
+  role?: string;
+  expiresAtMillis?: number;
+}
+
+export class FakeConnection implements Socket {
+  user = "";
+  clientId = "";
+  isClosed = false;
+  /** Loses everything that the gateway sends. */
+  dropsOutput = false;
+  /** Keeps what the client sends, even past a close, until `releaseInput`. */
+  holdsInput = false;
+  readonly receivedTypes: number[] = [];
+  #heldInput: Uint8Array[] = [];
+  #sentSeq: number | null = null;
+  #expiresAtMillis = Infinity;
+  #heartbeatTimer: ReturnType<typeof setInterval> | undefined;
+
+  constructor(
+    private readonly cluster: FakeCluster,
+    readonly url: string,
+    private readonly listener: SocketListener,
+  ) {
+    this.#delayTask(() => {
+      if (cluster.isReachable(url)) listener.handleOpen();
+      else this.disconnect();
+    });
+  }
+
+  send(message: Uint8Array): void {
+    this.#delayTask(() => {
+      if (this.holdsInput) this.#heldInput.push(message);
+      else this.#handleMessage(message);
+    });
+  }
+
+  hasBufferedBytes(): boolean {
+    return false;
+  }
+
+  close(): void {
+    this.isClosed = true;
+    clearInterval(this.#heartbeatTimer);
+    this.cluster.connections.delete(this);
+  }
+
+  /** Closes the socket from the gateway's side. */
+  disconnect(): void {
+    this.close();
+    this.#delayTask(() => this.listener.handleClose("closed by the fake gateway"));
+  }
+
+  releaseInput(): void {
+    this.holdsInput = false;
+    this.#heldInput.splice(0).forEach((message) => this.#handleMessage(message));
+  }
+
+  sendFrame(frame: Uint8Array): void {
+    if (!this.isClosed && !this.dropsOutput) this.#delayTask(() => this.listener.handleFrame(frame));
+  }
+
+  sendMessage(type: number, fields = new ByteWriter()): void {
+    this.sendFrame(encodeMessage(type, fields));
+  }
+
+  sendError(code: string, isRetryable: boolean, retryAfterMillis = 0): void {
+    const fields = new ByteWriter().writeString(code).writeString(`Fake ${code}`);
+    this.sendMessage(23, fields.writeBoolean(isRetryable).writeVarint(retryAfterMillis));
+    this.disconnect();
+  }
+
+  sendMove(): void {
+    this.sendMessage(24);
+  }
+
+  sendReset(): void {
+    this.sendMessage(21, new ByteWriter().writeVarint(this.cluster.log.seq));
+  }
+
+  sendResend(attempt: number, minBaseSeq: number, retryAfterMillis = 0): void {
+    this.sendMessage(20, new ByteWriter().writeVarint(attempt).writeVarint(minBaseSeq).writeVarint(retryAfterMillis));
+  }
+
+  sendPresence({ user, clientId }: FakeConnection, isPresent: boolean, position: number[] = [0, 0, 0]): void {
+    const participant = new ByteWriter().writeString(user).writeString(clientId).writeString(user.toUpperCase());
+    position.reduce((writer, value) => writer.writeVarint(value), participant.writeBoolean(isPresent));
+    this.sendMessage(25, new ByteWriter().writeVarint(1).writeBytes(participant.toBytes()));
+  }
+
+  sendNewEntries(): void {
+    while (this.#sentSeq !== null && this.#sentSeq < this.cluster.log.seq) {
+      const page = this.cluster.log.entries.slice(this.#sentSeq, this.#sentSeq + PAGE_ENTRY_COUNT);
+      this.sendFrame(encodeEdits(this.#sentSeq + 1, page));
+      this.#sentSeq += page.length;
+    }
+  }
+
+  #delayTask(task: () => void): void {
+    setTimeout(task, this.cluster.latencyMillis);
+  }
+
+  #handleMessage(message: Uint8Array): void {
+    const reader = new ByteReader(message);
+    const type = reader.readByte();
+    reader.readFieldEnd();
+    this.receivedTypes.push(type);
+    if (type === 1) this.#handleOpen(reader);
+    if (type === 2) this.#handleSubmit(reader);
+    if (type === 3) {
+      const position = [reader.readVarint(), reader.readVarint(), reader.readVarint()];
+      this.cluster.connections.forEach((connection) => connection.sendPresence(this, true, position));
+    }
+    if (type === 4) this.sendMessage(26, this.#acceptToken(reader.readString(), new ByteWriter()));
+  }
+
+  /** Writes the fields `role` and `expiresInMillis`. */
+  #acceptToken(token: string, fields: ByteWriter): ByteWriter {
+    const { role = "editor", expiresAtMillis = Date.now() + 2 ** 40 } = JSON.parse(token) as TokenClaims;
+    this.#expiresAtMillis = expiresAtMillis;
+    return fields.writeString(role).writeVarint(Math.max(expiresAtMillis - Date.now(), 0));
+  }
+
+  #handleOpen(reader: ByteReader): void {
+    if (this.isClosed) return;
+    const { log, openError } = this.cluster;
+    reader.readVarint();
+    const token = reader.readString();
+    this.user = (JSON.parse(token) as TokenClaims).user;
+    this.clientId = reader.readString();
+    const [generation, seq, resumeToken] = [reader.readVarint(), reader.readVarint(), reader.readString()];
+    const sendsSnapshot = seq === 0 || (reader.readBoolean() && this.cluster.prefersSnapshots);
+    const fields = this.#acceptToken(token, new ByteWriter().writeString(this.user));
+
+    if (openError !== null) this.sendError(openError.code, openError.isRetryable);
+    else if (Date.now() >= this.#expiresAtMillis) this.sendError("token_expired", true);
+    else if (seq > 0 && generation !== this.cluster.generation) this.sendError("generation_mismatch", false);
+    else if (seq > 0 && !(Number.parseInt(resumeToken) <= seq)) this.sendError("history_forbidden", false);
+    else {
+      this.#sentSeq = sendsSnapshot ? log.seq : seq;
+      fields.writeVarint(this.cluster.generation).writeVarint(log.seq);
+      this.sendMessage(16, fields.writeString(String(this.#sentSeq)).writeBoolean(sendsSnapshot));
+      if (sendsSnapshot) this.#sendSnapshot();
+      this.sendNewEntries();
+      this.#heartbeatTimer = setInterval(() => this.#sendHeartbeat(), HEARTBEAT_INTERVAL_MILLIS);
+    }
+  }
+
+  #sendSnapshot(): void {
+    const { log } = this.cluster;
+    const content = encodeEdit(Edit.fromOps(log.getContent().ops));
+    const checksum = computeChecksum(log.getContent());
+    this.cluster.snapshotCount++;
+    for (let offset = 0; offset < content.length; offset += SNAPSHOT_PART_BYTES) {
+      const fields = writeUint32(new ByteWriter().writeVarint(log.seq), checksum).writeVarint(content.length);
+      this.sendMessage(17, fields.writeBytes(content.subarray(offset, offset + SNAPSHOT_PART_BYTES)));
+    }
+  }
+
+  #sendHeartbeat(): void {
+    if (Date.now() >= this.#expiresAtMillis) {
+      this.sendError("token_expired", true);
+      return;
+    }
+    const { log, sendsChecksums } = this.cluster;
+    const fields = new ByteWriter().writeVarint(log.seq).writeVarint(HEARTBEAT_INTERVAL_MILLIS);
+    const checksum = sendsChecksums ? computeChecksum(log.getContent()) : 0;
+    this.sendMessage(19, writeUint32(fields.writeBoolean(sendsChecksums), checksum));
+  }
+
+  #handleSubmit(reader: ByteReader): void {
+    const { user, clientId } = this;
+    const [clientSeq, baseSeq, attempt] = [reader.readVarint(), reader.readVarint(), reader.readVarint()];
+    const delta = new Delta(readEdit(new ByteReader(reader.readBytes())).toOps());
+    const submission: Submission = { user, clientId, clientSeq, baseSeq, attempt, delta };
+    this.cluster.submissions.push(submission);
+    if (this.cluster.ignoresSubmissions) return;
+    const outcome = this.cluster.log.submitEdit(submission);
+    if (outcome.type === "resend") this.sendResend(attempt, outcome.lastSeq);
+    if (outcome.type === "rejected") {
+      const fields = new ByteWriter()
+        .writeString("document_frozen")
+        .writeString("Fake rejection")
+        .writeString(clientId);
+      this.sendMessage(22, fields.writeVarint(outcome.lastClientSeq).writeVarint(outcome.lastSeq));
+    }
+    this.cluster.deliverEntries();
+  }
+}

@@ -1,0 +1,57 @@
+import type { AbandonedRecord, EditStore, RecordLock, StoredEdits } from "../../src/storage/edit-store.js";
+
+interface StoredRecord {
+  owner: string;
+  edits: StoredEdits | null;
+  holder: MemoryStore | null;
+}
+
+/** One tab's view of shared records. Its writes can be stalled or failed, and the tab can crash. */
+export class MemoryStore implements EditStore {
+  writeMode: "normal" | "stalled" | "failing" = "normal";
+
+  constructor(readonly records = new Set<StoredRecord>()) {}
+
+  openTab(): MemoryStore {
+    return new MemoryStore(this.records);
+  }
+
+  /** Releases this tab's locks, and loses every later write. */
+  crashTab(): void {
+    this.writeMode = "stalled";
+    for (const record of this.records) if (record.holder === this) record.holder = null;
+  }
+
+  getStoredEdits(): StoredEdits[] {
+    return [...this.records].flatMap(({ edits }) => edits ?? []);
+  }
+
+  createRecord(user: string, documentId: string): Promise<RecordLock> {
+    const record = { owner: `${user} ${documentId}`, edits: null, holder: null };
+    this.records.add(record);
+    return Promise.resolve(this.#lockRecord(record));
+  }
+
+  claimAbandonedRecords(user: string, documentId: string): Promise<AbandonedRecord[]> {
+    const records = [...this.records].filter(
+      ({ owner, holder }) => owner === `${user} ${documentId}` && holder === null,
+    );
+    return Promise.resolve(
+      records.flatMap((record) => (record.edits ? { edits: record.edits, lock: this.#lockRecord(record) } : [])),
+    );
+  }
+
+  #lockRecord(record: StoredRecord): RecordLock {
+    record.holder = this;
+    return {
+      write: async (edits) => {
+        if (this.writeMode === "failing") throw new Error("The disk is full");
+        if (this.writeMode === "stalled") await new Promise(() => undefined);
+        record.edits = structuredClone(edits);
+      },
+      release: () => {
+        if (record.holder === this) record.holder = null;
+      },
+    };
+  }
+}

@@ -1,0 +1,101 @@
+import { describe, expect, it } from "vitest";
+import { canonicalizeDelta } from "../../src/delta/canonical-form.js";
+import { Delta } from "../../src/delta/delta.js";
+import { Edit } from "../../src/delta/edit.js";
+import { readEditedRange } from "../../src/delta/edited-range.js";
+import { Rope } from "../../src/rope/rope.js";
+import { computeChecksum, getDeltaText } from "../support/fake-log.js";
+import { RandomEdits } from "../support/random-edits.js";
+
+const CASE_COUNT = 5000;
+
+function forEachCase(check: (random: RandomEdits, content: Delta, text: string) => void): void {
+  const random = new RandomEdits(1);
+  for (let caseIndex = 0; caseIndex < CASE_COUNT; caseIndex++) {
+    const plain = new Delta().insert("The buyer\nshall pay 😀 on time.\n");
+    const content = plain.compose(random.drawEdit(getDeltaText(plain)));
+    check(random, content, getDeltaText(content));
+  }
+}
+
+describe("Edit agrees with quill-delta", () => {
+  it("transforms concurrent edits", () => {
+    forEachCase((random, _, text) => {
+      const [first, second] = [random.drawEdit(text), random.drawEdit(text)];
+      const [earlier, later] = [Edit.fromOps(first.ops), Edit.fromOps(second.ops)];
+      Edit.transformPair(earlier, later);
+      expect(later).toEqual(Edit.fromOps(first.transform(second, true).ops));
+      expect(earlier).toEqual(Edit.fromOps(second.transform(first, false).ops));
+    });
+  });
+
+  it("transforms positions", () => {
+    forEachCase((random, _, text) => {
+      const delta = random.drawEdit(text);
+      const position = random.drawInteger(text.length);
+      expect(Edit.fromOps(delta.ops).transformPosition(position)).toBe(delta.transformPosition(position, true));
+    });
+  });
+
+  it("inverts edits", () => {
+    forEachCase((random, content, text) => {
+      const delta = random.drawEdit(text);
+      const inverse = Edit.fromOps(delta.ops).invert((start, end) => content.slice(start, end).ops);
+      expect(content.compose(delta).compose(inverse.toDelta())).toEqual(content);
+    });
+  });
+
+  it("reads a range through an edit", () => {
+    forEachCase((random, content, text) => {
+      const delta = random.drawEdit(text);
+      const expected = content.compose(delta);
+      const end = 1 + random.drawInteger(expected.length());
+      const start = random.drawInteger(end);
+      const runs = readEditedRange(Edit.fromOps(delta.ops), (from, to) => content.slice(from, to).ops, start, end);
+      expect(runs).toEqual(expected.slice(start, end).ops);
+    });
+  });
+
+  it("canonicalizes any sequence of components", () => {
+    const random = new RandomEdits(2);
+    const components = [
+      { insert: "a" },
+      { insert: "b", attributes: { bold: true } },
+      { delete: 2 },
+      { retain: 1 },
+      { retain: 1, attributes: { bold: null } },
+    ];
+    for (let caseIndex = 0; caseIndex < CASE_COUNT; caseIndex++) {
+      const ops = Array.from({ length: random.drawInteger(7) }, () => random.drawItem(components));
+      expect(canonicalizeDelta({ ops })).toEqual(ops.reduce((delta, op) => delta.push(op), new Delta()).chop().ops);
+    }
+  });
+});
+
+it("maps positions back through an edit", () => {
+  const edit = Edit.fromOps(new Delta().retain(2).insert("XY").retain(1).delete(2).ops);
+  expect([0, 2, 3, 4, 5, 6].map((position) => edit.revertPosition(position))).toEqual([0, 2, 2, 2, 3, 6]);
+});
+
+describe("Rope", () => {
+  it.each([6, 600, 30_000])("matches quill-delta under edits of up to %i code units", (maxLength) => {
+    const random = new RandomEdits(maxLength);
+    let content = new Delta().insert("The buyer shall pay.\n".repeat(maxLength === 6 ? 1 : 1000));
+    const rope = new Rope(content.ops);
+    for (let editIndex = 0; editIndex < (maxLength > 600 ? 30 : 400); editIndex++) {
+      const delta = random.drawEdit(getDeltaText(content), maxLength);
+      content = content.compose(delta);
+      rope.applyEdit(Edit.fromOps(delta.ops));
+      expect(rope.getChecksum()).toBe(computeChecksum(content));
+    }
+    expect(rope.readRange(0, rope.length)).toEqual(content.ops);
+  });
+
+  it("grows by single keystrokes and shrinks to one newline", () => {
+    const rope = new Rope([{ insert: "\n" }]);
+    for (let index = 0; index < 200_000; index++) rope.applyEdit(Edit.fromOps([{ insert: String(index % 10) }]));
+    expect(rope.readRange(0, rope.length)).toEqual([{ insert: `${"9876543210".repeat(20_000)}\n` }]);
+    rope.applyEdit(Edit.fromOps([{ delete: 200_000 }]));
+    expect(rope.readRange(0, rope.length)).toEqual([{ insert: "\n" }]);
+  });
+});

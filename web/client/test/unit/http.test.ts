@@ -1,0 +1,54 @@
+import { once } from "node:events";
+import { createServer, type IncomingMessage } from "node:http";
+import type { AddressInfo } from "node:net";
+import { text as readText } from "node:stream/consumers";
+import { expect, it, onTestFinished } from "vitest";
+import { Delta, LatticeClient } from "../../src/node.js";
+
+/** Starts a server that gives `responses` in order. A null response never ends. */
+async function startServer(...responses: ([status: number, body: object] | null)[]) {
+  const requests: (Pick<IncomingMessage, "method" | "url"> & { authorization?: string; body: string })[] = [];
+  const server = createServer((request, response) => {
+    void readText(request).then((body) => {
+      requests.push({ method: request.method, url: request.url, authorization: request.headers.authorization, body });
+      const next = responses.shift();
+      if (next) response.writeHead(next[0]).end(JSON.stringify(next[1]));
+    });
+  });
+  await once(server.listen(0, "127.0.0.1"), "listening");
+  onTestFinished(() => server.close().closeAllConnections());
+  return { requests, urls: [`http://127.0.0.1:${(server.address() as AddressInfo).port}/`] };
+}
+
+it("creates a document, and retries while the cluster is unavailable", async () => {
+  const { requests, urls } = await startServer([503, { code: "unavailable" }], [201, { id: "deal", seq: 1 }]);
+  const client = new LatticeClient({ urls, token: () => Promise.resolve("secret") });
+  expect(await client.createDocument("deal", new Delta().insert("a\n"))).toEqual({ id: "deal", seq: 1 });
+  const body = '{"content":{"ops":[{"insert":"a\\n"}]}}';
+  const expectedRequest = { method: "PUT", url: "/v1/documents/deal", authorization: "Bearer secret", body };
+  expect(requests).toEqual([expectedRequest, expectedRequest]);
+});
+
+it("rejects with the code and detail of a problem", async () => {
+  const { urls } = await startServer([409, { code: "document_exists", detail: "deal exists" }]);
+  const creation = new LatticeClient({ urls, token: "secret" }).createDocument("deal");
+  await expect(creation).rejects.toMatchObject({ code: "document_exists", message: "deal exists" });
+});
+
+it("does not repeat a POST", async () => {
+  const { requests, urls } = await startServer([503, { code: "unavailable" }]);
+  const response = new LatticeClient({ urls, token: "secret" }).request("/v1/x", { method: "POST" });
+  await expect(response).rejects.toMatchObject({ code: "unavailable" });
+  expect(requests).toHaveLength(1);
+});
+
+it("gives up on a silent gateway after the timeout, or when the client closes", async () => {
+  const { urls } = await startServer(null, null);
+  await expect(new LatticeClient({ urls, token: "secret", timeoutMillis: 100 }).request("/v1/x")).rejects.toThrow(
+    "timed out",
+  );
+  const client = new LatticeClient({ urls, token: "secret" });
+  const response = client.request("/v1/x");
+  client.close();
+  await expect(response).rejects.toMatchObject({ code: "closed" });
+});

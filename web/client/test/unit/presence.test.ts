@@ -1,0 +1,112 @@
+import { expect, it } from "vitest";
+import { Delta } from "../../src/delta/delta.js";
+import { advanceTime, FakeCluster, insertAt, recordEvents, useFakeTimers } from "../support/fake-cluster.js";
+
+useFakeTimers();
+
+async function openTwoUsers(text: string) {
+  const cluster = new FakeCluster(text);
+  return { cluster, alice: await cluster.openDocument(), bob: await cluster.openDocument({ user: "bob" }) };
+}
+
+it("shows another user's name and selection, through remote and pending edits", async () => {
+  const { cluster, alice, bob } = await openTwoUsers("abcdef\n");
+  const events = recordEvents(alice, "presence");
+  bob.setSelection(2, 4);
+  await advanceTime(20);
+  cluster.appendRemoteEdit(insertAt(0, "R"));
+  await advanceTime(20);
+  void alice.submit(insertAt(4, "XY"));
+  expect(alice.getParticipants()).toContainEqual({
+    user: "bob",
+    clientId: bob.clientId,
+    name: "BOB",
+    selection: { anchor: 3, head: 7 },
+  });
+  expect(events).not.toEqual([]);
+  expect(bob.getParticipants().map(({ user }) => user)).toEqual(["remote"]);
+});
+
+it("moves a typist's cursor without presence messages", async () => {
+  const { cluster, alice, bob } = await openTwoUsers("ab\n");
+  bob.setSelection(1);
+  await advanceTime(20);
+  for (let index = 1; index <= 10; index++) {
+    void bob.submit(insertAt(index, "x"));
+    bob.setSelection(index + 1);
+    await advanceTime(200);
+  }
+  expect(alice.getParticipants()[0]?.selection).toEqual({ anchor: 11, head: 11 });
+  expect(cluster.getConnection(bob).receivedTypes.filter((type) => type === 3)).toHaveLength(1);
+});
+
+it("moves a cursor once if its update accompanies an edit at a line end", async () => {
+  const { alice, bob } = await openTwoUsers("ab\ncd\n");
+  void bob.submit(insertAt(2, "X"));
+  bob.setSelection(3);
+  for (const millis of [20, 1000]) {
+    await advanceTime(millis);
+    expect(alice.getParticipants()[0]?.selection).toEqual({ anchor: 3, head: 3 });
+  }
+});
+
+it("keeps a caret before remote inserts, so that typing is not interleaved", async () => {
+  const cluster = new FakeCluster("ab\n");
+  const document = await cluster.openDocument();
+  let caret = 1;
+  document.on("change", (change) => (caret = change.transformPosition(caret)));
+  for (const [digit, key] of ["X", "Y", "Z"].entries()) {
+    void document.submit(insertAt(caret++, key));
+    await advanceTime(20);
+    cluster.appendRemoteEdit(insertAt(caret + digit, String(digit)));
+    await advanceTime(20);
+  }
+  expect(document.getText()).toBe("aXYZ012b\n");
+});
+
+it("follows a selection through more entries than it retains", async () => {
+  const { cluster, alice, bob } = await openTwoUsers("ab\n");
+  bob.setSelection(1);
+  await advanceTime(20);
+  bob.close();
+  for (let index = 0; index < 10_000; index++)
+    cluster.log.entries.push({ ...cluster.log.entries[0]!, delta: new Delta().insert("R") });
+  cluster.deliverEntries();
+  await advanceTime(20);
+  expect(alice.getParticipants()[0]?.selection).toEqual({ anchor: 10_001, head: 10_001 });
+});
+
+it("sends at most two updates a second", async () => {
+  const { cluster, bob } = await openTwoUsers(`${"a".repeat(100)}\n`);
+  for (let index = 0; index < 100; index++) {
+    bob.setSelection(index);
+    await advanceTime(19);
+  }
+  expect(cluster.getConnection(bob).receivedTypes.filter((type) => type === 3)).toHaveLength(4);
+});
+
+it("introduces itself to a newcomer", async () => {
+  const cluster = new FakeCluster("ab\n");
+  (await cluster.openDocument()).setSelection(1);
+  await advanceTime(5000);
+  const bob = await cluster.openDocument({ user: "bob" });
+  bob.setSelection(0);
+  await advanceTime(1100);
+  expect(bob.getParticipants()).toMatchObject([{ user: "alice", selection: { anchor: 1, head: 1 } }]);
+});
+
+it("keeps an idle participant, and forgets one that left or went silent", async () => {
+  const { cluster, alice, bob } = await openTwoUsers("ab\n");
+  const carol = await cluster.openDocument({ user: "carol" });
+  bob.setSelection(0);
+  carol.setSelection(0);
+  await advanceTime(200_000);
+  expect(alice.getParticipants()).toHaveLength(2);
+  cluster.getConnection(alice).sendPresence(cluster.getConnection(bob), false);
+  bob.close();
+  carol.close();
+  await advanceTime(20);
+  expect(alice.getParticipants()).toMatchObject([{ user: "carol" }]);
+  await advanceTime(80_000);
+  expect(alice.getParticipants()).toEqual([]);
+});
