@@ -1,0 +1,166 @@
+package dev.lattice.log.harness;
+
+import dev.lattice.log.EntryApplier;
+import dev.lattice.log.LogEnvironment;
+import dev.lattice.log.LogNode;
+import dev.lattice.log.ReplicatedLog;
+import dev.lattice.runtime.storage.StorageException;
+import dev.lattice.testkit.SimulatedCrashMarker;
+import dev.lattice.testkit.SimulatedDisk;
+import dev.lattice.testkit.SimulatedProcess;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** A simulated machine that runs a {@link LogNode}. Its disk and crash marker outlive the process. */
+public final class TestNode {
+    private record RunningNode(SimulatedProcess process, LogNode log, LogUser user) {}
+
+    private final LogCluster cluster;
+    private final String nodeId;
+    private final SimulatedDisk disk;
+    private MeterRegistry metrics = new SimpleMeterRegistry();
+    private SimulatedCrashMarker crashMarker = new SimulatedCrashMarker();
+    private @Nullable RunningNode running;
+    private boolean stopping;
+
+    TestNode(LogCluster cluster, String nodeId) {
+        this.cluster = cluster;
+        this.nodeId = nodeId;
+        this.disk = new SimulatedDisk(cluster.getSimulation());
+    }
+
+    public String getNodeId() {
+        return nodeId;
+    }
+
+    public SimulatedDisk getDisk() {
+        return disk;
+    }
+
+    public SimulatedProcess getProcess() {
+        return Objects.requireNonNull(running).process();
+    }
+
+    public ReplicatedLog getLog() {
+        return Objects.requireNonNull(running).log();
+    }
+
+    public LogUser getUser() {
+        return Objects.requireNonNull(running).user();
+    }
+
+    /** Returns a counter of the current or last start. */
+    public long getCount(String counterName) {
+        return (long) metrics.counter("lattice.log." + counterName).count();
+    }
+
+    public boolean isRunning() {
+        return running != null;
+    }
+
+    /** Returns whether the node has joined the cluster and is not paused. */
+    public boolean isActive() {
+        return running != null
+                && running.user().hasJoined()
+                && !running.process().isPaused();
+    }
+
+    public boolean isServing(int shard) {
+        return isActive() && getUser().isServing(shard);
+    }
+
+    public boolean isVerified() {
+        return isActive() && getLog().getHealth().unverifiedShards().isEmpty();
+    }
+
+    /** Starts the node unless it is running. */
+    public void start() {
+        if (running != null) {
+            return;
+        }
+        var process = new SimulatedProcess(cluster.getSimulation(), nodeId);
+        metrics = new SimpleMeterRegistry();
+        var environment = new LogEnvironment(
+                nodeId,
+                nodeId,
+                nodeId,
+                process,
+                cluster.getNetwork().attachProcess(process),
+                cluster.getCoordinator().attachProcess(process),
+                disk.getJournal(),
+                disk.getStore(),
+                crashMarker,
+                disk.createSerialExecutor(process),
+                disk.createSerialExecutor(process),
+                disk.createParallelExecutor(process),
+                metrics);
+        var log = new LogNode(environment, cluster.getSettings(), new RecordingApplier());
+        running = new RunningNode(process, log, new LogUser(cluster, log, disk.getStore()));
+        log.start(running.user());
+    }
+
+    /** Begins a graceful shutdown, at the end of which the process exits. */
+    public void stop() {
+        if (running != null && !stopping && !running.process().isPaused()) {
+            stopping = true;
+            running.log().stop(this::kill);
+        }
+    }
+
+    public void kill() {
+        if (running != null) {
+            running.process().kill();
+            running = null;
+            stopping = false;
+        }
+    }
+
+    public void cutPower() {
+        kill();
+        disk.dropUnsyncedWrites();
+        crashMarker = new SimulatedCrashMarker();
+    }
+
+    public SimulatedDisk createBackup() {
+        var backup = new SimulatedDisk(cluster.getSimulation());
+        disk.copyTo(backup);
+        return backup;
+    }
+
+    /** Kills the process and replaces the disk's contents. */
+    public void restoreDisk(SimulatedDisk backup) {
+        kill();
+        backup.copyTo(disk);
+    }
+
+    public void eraseDisk() {
+        restoreDisk(new SimulatedDisk(cluster.getSimulation()));
+    }
+
+    public List<RecordedEntry> readStoredEntries(int shard) {
+        return RecordingApplier.readEntries(disk.getStore(), shard);
+    }
+
+    /** Reads every stored value of {@code shard}, reports damage to the log, and returns whether there was none. */
+    public boolean scrubShard(int shard) {
+        try {
+            for (byte tag : "spec".getBytes(StandardCharsets.US_ASCII)) {
+                byte[] startKey = EntryApplier.createKeyPrefix(shard);
+                byte[] endKey = EntryApplier.createKeyPrefix(shard + 1);
+                startKey[0] = tag;
+                endKey[0] = tag;
+                disk.getStore().scanRange(startKey, endKey, item -> true);
+            }
+            return true;
+        } catch (StorageException exception) {
+            if (isActive()) {
+                getLog().reportCorruption(shard);
+            }
+            return false;
+        }
+    }
+}
