@@ -99,7 +99,7 @@ function readWordListItem(element: Element, style: Style): ListFormat | null {
   if (level === undefined) return null;
   const marker = [...element.querySelectorAll("span")].find((span) => isWordListMarker(parseStyle(span)));
   return {
-    block: NUMBERED_MARKER.test(marker?.textContent?.trim() ?? "") ? "ordered" : "bullet",
+    block: NUMBERED_MARKER.test(marker?.textContent.trim() ?? "") ? "ordered" : "bullet",
     indent: clampIndent(Number(level) - 1),
   };
 }

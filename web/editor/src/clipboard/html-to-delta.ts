@@ -137,7 +137,7 @@ function visitBlock(element: Element, context: Context, builder: LineBuilder): v
 
 function isIgnored(element: Element, style: Style): boolean {
   // Word fills an empty paragraph with <o:p>&nbsp;</o:p>.
-  const isWordFiller = element.localName === "o:p" && element.textContent?.trim() === "";
+  const isWordFiller = element.localName === "o:p" && element.textContent.trim() === "";
   return (
     isWordFiller || isWordListMarker(style) || style.get("display") === "none" || element.matches(IGNORED_SELECTOR)
   );
@@ -148,5 +148,5 @@ function readWordWhitespace(element: Element, style: Style): string | null {
   const tabCount = /^\d\d?$/.exec(style.get("mso-tab-count") ?? "")?.[0];
   if (tabCount !== undefined) return "\t".repeat(Number(tabCount));
   if (!style.has("mso-spacerun")) return null;
-  return (element.textContent ?? "").replace(COLLAPSIBLE_WHITESPACE, " ").replaceAll("\u00a0", " ");
+  return element.textContent.replace(COLLAPSIBLE_WHITESPACE, " ").replaceAll("\u00a0", " ");
 }

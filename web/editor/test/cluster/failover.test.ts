@@ -43,7 +43,9 @@ test("killing a gateway and the owner while two windows type loses nothing", asy
   await waitForNewWordsInBothWindows();
 
   for (const nodeId of killedNodeIds) cluster.signalNode(nodeId, "SIGKILL");
-  onTestFinished(async () => void (await Promise.all(killedNodeIds.map((nodeId) => cluster.startNode(nodeId)))));
+  onTestFinished(async () => {
+    await Promise.all(killedNodeIds.map((nodeId) => cluster.startNode(nodeId)));
+  });
   await waitForNewWordsInBothWindows();
   await Promise.all(typists.map((typist) => typist.stop()));
 

@@ -1,0 +1,115 @@
+// Measures keystroke-to-paint latency in Chromium while `lattice bench hot-room` edits the same document.
+// docs/editor.md describes the method. BENCH_CHARACTERS and BENCH_SECONDS override the defaults.
+import { setTimeout as sleep } from "node:timers/promises";
+import { Delta, type LatticeDocument } from "@lattice-docs/client";
+import type { Page } from "playwright-core";
+import { expect } from "vitest";
+import { runLattice } from "../../test-support/local-cluster.js";
+import { type Scenario, test } from "../test/support/scenario.js";
+import { FIRST_PROBE_CODE, MAX_PROBE_KEY_COUNT, startPaintRecorder } from "./paint-recorder.js";
+
+const CHARACTER_COUNTS = (process.env.BENCH_CHARACTERS ?? "30000,300000,1000000").split(",").map(Number);
+const MEASURED_SECONDS = Number(process.env.BENCH_SECONDS ?? 30);
+const WARMUP_MILLIS = 5000;
+/** The load must also cover loading the page and the warm-up. */
+const LOAD_SECONDS = MEASURED_SECONDS + 20;
+const PROBE_KEYS_PER_SECOND = 50;
+const LOCAL_KEYS_PER_SECOND = 5;
+const LOCAL_TEXT = "the supplier shall ";
+
+/** Open loop: calls `sendKey` on schedule, without waiting for earlier keys. Returns the scheduled Unix times. */
+async function sendKeysOnSchedule(
+  keysPerSecond: number,
+  sendKey: (keyIndex: number) => Promise<unknown>,
+): Promise<number[]> {
+  const startTime = Date.now();
+  const scheduledTimes = Array.from(
+    { length: MEASURED_SECONDS * keysPerSecond },
+    // The jitter keeps the keys from arriving in step with the frames.
+    (_, keyIndex) => startTime + Math.floor(((keyIndex + Math.random()) * 1000) / keysPerSecond),
+  );
+  const completions: Promise<unknown>[] = [];
+  for (const [keyIndex, scheduledTime] of scheduledTimes.entries()) {
+    while (Date.now() < scheduledTime) await sleep(scheduledTime - Date.now());
+    completions.push(sendKey(keyIndex));
+  }
+  await Promise.all(completions);
+  return scheduledTimes;
+}
+
+/** Each keystroke replaces the previous one at the top of the document, so it stays in the viewport. */
+function typeRemotely(probe: LatticeDocument): Promise<number[]> {
+  let endIndex = 0;
+  probe.on("change", (change) => (endIndex = change.transformPosition(endIndex)));
+  return sendKeysOnSchedule(PROBE_KEYS_PER_SECOND, (keyIndex) => {
+    const replacedLength = Math.min(keyIndex, 1);
+    const character = String.fromCharCode(FIRST_PROBE_CODE + keyIndex);
+    const edit = new Delta()
+      .retain(endIndex - replacedLength)
+      .insert(character)
+      .delete(replacedLength);
+    endIndex += 1 - replacedLength;
+    return probe.submit(edit, { undo: "none" });
+  });
+}
+
+function typeLocally({ keyboard }: Page): Promise<number[]> {
+  return sendKeysOnSchedule(LOCAL_KEYS_PER_SECOND, (keyIndex) =>
+    keyboard.press(LOCAL_TEXT[keyIndex % LOCAL_TEXT.length]!),
+  );
+}
+
+function formatPercentiles(latencies: readonly number[]): string {
+  const sorted = latencies.toSorted((left, right) => left - right);
+  const formatQuantile = (quantile: number) => sorted[Math.ceil(quantile * sorted.length) - 1]!.toFixed(0);
+  return `p50 ${formatQuantile(0.5)} ms, p99 ${formatQuantile(0.99)} ms, max ${formatQuantile(1)} ms (${sorted.length} keys)`;
+}
+
+async function measureEditor(scenario: Scenario): Promise<string> {
+  const openProbe = () => scenario.createClient("bob").openDocument(scenario.documentId, { presence: false });
+  await expect.poll(() => scenario.readLog().then((log) => log.length), { timeout: 60_000 }).toBeGreaterThan(1);
+  const [probe, editor] = await Promise.all([openProbe(), scenario.openWindow()]);
+  await editor.lines.nth(2).click({ position: { x: 5, y: 10 }, force: true });
+  await sleep(WARMUP_MILLIS);
+
+  const recorder = await startPaintRecorder(editor.page);
+  const initialSeq = probe.seq;
+  const [scheduledTimes, localTimes] = await Promise.all([typeRemotely(probe), typeLocally(editor.page)]);
+  const entriesPerSecond = (probe.seq - initialSeq) / MEASURED_SECONDS;
+  await sleep(2000);
+  const { remotePaintTimes, localLatencies } = await recorder.jsonValue();
+  expect(localLatencies).toHaveLength(localTimes.length);
+
+  // A keystroke that was never painted has infinite latency.
+  const remoteLatencies = scheduledTimes.map((time, keyIndex) => (remotePaintTimes[keyIndex] ?? Infinity) - time);
+  await expect
+    .poll(async () => (await editor.getText()) === (await scenario.readText()), { timeout: 60_000, interval: 3000 })
+    .toBe(true);
+  return [
+    `  load: ${entriesPerSecond.toFixed(0)} log entries/s`,
+    `  remote keystroke to paint: ${formatPercentiles(remoteLatencies)}`,
+    `  local keystroke to paint: ${formatPercentiles(localLatencies)}`,
+  ].join("\n");
+}
+
+test.for(CHARACTER_COUNTS)(
+  "300 typists in %i characters",
+  { timeout: 600_000 },
+  async (characterCount, { scenario }) => {
+    expect(MEASURED_SECONDS * PROBE_KEYS_PER_SECOND).toBeLessThanOrEqual(MAX_PROBE_KEY_COUNT);
+    const load = runLattice(
+      "bench",
+      "hot-room",
+      `--data-dir=${scenario.cluster.dataDirectory}`,
+      `--document-id=${scenario.documentId}`,
+      `--characters=${characterCount}`,
+      `--duration=${LOAD_SECONDS}s`,
+    );
+    const measurement = measureEditor(scenario).then((report) =>
+      console.log(`${characterCount} characters\n${report}`),
+    );
+    // Both are awaited, so that a failed measurement leaves no load running.
+    await Promise.allSettled([load, measurement]);
+    await Promise.all([load, measurement]);
+  },
+);
