@@ -3,6 +3,7 @@ import { EditorBinding } from "../binding/editor-binding.js";
 import { createClipboardPlugin } from "../clipboard/clipboard-plugin.js";
 import { createClauseNumberPlugin } from "../editing/clause-number-plugin.js";
 import { createKeymapPlugins } from "../editing/keymap.js";
+import { createLinkClickPlugin } from "../editing/link-click-plugin.js";
 import { createRemoteCursorPlugin } from "../presence/remote-cursors.js";
 import type { EditorContext } from "./context.js";
 import { createElement } from "./dom.js";
@@ -25,6 +26,7 @@ export function mountEditorPage(client: Client, liveDocument: LatticeDocument): 
       ...createKeymapPlugins(),
       createClipboardPlugin(),
       createClauseNumberPlugin(),
+      createLinkClickPlugin(),
       createRemoteCursorPlugin(liveDocument),
     ],
     onRefusedEdit: (error) => reportRefusedEdit(notices, error),

@@ -5,6 +5,7 @@ import { ReplaceStep } from "prosemirror-transform";
 import { EditorView } from "prosemirror-view";
 import { composeDeltas, convertDeltaToNode, convertIndexToPosition, convertPositionToIndex } from "./conversion.js";
 import { applyDelta } from "./delta-to-transaction.js";
+import { createLineViewPlugin } from "./line-view-plugin.js";
 import { OverlapDetector } from "./overlap-detector.js";
 import { RenderBuffer } from "./render-buffer.js";
 import { convertTransformToDelta } from "./transaction-to-delta.js";
@@ -46,7 +47,7 @@ export class EditorBinding {
     this.view = new EditorView(container, {
       state: EditorState.create({
         doc: convertDeltaToNode(liveDocument.getContents()),
-        plugins: [...this.#createUndoPlugins(), ...(options.plugins ?? [])],
+        plugins: [createLineViewPlugin(), ...this.#createUndoPlugins(), ...(options.plugins ?? [])],
       }),
       editable: () => this.#isEditable(),
       attributes: () => ({

@@ -66,6 +66,7 @@ export const schema = new Schema({
       content: "text*",
       attrs: { block: { default: null }, indent: { default: null }, align: { default: null } },
       defining: true,
+      selectable: false,
       parseDOM: [{ tag: `p, blockquote, ${HEADING_TYPES.join(", ")}`, getAttrs: readLineFormat }],
       toDOM(line) {
         const { block, indent, align } = getLineFormat(line);
@@ -88,7 +89,16 @@ export const schema = new Schema({
           },
         },
       ],
-      toDOM: (mark) => ["a", { href: mark.attrs.value as string, target: "_blank", rel: "noopener noreferrer" }, 0],
+      toDOM: (mark) => [
+        "a",
+        {
+          href: mark.attrs.value as string,
+          title: mark.attrs.value as string,
+          target: "_blank",
+          rel: "noopener noreferrer",
+        },
+        0,
+      ],
     },
     bold: defineFlagMark("strong"),
     italic: defineFlagMark("em"),

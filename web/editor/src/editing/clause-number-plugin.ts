@@ -1,13 +1,6 @@
-import { DOMSerializer } from "prosemirror-model";
 import { Plugin } from "prosemirror-state";
-import type { EditorView, NodeViewConstructor } from "prosemirror-view";
+import type { EditorView } from "prosemirror-view";
 import { computeClauseNumbers } from "./clause-numbers.js";
-
-/** Renders a line as the schema does, but does not treat a changed attribute as user input. */
-const createLineView: NodeViewConstructor = (line, view) => ({
-  ...DOMSerializer.renderSpec(view.dom.ownerDocument, line.type.spec.toDOM!(line)),
-  ignoreMutation: (mutation) => mutation.type === "attributes",
-});
 
 function writeClauseNumbers(view: EditorView): void {
   let element = view.dom.firstElementChild;
@@ -26,7 +19,6 @@ function writeClauseNumbers(view: EditorView): void {
  */
 export function createClauseNumberPlugin(): Plugin {
   return new Plugin({
-    props: { nodeViews: { line: createLineView } },
     view(initialView) {
       writeClauseNumbers(initialView);
       return { update: writeClauseNumbers };

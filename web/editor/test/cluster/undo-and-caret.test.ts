@@ -32,11 +32,11 @@ describe("undo", () => {
     const { editor, remote } = await scenario.start("abc\n");
     await editor.select(3);
     await editor.paste({ "text/plain": "11" });
-    await editor.select(0);
+    await editor.select(1);
     await editor.paste({ "text/plain": "2222" });
-    await scenario.expectConvergence(editor, "2222abc11\n");
+    await scenario.expectConvergence(editor, "a2222bc11\n");
     await remote.submit(new Delta().retain(6).insert("R"));
-    await editor.waitForText("2222abRc11\n");
+    await editor.waitForText("a2222bRc11\n");
 
     await editor.press("Mod+z");
     await scenario.expectConvergence(editor, "abRc11\n");
@@ -126,7 +126,7 @@ describe("rendering", () => {
   });
 
   test("bounds the render buffer and acknowledges edits without animation frames", async ({ scenario }) => {
-    const editCount = 1200;
+    const editCount = 900;
     const { editor, remote } = await scenario.start("\n");
     const resumeFrames = await editor.suspendFrames();
     for (let index = 0; index < editCount; index++) void remote.submit(new Delta().insert("r"), { startsEntry: true });

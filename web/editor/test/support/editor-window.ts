@@ -22,6 +22,10 @@ export class EditorWindow {
     return this.textbox.evaluate((root) => [...root.children].map((line) => `${line.textContent}\n`).join(""));
   }
 
+  getMarkup(): Promise<string> {
+    return this.textbox.innerHTML();
+  }
+
   getClauseNumbers(): Promise<(string | null)[]> {
     return this.lines.evaluateAll((lines) => lines.map((line) => line.getAttribute("data-number")));
   }

@@ -1,0 +1,50 @@
+import { DOMSerializer } from "prosemirror-model";
+import { Plugin } from "prosemirror-state";
+import type { EditorView, NodeViewConstructor } from "prosemirror-view";
+
+/** More lines than Page Up and Page Down pass on a tall screen. */
+const NEAR_CARET_LINE_COUNT = 100;
+const NEAR_CARET_ATTRIBUTE = "data-near-caret";
+
+/** Renders a line as the schema does, but does not treat a changed attribute as user input. */
+const createLineView: NodeViewConstructor = (line, view) => ({
+  ...DOMSerializer.renderSpec(view.dom.ownerDocument, line.type.spec.toDOM!(line)),
+  ignoreMutation: (mutation) => mutation.type === "attributes",
+});
+
+/**
+ * Exempts the lines around a caret from `content-visibility` while a key moves it. The browser
+ * passes over skipped lines, so Down would take a caret outside the viewport to the last line.
+ */
+function bindCaretKeys(view: EditorView, signal: AbortSignal): void {
+  let markedLines: Element[] = [];
+  const unmarkLines = () => {
+    for (const line of markedLines) line.removeAttribute(NEAR_CARET_ATTRIBUTE);
+    markedLines = [];
+  };
+  const markLines = ({ key }: KeyboardEvent) => {
+    if (!/^(Arrow|Page)/.test(key)) return;
+    const lineIndex = view.state.selection.$head.index(0);
+    const lines = [...view.dom.children].slice(
+      Math.max(0, lineIndex - NEAR_CARET_LINE_COUNT),
+      lineIndex + NEAR_CARET_LINE_COUNT,
+    );
+    unmarkLines();
+    markedLines = lines;
+    for (const line of markedLines) line.setAttribute(NEAR_CARET_ATTRIBUTE, "");
+  };
+  view.dom.addEventListener("keydown", markLines, { signal, capture: true });
+  view.dom.addEventListener("keyup", unmarkLines, { signal });
+}
+
+/** Lets plugins set presentational attributes on line elements, and keeps caret keys working on skipped lines. */
+export function createLineViewPlugin(): Plugin {
+  return new Plugin({
+    props: { nodeViews: { line: createLineView } },
+    view(view) {
+      const listeners = new AbortController();
+      bindCaretKeys(view, listeners.signal);
+      return { destroy: () => listeners.abort() };
+    },
+  });
+}
