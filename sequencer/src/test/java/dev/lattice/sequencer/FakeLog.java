@@ -33,6 +33,7 @@ final class FakeLog implements ReplicatedLog {
     /** Without a quorum nothing commits and no epoch is confirmed. */
     boolean hasQuorum = true;
 
+    boolean commitsEntries = true;
     boolean appliesEntries = true;
     boolean admitsEntries = true;
     int corruptionReportCount;
@@ -148,7 +149,7 @@ final class FakeLog implements ReplicatedLog {
         RandomGenerator random = loop.getRandom();
         if (serving && hasQuorum) {
             answerConfirmations(true);
-            if (getUncommittedCount() > 0) {
+            if (commitsEntries && getUncommittedCount() > 0) {
                 commitIndex += random.nextInt(getUncommittedCount()) + 1;
                 getListener().onCommitted(0, commitIndex);
             }

@@ -95,6 +95,20 @@ class RequestTest {
     }
 
     @Test
+    void withholdsUncommittedContentFromConfirmedRead() {
+        fixture.log.commitsEntries = false;
+        gateway.sendRequest(DOCUMENT_ID, createEdit("typist", 1, 1, Delta.insertAt(0, "X")));
+        fixture.runForMillis(50);
+        long requestId = gateway.sendRequest(DOCUMENT_ID, new ReadContent(0));
+        fixture.runForMillis(50);
+
+        fixture.log.failOver(0);
+
+        assertThat(getErrorCode(gateway.awaitResponse(requestId))).isEqualTo(ErrorCode.UNAVAILABLE);
+        assertThat(gateway.readText(DOCUMENT_ID)).isEqualTo("ab\n");
+    }
+
+    @Test
     void reportsUnknownOutcomeForEditAndDuplicateWhenOwnershipEnds() {
         fixture.log.hasQuorum = false;
         DocumentRequest edit = createEdit("typist", 1, 1, Delta.insertAt(0, "X"));

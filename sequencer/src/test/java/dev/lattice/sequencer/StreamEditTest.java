@@ -117,6 +117,22 @@ class StreamEditTest {
     }
 
     @Test
+    void remembersIdleClientsUntilTheirRowsAreStoredAndThenReadsThemAgain() {
+        int clientCount = 200;
+        fixture.log.appliesEntries = false;
+        for (int round = 0; round < 3; round++) {
+            for (int index = 0; index < clientCount; index++) {
+                gateway.submitEdit("client-" + index, 1, 1 + Math.min(round, 1) * clientCount, Delta.insertAt(0, "x"));
+            }
+            fixture.log.appliesEntries = round > 0;
+            fixture.runForMillis(20_000);
+        }
+
+        assertThat(gateway.listStreamedEntries()).hasSize(clientCount);
+        assertThat(fixture.getMetric("active.bytes")).isBetween(1L, 40_000L);
+    }
+
+    @Test
     void separatesEqualClientIdsOfTwoUsers() {
         submitAndWait("shared", 1, 1, Delta.insertAt(0, "1"));
         var request = new DocumentRequest.SubmitEdit(
