@@ -1,0 +1,256 @@
+package dev.lattice.client;
+
+import static dev.lattice.client.ClientFixture.GATEWAYS;
+import static dev.lattice.client.ClientFixture.createRemoteEntry;
+import static dev.lattice.client.ClientFixture.createSnapshot;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.lattice.client.FakeTransport.FakeSocket;
+import dev.lattice.ot.Delta;
+import dev.lattice.protocol.Entry;
+import dev.lattice.protocol.client.ClientMessage;
+import dev.lattice.protocol.client.ServerMessage;
+import dev.lattice.protocol.codec.ByteReader;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class ClientConnectionTest {
+    private static final Entry REMOTE_ENTRY = createRemoteEntry(Delta.insertAt(0, "x"));
+
+    private final ClientFixture fixture = new ClientFixture();
+
+    @Test
+    void resumesOnAnotherGatewayWithItsPositionAndIdentity() {
+        FakeSocket first = fixture.openDocument("\n");
+        fixture.deliverEntries(REMOTE_ENTRY);
+
+        first.listener.onClose("Connection reset");
+        FakeSocket second = fixture.waitForOpenMessage();
+
+        assertThat(second.gatewayUrl).isNotEqualTo(first.gatewayUrl);
+        assertThat(second.getOpenMessage())
+                .usingRecursiveComparison()
+                .isEqualTo(new ClientMessage.Open(1, "token-1", "client-1", 7, 2, new byte[] {1}, true));
+    }
+
+    @Test
+    void leavesSilentGatewayAfterAnnouncedIntervalPlusMargin() {
+        FakeSocket idle = fixture.openDocument("\n");
+        fixture.advanceMillis(5400);
+        assertThat(idle.closed).isFalse();
+        fixture.advanceMillis(100);
+        assertThat(idle.closed).isTrue();
+        assertThat(fixture.client.getStatus()).isEqualTo(ClientStatus.OFFLINE);
+
+        FakeSocket active = fixture.waitForOpenMessage();
+        active.deliverMessages(fixture.createOpened(1, false));
+        fixture.deliverEntries(REMOTE_ENTRY);
+        fixture.advanceMillis(1900);
+        assertThat(active.closed).isFalse();
+        fixture.advanceMillis(100);
+        assertThat(active.closed).isTrue();
+    }
+
+    @Test
+    void pausedReaderPingsAndDoesNotTreatItsPauseAsSilence() {
+        FakeSocket socket = fixture.openDocument("\n");
+
+        fixture.client.setReadingPaused(true);
+        fixture.advanceMillis(60_000);
+        assertThat(socket.readingPaused).isTrue();
+        assertThat(socket.getMessages(ClientMessage.Ping.class)).hasSize(2);
+
+        fixture.client.setReadingPaused(false);
+        fixture.advanceMillis(5000);
+        assertThat(socket.closed).isFalse();
+        fixture.advanceMillis(500);
+        assertThat(socket.closed).isTrue();
+    }
+
+    @Test
+    void skipsFrozenAndRefusingGatewaysWithinFourSeconds() {
+        fixture.transport.frozenGateways.add(GATEWAYS.get(0));
+        fixture.transport.refusingGateways.add(GATEWAYS.get(1));
+        long startNanos = fixture.loop.getNanoTime();
+
+        fixture.client.open("client-1", 0);
+        FakeSocket socket = fixture.waitForOpenMessage();
+
+        assertThat(socket.gatewayUrl).isEqualTo(GATEWAYS.get(2));
+        assertThat(Duration.ofNanos(socket.connectNanos - startNanos)).isLessThan(Duration.ofSeconds(4));
+    }
+
+    @Test
+    void backsOffWithJitterAndStopsWhenClosed() {
+        fixture.transport.refusingGateways.addAll(GATEWAYS);
+
+        fixture.client.open();
+        fixture.advanceMillis(60_000);
+        fixture.client.close();
+        List<FakeSocket> sockets = List.copyOf(fixture.transport.sockets);
+        fixture.advanceMillis(60_000);
+
+        assertThat(fixture.transport.sockets).isEqualTo(sockets).hasSizeBetween(25, 60);
+        assertThat(IntStream.range(1, sockets.size())
+                        .mapToLong(index -> sockets.get(index).connectNanos - sockets.get(index - 1).connectNanos))
+                .doesNotHaveDuplicates()
+                .allMatch(delayNanos -> delayNanos < TimeUnit.MILLISECONDS.toNanos(3200));
+    }
+
+    @Test
+    void moveKeepsOldConnectionUntilNewOneOpensAndSkipsRepeatedEntries() {
+        FakeSocket old = fixture.openDocument("\n");
+        old.deliverMessages(new ServerMessage.Move());
+        FakeSocket next = fixture.waitForOpenMessage();
+        assertThat(next.gatewayUrl).isNotEqualTo(old.gatewayUrl);
+        assertThat(next.getOpenMessage().acceptsSnapshot()).isFalse();
+
+        fixture.submit(Delta.insertAt(0, "A"));
+        old.deliverMessages(new ServerMessage.Edits(2, List.of(REMOTE_ENTRY.toBytes())));
+        assertThat(old.getMessages(ClientMessage.Submit.class)).hasSize(1);
+        assertThat(fixture.client.getStatus()).isEqualTo(ClientStatus.SAVING);
+
+        next.deliverMessages(
+                fixture.createOpened(3, false),
+                new ServerMessage.Edits(2, List.of(REMOTE_ENTRY.toBytes(), REMOTE_ENTRY.toBytes())));
+
+        assertThat(old.closed).isTrue();
+        assertThat(fixture.entrySeqs).containsExactly(2L, 3L);
+        assertThat(fixture.getText()).isEqualTo("xxA\n");
+        assertThat(next.getMessages(ClientMessage.Submit.class))
+                .map(ClientMessage.Submit::baseSeq)
+                .containsExactly(3L);
+    }
+
+    @Test
+    void moveNeverRetriesTheGatewayThatItLeaves() {
+        FakeSocket old = fixture.openDocument("\n");
+        fixture.transport.refusingGateways.addAll(GATEWAYS.subList(1, 3));
+
+        old.deliverMessages(new ServerMessage.Move());
+        fixture.advanceMillis(5000);
+
+        assertThat(old.closed).isFalse();
+        assertThat(fixture.transport.sockets)
+                .hasSizeGreaterThan(4)
+                .filteredOn(socket -> socket.gatewayUrl.equals(old.gatewayUrl))
+                .containsExactly(old);
+    }
+
+    @Test
+    void gapInStreamCausesResumeInsteadOfApplyingEntry() {
+        FakeSocket socket = fixture.openDocument("\n");
+
+        socket.deliverMessages(new ServerMessage.Edits(3, List.of(REMOTE_ENTRY.toBytes())));
+
+        assertThat(fixture.entrySeqs).isEmpty();
+        assertThat(fixture.waitForOpenMessage().getOpenMessage().seq()).isEqualTo(1);
+    }
+
+    @Test
+    void refreshesTokenBeforeExpiryAndRetriesWhileNoneIsAvailable() {
+        fixture.tokenLifetimeMillis = 10_000;
+        FakeSocket socket = fixture.openDocument("\n");
+        fixture.tokenAvailable = false;
+        fixture.advanceWithHeartbeats(8500);
+        fixture.tokenAvailable = true;
+        fixture.advanceWithHeartbeats(1000);
+        socket.deliverMessages(new ServerMessage.TokenAccepted("viewer", 10_000));
+        fixture.advanceWithHeartbeats(8000);
+
+        assertThat(socket.getMessages(ClientMessage.RefreshToken.class))
+                .map(ClientMessage.RefreshToken::token)
+                .containsExactly("token-2", "token-3");
+        assertThat(fixture.client.canSubmit()).isFalse();
+    }
+
+    @Test
+    void expiredTokenIsReplacedAfterRetryDelayWithoutClosingClientId() {
+        FakeSocket first = fixture.openDocument("\n");
+        fixture.submit(Delta.insertAt(0, "A"));
+
+        first.deliverMessages(new ServerMessage.Failure("token_expired", "", true, 700));
+        FakeSocket second = fixture.waitForOpenMessage();
+        second.deliverMessages(fixture.createOpened(1, false));
+
+        assertThat(Duration.ofNanos(second.connectNanos - first.connectNanos))
+                .isGreaterThanOrEqualTo(Duration.ofMillis(700));
+        assertThat(second.getOpenMessage().token()).isEqualTo("token-2");
+        assertThat(second.getOpenMessage().clientId()).isEqualTo("client-1");
+        assertThat(second.getMessages(ClientMessage.Submit.class)).hasSize(1);
+    }
+
+    @Test
+    void permanentErrorStopsClientAndKeepsPendingEdits() {
+        FakeSocket socket = fixture.openDocument("\n");
+        fixture.submit(Delta.insertAt(0, "A"));
+
+        socket.deliverMessages(new ServerMessage.Failure("generation_mismatch", "", false, 0));
+        fixture.advanceMillis(60_000);
+
+        assertThat(fixture.errorCodes).containsExactly("generation_mismatch");
+        assertThat(fixture.transport.sockets).containsExactly(socket);
+        assertThat(fixture.client.getPendingEdits()).containsExactly(Delta.insertAt(0, "A"));
+        assertThat(fixture.getText()).isEqualTo("A\n");
+        assertThatThrownBy(() -> fixture.submit(Delta.insertAt(0, "B"))).hasMessageContaining("status=ERROR");
+    }
+
+    @Test
+    void ignoresUnknownMessageTypeAndStopsOnMalformedMessage() {
+        FakeSocket socket = fixture.openDocument("\n");
+
+        socket.listener.onMessage(new ByteReader(new byte[] {99, 1, 0}));
+        assertThat(fixture.errorCodes).isEmpty();
+        socket.listener.onMessage(new ByteReader(new byte[] {ServerMessage.Edits.TYPE, 9}));
+        assertThat(fixture.errorCodes).containsExactly(ClientException.PROTOCOL_ERROR);
+    }
+
+    @Test
+    void interruptedFirstSnapshotIsOpenedAgainFromScratch() {
+        ServerMessage.Snapshot whole = createSnapshot(5, "abc\n");
+        var firstPart = new ServerMessage.Snapshot(5, whole.checksum(), 6, Arrays.copyOf(whole.part(), 3));
+        var secondPart = new ServerMessage.Snapshot(5, whole.checksum(), 6, Arrays.copyOfRange(whole.part(), 3, 6));
+        fixture.client.open();
+        fixture.waitForOpenMessage().deliverMessages(fixture.createOpened(5, true), firstPart);
+        assertThat(fixture.client.canSubmit()).isFalse();
+
+        fixture.getSocket().listener.onClose("Connection reset");
+        FakeSocket socket = fixture.waitForOpenMessage();
+        socket.deliverMessages(fixture.createOpened(5, true), firstPart, secondPart);
+
+        assertThat(socket.getOpenMessage().generation()).isZero();
+        assertThat(socket.getOpenMessage().resumeToken()).isEmpty();
+        assertThat(fixture.getText()).isEqualTo("abc\n");
+    }
+
+    @Test
+    void resumeAcceptsSnapshotWithoutPendingEdits() {
+        fixture.openDocument("a\n").listener.onClose("Connection reset");
+
+        fixture.waitForOpenMessage()
+                .deliverMessages(fixture.createOpened(200_000, true), createSnapshot(200_000, "b\n"));
+
+        assertThat(fixture.getText()).isEqualTo("b\n");
+        assertThat(fixture.client.getSeq()).isEqualTo(200_000);
+    }
+
+    @Test
+    void typingAfterOpenDiscardsSnapshotAndResumesWithOldResumeToken() {
+        fixture.openDocument("a\n").listener.onClose("Connection reset");
+        FakeSocket second = fixture.waitForOpenMessage();
+
+        fixture.submit(Delta.insertAt(0, "A"));
+        second.deliverMessages(fixture.createOpened(200_000, true), createSnapshot(200_000, "b\n"));
+
+        assertThat(fixture.getText()).isEqualTo("Aa\n");
+        assertThat(second.getMessages(ClientMessage.Submit.class)).isEmpty();
+        assertThat(fixture.waitForOpenMessage().getOpenMessage())
+                .usingRecursiveComparison()
+                .isEqualTo(new ClientMessage.Open(1, "token-1", "client-1", 7, 1, new byte[] {1}, false));
+    }
+}
