@@ -61,7 +61,7 @@ public final class Registration {
         readTable(MetadataTable.CLUSTER, records -> {
             Versioned<ClusterConfig> config = records.get(ClusterConfig.KEY);
             if (config == null) {
-                context.scheduleRetry(this::start);
+                announceNode();
             } else {
                 readDisk(config.value());
             }
@@ -70,6 +70,19 @@ public final class Registration {
 
     public void cancel() {
         cancelled = true;
+    }
+
+    /** Cluster creation assigns shards to the nodes that it can see. Incarnation 0 has promised nothing. */
+    private void announceNode() {
+        var record = new NodeRecord(environment.nodeId(), environment.address(), environment.zone(), 0, -1);
+        environment
+                .metadata()
+                .compareAndSet(
+                        MetadataTable.NODES,
+                        environment.nodeId(),
+                        MetadataStore.ABSENT,
+                        record,
+                        outcome -> context.scheduleRetry(this::start));
     }
 
     private void readDisk(ClusterConfig config) {
