@@ -1,6 +1,7 @@
 package dev.lattice.cli;
 
 import dev.lattice.cli.admin.AdminCommand;
+import dev.lattice.cli.bench.BenchCommand;
 import dev.lattice.cli.local.ClusterCommand;
 import dev.lattice.cli.node.CoordinatorCommand;
 import dev.lattice.cli.node.GatewayCommand;
@@ -32,6 +33,7 @@ import picocli.CommandLine.ScopeType;
             CoordinatorCommand.class,
             TokenCommand.class,
             AdminCommand.class,
+            BenchCommand.class,
             CredentialsCommand.class
         })
 public final class LatticeCommand {

@@ -1,0 +1,228 @@
+package dev.lattice.cli.bench;
+
+import dev.lattice.cli.local.LocalCluster;
+import dev.lattice.cli.local.LocalClusterSpec;
+import dev.lattice.loadgen.check.Violations;
+import dev.lattice.loadgen.cluster.DataDirectories;
+import dev.lattice.loadgen.cluster.FaultInjector;
+import dev.lattice.loadgen.cluster.ServerSampler;
+import dev.lattice.loadgen.generator.LoadGenerator;
+import dev.lattice.loadgen.http.GatewayApi;
+import dev.lattice.loadgen.http.Preloader;
+import dev.lattice.loadgen.http.Target;
+import dev.lattice.loadgen.measure.RunClock;
+import dev.lattice.loadgen.report.FaultEvent;
+import dev.lattice.loadgen.report.ResultMerger;
+import dev.lattice.loadgen.report.ServerUsage;
+import dev.lattice.loadgen.workload.FaultSpec;
+import dev.lattice.loadgen.workload.RunPlan;
+import dev.lattice.loadgen.workload.StoredDocuments;
+import dev.lattice.loadgen.workload.Workload;
+import dev.lattice.loadgen.workload.WorkloadBuilder;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** Runs a whole benchmark on this machine: cluster, preload, generators, faults and the report. */
+@Command(
+        name = "bench",
+        description =
+                "Runs simulated typists, then checks the promises. Starts its own cluster unless given --data-dir or --urls.",
+        exitCodeListHeading = "Exit codes:%n",
+        exitCodeList = {
+            "0:Passed",
+            "1:A check failed, or the run could not finish",
+            "2:Bad usage",
+            "3:The run is invalid"
+        },
+        subcommands = {PreloadCommand.class, GenerateCommand.class, MergeCommand.class})
+public final class BenchCommand implements Callable<Integer> {
+    /** Leaves room under the common limit of 20,000 open files for clients that move, and so hold two sockets. */
+    private static final int MAX_CONNECTIONS_PER_PROCESS = 14_000;
+
+    private static final int COORDINATOR_COUNT = 3;
+    private static final long START_DELAY_MILLIS = 500;
+
+    @Mixin
+    private WorkloadOptions workloadOptions;
+
+    @Mixin
+    private TargetOptions targetOptions;
+
+    @Mixin
+    private ReportOptions reportOptions;
+
+    @Option(names = "--seed", paramLabel = "N", description = "Default: a new one.")
+    private @Nullable Long seed;
+
+    @Option(
+            names = "--fault",
+            paramLabel = "FAULT",
+            description = "kill-owner, or pause-owner for 8 s, a third of the way through.")
+    private @Nullable String fault;
+
+    @Option(
+            names = "--generators",
+            paramLabel = "N",
+            description = "Generator processes. Default: one per 14,000 connections.")
+    private @Nullable Integer generatorCount;
+
+    @Option(
+            names = "--threads",
+            paramLabel = "N",
+            description = "Event loops per generator. Default: one per core, up to 8.")
+    private @Nullable Integer threadCount;
+
+    @Option(names = "--skip-preload", description = "Assumes that the stored documents exist.")
+    private boolean skipsPreload;
+
+    @Option(
+            names = "--base-port",
+            paramLabel = "PORT",
+            description = "The first port of the benchmark's own cluster. Default: a free range.")
+    private @Nullable Integer basePort;
+
+    @Option(
+            names = "--temporary-dir",
+            paramLabel = "DIR",
+            defaultValue = "${sys:java.io.tmpdir}",
+            description = "Where that cluster keeps its data.")
+    private Path temporaryDirectory;
+
+    @Override
+    public Integer call() throws IOException, InterruptedException, ExecutionException {
+        RunPlan plan = createPlan();
+        reportOptions.requireWritableFile();
+        try (var unused = new InterruptOnExit()) {
+            Path directory = Files.createTempDirectory(Files.createDirectories(temporaryDirectory), "lattice-bench-");
+            boolean keepsLogs = !targetOptions.selectsCluster();
+            try {
+                int exitCode = targetOptions.selectsCluster()
+                        ? runBenchmark(plan, targetOptions.openLocalCluster(), directory)
+                        : runOnOwnCluster(plan, directory);
+                keepsLogs &= exitCode == 1;
+                return exitCode;
+            } finally {
+                if (keepsLogs) {
+                    printProgress("The cluster's data and logs are kept in " + directory);
+                } else {
+                    DataDirectories.deleteTree(directory);
+                }
+            }
+        }
+    }
+
+    private RunPlan createPlan() {
+        WorkloadBuilder builder = workloadOptions.createBuilder();
+        if (fault != null) {
+            switch (fault) {
+                case "kill-owner" -> builder.addFault(FaultSpec.Action.KILL, "owner", 5);
+                case "pause-owner" -> builder.addFault(FaultSpec.Action.PAUSE, "owner", 8);
+                default ->
+                    throw new IllegalArgumentException("--fault=" + fault + " must be kill-owner or pause-owner");
+            }
+        }
+        Workload workload = builder.build();
+        if (!workload.faults().isEmpty()
+                && targetOptions.selectsCluster()
+                && targetOptions.openLocalCluster() == null) {
+            throw new IllegalArgumentException(
+                    "Faults need a local cluster. With --urls, add --set faults=[], inject them yourself, and use --declare-fault");
+        }
+        return new RunPlan(
+                workload,
+                Objects.requireNonNullElse(seed, ThreadLocalRandom.current().nextLong(1_000_000_000)),
+                RunPlan.buildRunId(System.currentTimeMillis()),
+                Objects.requireNonNullElse(generatorCount, countProcesses(workload)));
+    }
+
+    private static int countProcesses(Workload workload) {
+        return (workload.countConnections() + MAX_CONNECTIONS_PER_PROCESS - 1) / MAX_CONNECTIONS_PER_PROCESS;
+    }
+
+    private int runOnOwnCluster(RunPlan plan, Path directory)
+            throws IOException, InterruptedException, ExecutionException {
+        if (Files.getFileStore(directory).type().equals("tmpfs")) {
+            printProgress("Warning: " + directory
+                    + " is in memory, so fsync costs nothing. Choose a disk with --temporary-dir.");
+        }
+        Workload workload = plan.workload();
+        // One gateway more than the connections need, so that the others can take over the clients of a failed one.
+        var spec = new LocalClusterSpec(
+                Math.max(workload.gateways(), countProcesses(workload) > 1 ? countProcesses(workload) + 1 : 1),
+                workload.sequencers(),
+                COORDINATOR_COUNT,
+                basePort != null ? basePort : LocalClusterSpec.findFreeBasePort());
+        LocalCluster cluster = LocalCluster.create(directory, spec);
+        printProgress("Starting %d gateways, %d sequencers and %d coordinators in %s"
+                .formatted(spec.gatewayCount(), spec.sequencerCount(), spec.coordinatorCount(), directory));
+        try {
+            cluster.start();
+            return runBenchmark(plan, cluster, directory);
+        } finally {
+            cluster.killAllNodes();
+        }
+    }
+
+    private int runBenchmark(RunPlan plan, @Nullable LocalCluster cluster, Path directory)
+            throws IOException, InterruptedException, ExecutionException {
+        Target target = targetOptions.createTarget(cluster);
+        var api = new GatewayApi(target);
+        StoredDocuments stored = plan.workload().stored();
+        if (!skipsPreload && stored.documents() + stored.largeDocuments() > 0) {
+            new Preloader(api, stored)
+                    .preloadPart(0, 1, PreloadCommand.DEFAULT_CONCURRENCY, BenchCommand::printProgress);
+        }
+        ExecutorService threads = Executors.newCachedThreadPool();
+        try (Generators generators = createGenerators(plan, target, cluster, directory)) {
+            generators.openClients();
+            var clock = new RunClock(System.currentTimeMillis() + START_DELAY_MILLIS);
+            if (cluster == null) {
+                return reportOptions.publishReport(generators.runWorkload(clock), null);
+            }
+            var control = new LocalClusterControl(cluster);
+            var violations = new Violations();
+            Future<ServerUsage> usage = threads.submit(new ServerSampler(control, clock, plan.workload())::sampleRun);
+            Future<List<FaultEvent>> faults = threads.submit(new FaultInjector(
+                    control, api, clock, plan, violations, BenchCommand::printProgress)::injectFaults);
+            ResultMerger merger = generators.runWorkload(clock);
+            faults.get().forEach(merger::addFault);
+            merger.addViolations(violations);
+            return reportOptions.publishReport(merger, usage.get());
+        } finally {
+            // An interrupted fault still restarts or resumes its nodes.
+            threads.shutdownNow();
+            threads.awaitTermination(30, TimeUnit.SECONDS);
+        }
+    }
+
+    private Generators createGenerators(RunPlan plan, Target target, @Nullable LocalCluster cluster, Path directory)
+            throws IOException {
+        if (plan.generatorCount() == 1) {
+            return new Generators.InProcess(
+                    new LoadGenerator(plan, 0, target, threadCount, BenchCommand::printProgress));
+        }
+        var arguments = new ArrayList<>(targetOptions.listArguments(cluster));
+        int coreShare = Math.max(1, Runtime.getRuntime().availableProcessors() / plan.generatorCount());
+        arguments.add("--threads=" + Objects.requireNonNullElse(threadCount, Math.min(4, coreShare)));
+        return new GeneratorProcesses(plan, arguments, directory);
+    }
+
+    private static void printProgress(String line) {
+        System.err.println(line);
+    }
+}

@@ -1,0 +1,47 @@
+package dev.lattice.cli.bench;
+
+import dev.lattice.cli.local.LocalCluster;
+import dev.lattice.loadgen.cluster.ClusterControl;
+import java.net.URI;
+import java.nio.file.Path;
+import java.util.List;
+
+/** Lets the fault injector and the sampler control a {@link LocalCluster}. */
+record LocalClusterControl(LocalCluster cluster) implements ClusterControl {
+    @Override
+    public List<Node> listNodes() {
+        return cluster.getNodes().stream()
+                .map(node -> new Node(
+                        node.id(),
+                        node.role(),
+                        node.pid(),
+                        URI.create(node.monitoringUrl() + "/metrics"),
+                        Path.of(node.dataDir())))
+                .toList();
+    }
+
+    @Override
+    public void startNode(String nodeId) {
+        cluster.startNode(nodeId);
+    }
+
+    @Override
+    public void stopNode(String nodeId) {
+        cluster.stopNode(nodeId);
+    }
+
+    @Override
+    public void killNode(String nodeId) {
+        cluster.killNode(nodeId);
+    }
+
+    @Override
+    public void pauseNode(String nodeId) {
+        cluster.pauseNode(nodeId);
+    }
+
+    @Override
+    public void resumeNode(String nodeId) {
+        cluster.resumeNode(nodeId);
+    }
+}
