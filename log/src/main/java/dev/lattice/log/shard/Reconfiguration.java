@@ -47,7 +47,7 @@ final class Reconfiguration {
             return false;
         }
         ownership.setLearners(plan.targetReplicas());
-        boolean replicasDiffer = !new HashSet<>(plan.targetReplicas()).equals(new HashSet<>(record.replicas()));
+        boolean replicasDiffer = differsFromReplicas(plan);
         boolean ownerDiffers =
                 !context.isLocalNode(plan.preferredOwner()) && record.replicas().contains(plan.preferredOwner());
         if (ownership.hasQuorum() && !(replicasDiffer && enterJointQuorum(plan.targetReplicas())) && ownerDiffers) {
@@ -65,7 +65,9 @@ final class Reconfiguration {
     }
 
     private void moveToPreferredOwner(String preferredOwner) {
-        if (services.network().getPeer(preferredOwner).isStable()
+        // A node that has just handed this shard over may still look eligible until its next heartbeat reply.
+        if (!context.isWithinLeaseTimeout(startNanos)
+                && services.network().getPeer(preferredOwner).isStable()
                 && ownership.isCaughtUp(preferredOwner)
                 && services.scheduler().tryAcquirePlannedChange()) {
             changeRecord(preferredOwner, record.replicas(), List.of());
@@ -92,11 +94,17 @@ final class Reconfiguration {
     private void leaveJointQuorum() {
         List<String> nextReplicas = record.nextReplicas();
         String owner = nextReplicas.contains(context.getNodeId()) ? context.getNodeId() : chooseSuccessor(nextReplicas);
-        if (ownership.hasQuorum() && !owner.isEmpty()) {
+        ShardPlan plan = services.directory().getPlan(record.shard());
+        boolean cancelled = plan != null && !differsFromReplicas(plan);
+        if (!cancelled && ownership.hasQuorum() && !owner.isEmpty()) {
             changeRecord(owner, nextReplicas, List.of());
-        } else if (!context.isWithinLeaseTimeout(startNanos)) {
+        } else if (cancelled || !context.isWithinLeaseTimeout(startNanos)) {
             changeRecord(context.getNodeId(), record.replicas(), List.of());
         }
+    }
+
+    private boolean differsFromReplicas(ShardPlan plan) {
+        return !new HashSet<>(plan.targetReplicas()).equals(new HashSet<>(record.replicas()));
     }
 
     private String chooseSuccessor(List<String> nodeIds) {

@@ -3,9 +3,11 @@ package dev.lattice.log.shard;
 import dev.lattice.log.LogSettings;
 import dev.lattice.log.storage.Replica;
 import dev.lattice.log.storage.ReplicaSummary;
+import dev.lattice.log.transfer.TransferOutcome;
 import dev.lattice.log.transport.Peer;
 import dev.lattice.log.transport.PeerRequest;
 import dev.lattice.protocol.cluster.ShardRecord;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -95,13 +97,25 @@ final class Takeover {
             return;
         }
         fetchSource = services.network().getPeer(highest.nodeId());
-        services.transfers().startLogFetch(replica, highest.nodeId(), highest.last(), () -> {
+        services.transfers().startLogFetch(replica, highest.nodeId(), highest.last(), outcome -> {
             if (isAdopted(highest)) {
                 onLogAdopted.run();
-            } else {
-                restart();
+                return;
+            }
+            restart();
+            if (outcome == TransferOutcome.COPY_REQUIRED) {
+                handOverShard(highest.nodeId());
             }
         });
+    }
+
+    /** A copy would keep the shard waiting, and this node would win the next claim again, so the source takes over. */
+    private void handOverShard(String successor) {
+        if (record.replicas().contains(successor) && !services.directory().isChanging(record.shard())) {
+            services.directory()
+                    .changeRecord(new ShardRecord(
+                            record.shard(), record.epoch() + 1, successor, record.replicas(), List.of()));
+        }
     }
 
     private boolean isAdopted(ReplicaAnswers.HighestLog highest) {

@@ -21,7 +21,7 @@ final class EntryFetch extends Transfer {
             Replica replica,
             String sourceId,
             LogPosition target,
-            Consumer<Outcome> onFinished) {
+            Consumer<TransferOutcome> onFinished) {
         super(replica, onFinished);
         this.storage = storage;
         this.client = client;
@@ -36,25 +36,26 @@ final class EntryFetch extends Transfer {
 
     private void requestPage(long fetchedIndex) {
         long afterIndex = Math.max(fetchedIndex, replica.getCommitIndex());
-        var request = new TransferRequest.ReadEntries(replica.getShard(), afterIndex, target);
+        var request = new TransferRequest.ReadEntries(
+                replica.getShard(), afterIndex, replica.getTail().getLastPosition(), target);
         client.sendRequest(sourceId, request, guardHandler(this::handleResponse));
     }
 
     private void handleResponse(TransferResponse response) {
         if (response instanceof TransferResponse.NotRetained
                 || replica.getState().needsCopy()) {
-            finish(Outcome.COPY_REQUIRED);
+            finish(TransferOutcome.COPY_REQUIRED);
         } else if (response instanceof TransferResponse.Entries page && !storage.isOverloaded()) {
             switch (replica.mergeEntries(page.batch())) {
                 case MERGED -> continueAfter(page);
-                case UNMATCHED -> finish(Outcome.FAILED);
+                case UNMATCHED -> finish(TransferOutcome.FAILED);
                 case DIVERGED -> {
                     replica.requireCopy();
-                    finish(Outcome.COPY_REQUIRED);
+                    finish(TransferOutcome.COPY_REQUIRED);
                 }
             }
         } else {
-            finish(Outcome.FAILED);
+            finish(TransferOutcome.FAILED);
         }
     }
 
@@ -62,7 +63,7 @@ final class EntryFetch extends Transfer {
         long fetchedIndex = page.batch().getLastIndex();
         replica.advanceCommitIndex(Math.min(page.commitIndex(), fetchedIndex));
         if (fetchedIndex >= Math.max(target.index(), page.appliedIndex())) {
-            finish(Outcome.COMPLETED);
+            finish(TransferOutcome.COMPLETED);
         } else {
             // Waiting for the disk keeps one page per transfer in the open group commit.
             storage.getGroupCommit().runAfterSync(guardTask(() -> requestPage(fetchedIndex)));

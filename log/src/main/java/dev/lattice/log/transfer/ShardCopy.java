@@ -23,7 +23,7 @@ final class ShardCopy extends Transfer {
             CopyThrottle throttle,
             Replica replica,
             String defaultSourceId,
-            Consumer<Outcome> onFinished) {
+            Consumer<TransferOutcome> onFinished) {
         super(replica, onFinished);
         this.storage = storage;
         this.client = client;
@@ -53,7 +53,7 @@ final class ShardCopy extends Transfer {
         String sourceId = cursor.sourceNodeId();
         if (!(response instanceof TransferResponse.Chunk chunk)) {
             if (sourceId.equals(defaultSourceId)) {
-                finish(Outcome.FAILED);
+                finish(TransferOutcome.FAILED);
             } else {
                 requestChunk(createInitialCursor());
             }
@@ -83,7 +83,7 @@ final class ShardCopy extends Transfer {
             StoreFormat.putAppliedPosition(batch, replica.getShard(), chunk.position());
             onWritten = () -> {
                 replica.restoreLog(chunk.position());
-                finish(Outcome.COMPLETED);
+                finish(TransferOutcome.COMPLETED);
             };
         } else {
             byte[] lastKey = chunk.items().get(chunk.items().size() - 1).key();
@@ -95,6 +95,6 @@ final class ShardCopy extends Transfer {
             };
         }
         storage.getStoreWriter()
-                .writeBatch(batch, chunk.last(), guardTask(onWritten), guardTask(() -> finish(Outcome.FAILED)));
+                .writeBatch(batch, chunk.last(), guardTask(onWritten), guardTask(() -> finish(TransferOutcome.FAILED)));
     }
 }

@@ -5,19 +5,12 @@ import java.util.function.Consumer;
 
 /** One step in bringing a replica up to date from a peer. It ends with one call of its callback, unless cancelled. */
 abstract class Transfer {
-    /** How a transfer ended. */
-    enum Outcome {
-        COMPLETED,
-        /** Entries cannot repair the replica. */
-        COPY_REQUIRED,
-        FAILED
-    }
 
     final Replica replica;
-    private final Consumer<Outcome> onFinished;
+    private final Consumer<TransferOutcome> onFinished;
     private boolean active = true;
 
-    Transfer(Replica replica, Consumer<Outcome> onFinished) {
+    Transfer(Replica replica, Consumer<TransferOutcome> onFinished) {
         this.replica = replica;
         this.onFinished = onFinished;
     }
@@ -28,7 +21,7 @@ abstract class Transfer {
         active = false;
     }
 
-    final void finish(Outcome outcome) {
+    final void finish(TransferOutcome outcome) {
         active = false;
         onFinished.accept(outcome);
     }

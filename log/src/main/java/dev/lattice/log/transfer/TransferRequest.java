@@ -15,14 +15,23 @@ public sealed interface TransferRequest extends TypedMessage {
         ByteReader fields = reader.readDelimited();
         return switch (type) {
             case ReadEntries.TYPE ->
-                new ReadEntries(fields.readVarint32(), fields.readVarint(), LogPosition.readFrom(fields));
+                new ReadEntries(
+                        fields.readVarint32(),
+                        fields.readVarint(),
+                        LogPosition.readFrom(fields),
+                        LogPosition.readFrom(fields));
             case ReadChunk.TYPE -> new ReadChunk(fields.readVarint32(), fields.readVarint(), fields.readBytes());
             default -> null;
         };
     }
 
-    /** Reads committed entries or, unless {@code target} is {@link LogPosition#START}, the log that ends at {@code target}. */
-    record ReadEntries(int shard, long afterIndex, LogPosition target) implements TransferRequest, ShardMessage {
+    /**
+     * Reads committed entries or, unless {@code target} is {@link LogPosition#START}, the log that ends at {@code target}.
+     * The page starts after the sender's {@code last} position if the source has that in memory, else after {@code
+     * afterIndex}.
+     */
+    record ReadEntries(int shard, long afterIndex, LogPosition last, LogPosition target)
+            implements TransferRequest, ShardMessage {
         static final int TYPE = 1;
 
         @Override
@@ -33,6 +42,7 @@ public sealed interface TransferRequest extends TypedMessage {
         @Override
         public void writeFields(ByteWriter writer) {
             writer.writeVarint(shard).writeVarint(afterIndex);
+            last.writeTo(writer);
             target.writeTo(writer);
         }
     }

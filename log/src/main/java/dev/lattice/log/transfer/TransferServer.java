@@ -73,12 +73,15 @@ public final class TransferServer {
     private void readEntries(TransferRequest.ReadEntries request, Consumer<TransferResponse> respond) {
         Replica replica = storage.getReplica(request.shard());
         LogTail tail = replica.getTail();
-        long afterIndex = request.afterIndex();
+
         long commitIndex = replica.getCommitIndex();
         long appliedIndex = tail.getBase().index();
         int maxBytes = context.settings().batchBytes();
         boolean hasTarget = !request.target().equals(LogPosition.START);
         long lastIndex = hasTarget ? request.target().index() : commitIndex;
+        long afterIndex = tail.containsPosition(request.last())
+                ? Math.min(request.last().index(), lastIndex)
+                : request.afterIndex();
         // A log that no longer contains the target has changed since it was reported, and must not be adopted.
         if ((hasTarget && !tail.containsPosition(request.target())) || afterIndex > lastIndex) {
             respond.accept(new TransferResponse.Unavailable());

@@ -6,6 +6,7 @@ import dev.lattice.log.storage.NodeStorage;
 import dev.lattice.log.storage.Replica;
 import dev.lattice.log.transport.Peer;
 import dev.lattice.log.transport.PeerNetwork;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -47,9 +48,9 @@ public final class Transfers {
         }
         var fetch = new EntryFetch(storage, client, replica, sourceId, LogPosition.START, outcome -> {
             cancelTransfer(shard);
-            if (outcome == Transfer.Outcome.COMPLETED) {
+            if (outcome == TransferOutcome.COMPLETED) {
                 onCompleted.run();
-            } else if (outcome == Transfer.Outcome.COPY_REQUIRED) {
+            } else if (outcome == TransferOutcome.COPY_REQUIRED) {
                 startCopy(replica, sourceId, onCompleted);
             }
         });
@@ -57,13 +58,14 @@ public final class Transfers {
         catchUps.addTransfer(fetch);
     }
 
-    /** Fetches the log that ends at {@code target} at once, and then calls {@code onFinished}, even after a failure. */
-    public void startLogFetch(Replica replica, String sourceId, LogPosition target, Runnable onFinished) {
+    /** Fetches the log that ends at {@code target}, ahead of all other transfers. */
+    public void startLogFetch(
+            Replica replica, String sourceId, LogPosition target, Consumer<TransferOutcome> onFinished) {
         int shard = replica.getShard();
         cancelTransfer(shard);
         var fetch = new EntryFetch(storage, client, replica, sourceId, target, outcome -> {
             cancelTransfer(shard);
-            onFinished.run();
+            onFinished.accept(outcome);
         });
         transfers[shard] = fetch;
         fetch.start();
@@ -91,7 +93,7 @@ public final class Transfers {
         int shard = replica.getShard();
         var copy = new ShardCopy(storage, client, throttle, replica, sourceId, outcome -> {
             cancelTransfer(shard);
-            if (outcome == Transfer.Outcome.COMPLETED) {
+            if (outcome == TransferOutcome.COMPLETED) {
                 LOGGER.info("Copied shard={} through index={}", shard, replica.getCommitIndex());
                 context.incrementCounter("copies", 1);
                 onCompleted.run();

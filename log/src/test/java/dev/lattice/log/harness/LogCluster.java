@@ -102,6 +102,10 @@ public final class LogCluster {
         return readRecord(MetadataTable.SHARDS, Integer.toString(shard));
     }
 
+    public List<Long> listEpochs() {
+        return streamShards().mapToObj(shard -> getRecord(shard).epoch()).toList();
+    }
+
     public <T> T readRecord(MetadataTable<T> table, String key) {
         return Objects.requireNonNull(coordinator.getRecords(table).get(key)).value();
     }
@@ -154,6 +158,25 @@ public final class LogCluster {
                     .isPresent();
             waitUntil("a commit", () -> getHistory(shard).getEntryCount() > previousCount);
         }
+    }
+
+    /** Runs for {@code duration} and returns the longest time for which any shard committed nothing. */
+    public Duration measureLongestPause(Duration duration) {
+        int[] entryCounts =
+                streamShards().map(shard -> getHistory(shard).getEntryCount()).toArray();
+        long[] commitMillis = new long[entryCounts.length];
+        long longestMillis = 0;
+        for (long nowMillis = 10; nowMillis <= duration.toMillis(); nowMillis += 10) {
+            runFor(Duration.ofMillis(10));
+            for (int shard = 0; shard < entryCounts.length; shard++) {
+                longestMillis = Math.max(longestMillis, nowMillis - commitMillis[shard]);
+                if (getHistory(shard).getEntryCount() > entryCounts[shard]) {
+                    entryCounts[shard] = getHistory(shard).getEntryCount();
+                    commitMillis[shard] = nowMillis;
+                }
+            }
+        }
+        return Duration.ofMillis(longestMillis);
     }
 
     public Optional<TestNode> findOwner(int shard) {

@@ -4,6 +4,10 @@ import dev.lattice.log.EntryApplier;
 import dev.lattice.log.LogEnvironment;
 import dev.lattice.log.LogNode;
 import dev.lattice.log.ReplicatedLog;
+import dev.lattice.log.storage.DiskContents;
+import dev.lattice.log.storage.DiskRecovery;
+import dev.lattice.protocol.cluster.ClusterConfig;
+import dev.lattice.protocol.cluster.MetadataTable;
 import dev.lattice.runtime.storage.StorageException;
 import dev.lattice.testkit.SimulatedCrashMarker;
 import dev.lattice.testkit.SimulatedDisk;
@@ -17,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A simulated machine that runs a {@link LogNode}. Its disk and crash marker outlive the process. */
 public final class TestNode {
-    private record RunningNode(SimulatedProcess process, LogNode log, LogUser user) {}
+    private record RunningNode(SimulatedProcess process, LogEnvironment environment, LogNode log, LogUser user) {}
 
     private final LogCluster cluster;
     private final String nodeId;
@@ -99,7 +103,7 @@ public final class TestNode {
                 disk.createParallelExecutor(process),
                 metrics);
         var log = new LogNode(environment, cluster.getSettings(), new RecordingApplier());
-        running = new RunningNode(process, log, new LogUser(cluster, log, disk.getStore()));
+        running = new RunningNode(process, environment, log, new LogUser(cluster, log, disk.getStore()));
         log.start(running.user());
     }
 
@@ -139,6 +143,13 @@ public final class TestNode {
 
     public void eraseDisk() {
         restoreDisk(new SimulatedDisk(cluster.getSimulation()));
+    }
+
+    /** Returns what a restart would find on the disk now. */
+    public DiskContents readDisk() {
+        return DiskRecovery.readDisk(
+                Objects.requireNonNull(running).environment(),
+                cluster.readRecord(MetadataTable.CLUSTER, ClusterConfig.KEY));
     }
 
     public List<RecordedEntry> readStoredEntries(int shard) {

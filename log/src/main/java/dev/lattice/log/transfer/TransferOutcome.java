@@ -1,0 +1,9 @@
+package dev.lattice.log.transfer;
+
+/** How a transfer ended. */
+public enum TransferOutcome {
+    COMPLETED,
+    /** Entries cannot repair the replica. */
+    COPY_REQUIRED,
+    FAILED
+}

@@ -1,0 +1,169 @@
+package dev.lattice.log;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.lattice.log.harness.LogCluster;
+import dev.lattice.log.harness.TestNode;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class StorageTest {
+    private static final int MEBIBYTE = 1 << 20;
+
+    private LogCluster cluster = LogCluster.startCluster(3, 1, LogCluster.COMPACTING);
+
+    @Test
+    void singleNodeKeepsItsEntriesAcrossPowerLoss() {
+        cluster = LogCluster.startCluster(1, 1, LogCluster.COMPACTING);
+        cluster.commitEntries(0, 5);
+        cluster.getNode(0).cutPower();
+        cluster.getNode(0).start();
+
+        cluster.assertReplicasConverge();
+        assertThat(cluster.getHistory(0).getEntryCount()).isEqualTo(6);
+    }
+
+    @Test
+    void journalAndRetainedEntriesExpire() {
+        cluster.startLoad(Duration.ofMillis(5));
+        cluster.runFor(Duration.ofSeconds(20));
+        cluster.stopLoad();
+        cluster.runFor(Duration.ofSeconds(10));
+
+        for (TestNode node : cluster.getNodes()) {
+            var recordNumbers = new ArrayList<Long>();
+            node.getDisk().getJournal().replayRecords((recordNumber, record) -> recordNumbers.add(recordNumber));
+            assertThat(recordNumbers).hasSizeLessThan(20);
+            assertThat(node.getDisk().getStore().findLast(new byte[] {'e'}, new byte[] {'f'}))
+                    .isNull();
+        }
+    }
+
+    @Test
+    void uncommittedEntriesSurviveCompaction() {
+        TestNode owner = cluster.getNode(0);
+        cluster.getCoordinator().setAvailable(false);
+        cluster.isolateNode(owner);
+        for (int count = 0; count < 50; count++) {
+            assertThat(owner.getUser().tryAppend(0, 20)).isPresent();
+            cluster.runFor(Duration.ofMillis(200));
+        }
+
+        assertThat(owner.readDisk().replicas().get(0).tail().getLastIndex()).isEqualTo(51);
+    }
+
+    @Test
+    void shortAbsenceNeedsNoCopyAndLongOneDoes() {
+        cluster.startLoad(Duration.ofMillis(10));
+
+        assertThat(countCopiesAfterAbsence(Duration.ofSeconds(2))).isZero();
+        assertThat(countCopiesAfterAbsence(Duration.ofSeconds(8))).isEqualTo(1);
+        cluster.assertReplicasConverge();
+    }
+
+    @Test
+    void copyResumesAfterRestartAndOutlastsRetention() {
+        cluster.commitEntries(0, 2000);
+        cluster.runFor(Duration.ofSeconds(6));
+        cluster.getNetwork().setDelayRange(Duration.ofMillis(10), Duration.ofMillis(10));
+        cluster.startLoad(Duration.ofMillis(200));
+        TestNode follower = cluster.getNode(2);
+        follower.eraseDisk();
+        follower.start();
+        cluster.waitUntil("most of the copy", () -> follower.getCount("copy.bytes") > 180_000);
+
+        follower.kill();
+        follower.start();
+        cluster.waitUntil("the verification", follower::isVerified);
+
+        assertThat(follower.getCount("copy.bytes")).isLessThan(60_000);
+        assertThat(follower.getCount("copies")).isEqualTo(1);
+        cluster.assertReplicasConverge();
+    }
+
+    @Test
+    void copyIsThrottled() {
+        for (int count = 0; count < 8; count++) {
+            assertThat(cluster.getNode(0).getUser().tryAppend(0, 2 * MEBIBYTE)).isPresent();
+            cluster.runFor(Duration.ofMillis(100));
+        }
+        cluster.runFor(Duration.ofSeconds(6));
+        TestNode follower = cluster.getNode(2);
+        follower.eraseDisk();
+        follower.start();
+        cluster.waitUntil("the first chunk", () -> follower.getCount("copy.bytes") > 0);
+
+        Duration copyDuration = cluster.waitUntil("the copy", () -> follower.getCount("copies") == 1);
+
+        // 16 MiB at 64 MiB/s.
+        assertThat(copyDuration).isBetween(Duration.ofMillis(240), Duration.ofMillis(400));
+    }
+
+    @Test
+    void repairsDamagedJournalFromPeers() {
+        cluster.commitEntries(0, 5);
+        TestNode owner = cluster.getNode(0);
+        owner.kill();
+        owner.getDisk().corruptJournal();
+        owner.start();
+
+        cluster.assertReplicasConverge();
+        assertThat(cluster.getHistory(0).getEntryCount()).isEqualTo(6);
+    }
+
+    @Test
+    void keepsDamagedStateUntilPeerCanReplaceIt() {
+        cluster.commitEntries(0, 5);
+        cluster.runFor(Duration.ofSeconds(1));
+        TestNode owner = cluster.getNode(0);
+        cluster.isolateNode(owner);
+        owner.getLog().reportCorruption(0);
+        cluster.runFor(Duration.ofSeconds(5));
+        assertThat(owner.isServing(0)).isFalse();
+        assertThat(owner.readStoredEntries(0)).hasSize(5);
+
+        cluster.getNetwork().healPartitions();
+
+        cluster.assertReplicasConverge();
+        assertThat(owner.getCount("copies")).isEqualTo(1);
+    }
+
+    @Test
+    void recoversWhenFullDiskHasRoomAgain() {
+        TestNode owner = cluster.getNode(0);
+        cluster.startLoad(Duration.ofMillis(10));
+        owner.getDisk().setFull(true);
+        assertThat(cluster.measureLongestPause(Duration.ofSeconds(10))).isLessThan(Duration.ofMillis(200));
+        assertThat(owner.isServing(0)).isFalse();
+
+        owner.getDisk().setFull(false);
+
+        cluster.assertReplicasConverge();
+    }
+
+    @Test
+    void stopsAdmittingEntriesWhileBacklogIsFull() {
+        TestNode owner = cluster.getNode(0);
+        cluster.getCoordinator().setAvailable(false);
+        cluster.isolateNode(owner);
+
+        long admittedCount = IntStream.range(0, 40)
+                .filter(count -> owner.getUser().tryAppend(0, MEBIBYTE).isPresent())
+                .count();
+
+        assertThat(admittedCount).isEqualTo(16);
+        cluster.getNetwork().healPartitions();
+        cluster.waitUntil("room in the backlog", () -> owner.getLog().canAppend(0));
+    }
+
+    private long countCopiesAfterAbsence(Duration absence) {
+        TestNode follower = cluster.getNode(2);
+        follower.kill();
+        cluster.runFor(absence);
+        follower.start();
+        cluster.runFor(Duration.ofSeconds(3));
+        return follower.getCount("copies");
+    }
+}

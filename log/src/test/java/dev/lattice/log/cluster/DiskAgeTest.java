@@ -1,0 +1,55 @@
+package dev.lattice.log.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.lattice.log.storage.DiskIdentity;
+import dev.lattice.protocol.cluster.NodeRecord;
+import dev.lattice.runtime.storage.CrashMarker;
+import org.junit.jupiter.api.Test;
+
+class DiskAgeTest {
+    private static final NodeRecord CRASHED = new NodeRecord("node", "address", "zone", 5, -1);
+    private static final NodeRecord STOPPED = new NodeRecord("node", "address", "zone", 5, 100);
+
+    @Test
+    void ignoresCrashMarkerOfEarlierIncarnation() {
+        var marker = new CrashMarker.Position(4, 10);
+
+        assertThat(DiskAge.assessDisk(createIdentity(5, 5), 50, CRASHED, marker))
+                .isEqualTo(DiskAge.UNKNOWN);
+        assertThat(DiskAge.assessDisk(createIdentity(4, 4), 10, CRASHED, marker))
+                .isEqualTo(DiskAge.OLD);
+    }
+
+    @Test
+    void comparesWriteCounterWithCrashMarker() {
+        var marker = new CrashMarker.Position(5, 100);
+
+        assertThat(DiskAge.assessDisk(createIdentity(5, 5), 99, CRASHED, marker))
+                .isEqualTo(DiskAge.OLD);
+        assertThat(DiskAge.assessDisk(createIdentity(5, 5), 101, CRASHED, marker))
+                .isEqualTo(DiskAge.CURRENT);
+    }
+
+    @Test
+    void comparesWriteCounterWithCleanShutdown() {
+        assertThat(DiskAge.assessDisk(createIdentity(5, 5), 99, STOPPED, null)).isEqualTo(DiskAge.OLD);
+        assertThat(DiskAge.assessDisk(createIdentity(5, 5), 100, STOPPED, null)).isEqualTo(DiskAge.CURRENT);
+    }
+
+    @Test
+    void rejectsDiskThatOnlyRequestedLatestIncarnation() {
+        assertThat(DiskAge.assessDisk(createIdentity(5, 4), 1000, STOPPED, null))
+                .isEqualTo(DiskAge.OLD);
+    }
+
+    @Test
+    void doesNotCallDiskOldAfterInterruptedStart() {
+        assertThat(DiskAge.assessDisk(createIdentity(5, 4), 1000, CRASHED, null))
+                .isEqualTo(DiskAge.UNKNOWN);
+    }
+
+    private static DiskIdentity createIdentity(long requestedIncarnation, long confirmedIncarnation) {
+        return new DiskIdentity(7, "node", requestedIncarnation, confirmedIncarnation);
+    }
+}
