@@ -17,7 +17,6 @@
     <appender-ref ref="json"/>
   </appender>
   <logger name="org.apache.zookeeper" level="ERROR"/>
-  <logger name="org.apache.curator" level="ERROR"/>
   <root level="${LATTICE_LOG_LEVEL:-INFO}">
     <appender-ref ref="queue"/>
   </root>

@@ -6,7 +6,6 @@
     </encoder>
   </appender>
   <logger name="org.apache.zookeeper" level="OFF"/>
-  <logger name="org.apache.curator" level="OFF"/>
   <root level="WARN">
     <appender-ref ref="stderr"/>
   </root>

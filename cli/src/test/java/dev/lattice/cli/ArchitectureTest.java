@@ -61,7 +61,6 @@ class ArchitectureTest {
                         "io.netty..",
                         "org.rocksdb..",
                         "org.apache.zookeeper..",
-                        "org.apache.curator..",
                         "java.nio.channels..",
                         "java.nio.file..",
                         "java.net.http..")

@@ -22,6 +22,8 @@ import java.util.function.Predicate;
  * @param shards in ascending order
  */
 public record ClusterView(SortedMap<String, NodeView> nodes, List<ShardView> shards) {
+    public static final int REPLICATION_FACTOR = 3;
+
     /** Joins the tables. A shard is left out until its record, its plan and all of its nodes are known. */
     public static ClusterView fromRecords(
             List<NodeView> nodeViews,
@@ -61,6 +63,7 @@ public record ClusterView(SortedMap<String, NodeView> nodes, List<ShardView> sha
                     plan.value(),
                     servedShards.contains(record.shard()),
                     healthyReplicas,
+                    Math.min(REPLICATION_FACTOR, nodes.size()),
                     loads.getOrDefault(record.shard(), 0)));
         });
         shards.sort(Comparator.comparingInt(ShardView::getShard));

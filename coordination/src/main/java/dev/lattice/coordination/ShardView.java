@@ -10,16 +10,22 @@ import java.util.Set;
  *
  * @param served whether a live node reports that it serves the shard
  * @param healthyReplicas the members of {@code record.replicas()} that are working and verified
+ * @param expectedReplicaCount three, unless the cluster has never had that many sequencers
  * @param editsPerSecond the load in its owner's latest status
  */
 public record ShardView(
-        ShardRecord record, ShardPlan plan, boolean served, List<String> healthyReplicas, int editsPerSecond) {
+        ShardRecord record,
+        ShardPlan plan,
+        boolean served,
+        List<String> healthyReplicas,
+        int expectedReplicaCount,
+        int editsPerSecond) {
     public int getShard() {
         return record.shard();
     }
 
     public boolean isUnderReplicated() {
-        return healthyReplicas.size() < record.replicas().size();
+        return healthyReplicas.size() < expectedReplicaCount;
     }
 
     /** Returns whether its replicas differ from the planned ones, or are changing. */

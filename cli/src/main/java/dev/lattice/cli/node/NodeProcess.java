@@ -42,6 +42,9 @@ final class NodeProcess {
                         new ProcessorMetrics(),
                         new UptimeMetrics())
                 .forEach(binder -> binder.bindTo(metrics));
+        // Without a timeout, a connection that sends half a request holds a thread forever. The JDK reads this once,
+        // for every HTTP server of the process.
+        System.setProperty("sun.net.httpserver.maxReqTime", "5");
         var server = HttpServer.create(new InetSocketAddress(options.bindHost, options.monitoringPort), 0);
         server.createContext("/healthz", exchange -> sendText(exchange, 200, "ok\n"));
         server.createContext("/readyz", exchange -> {

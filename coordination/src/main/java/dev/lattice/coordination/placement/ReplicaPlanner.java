@@ -71,16 +71,17 @@ final class ReplicaPlanner {
         boolean cancelled = newReplicas.stream()
                 .map(cluster::getNode)
                 .anyMatch(node -> !node.isWorking() || node.action() != Action.ACTIVE);
-        // A plan that only drops replicas was made for an older record.
-        boolean outdated =
-                shard.plan().targetReplicas().size() < shard.record().replicas().size();
+        // A plan that is more than one move away was made for another record, such as before a forced recovery.
+        boolean outdated = newReplicas.size() > 1
+                || shard.plan().targetReplicas().size()
+                        < shard.record().replicas().size();
         List<String> target =
                 cancelled || outdated ? shard.record().replicas() : shard.plan().targetReplicas();
         targets.put(shard.getShard(), target);
         target.forEach(nodeId -> selector.adjustReplicaCount(nodeId, 1));
         if (shard.served() && !shard.isMoving()) {
             movableShards.add(shard);
-        } else if (shard.served() && !cancelled) {
+        } else if (shard.served() && !cancelled && !outdated) {
             newReplicas.forEach(this::countMove);
         }
     }
@@ -102,7 +103,7 @@ final class ReplicaPlanner {
     }
 
     private void addMissingReplica(ShardView shard) {
-        if (shard.record().replicas().size() < ReplicaSelector.REPLICATION_FACTOR) {
+        if (shard.record().replicas().size() < ClusterView.REPLICATION_FACTOR) {
             selectDestination(shard, shard.record().replicas())
                     .ifPresent(destination -> startMove(shard, null, destination));
         }

@@ -1,5 +1,6 @@
 package dev.lattice.coordination.placement;
 
+import dev.lattice.coordination.ClusterView;
 import dev.lattice.protocol.cluster.NodeRecord;
 import dev.lattice.protocol.cluster.ShardPlan;
 import java.util.ArrayList;
@@ -14,7 +15,6 @@ import java.util.stream.IntStream;
 
 /** Chooses the node for a new replica: first by zone diversity, then by the number of replicas that it holds. */
 public final class ReplicaSelector {
-    public static final int REPLICATION_FACTOR = 3;
 
     private final Map<String, String> zonesByNode = new HashMap<>();
     private final Map<String, Integer> replicaCounts = new HashMap<>();
@@ -34,7 +34,7 @@ public final class ReplicaSelector {
         var plans = new ArrayList<ShardPlan>();
         for (int shard = 0; shard < shardCount; shard++) {
             var replicas = new ArrayList<>(List.of(owners.get(shard)));
-            while (replicas.size() < Math.min(REPLICATION_FACTOR, nodeIds.size())) {
+            while (replicas.size() < Math.min(ClusterView.REPLICATION_FACTOR, nodeIds.size())) {
                 String nodeId = selector.selectNode(shard, replicas, nodeIds).orElseThrow();
                 selector.adjustReplicaCount(nodeId, 1);
                 replicas.add(nodeId);

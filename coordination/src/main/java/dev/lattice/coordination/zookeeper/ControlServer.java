@@ -46,9 +46,7 @@ final class ControlServer implements AutoCloseable {
     ControlServer(Ensemble ensemble, MemberAddress self, MemberSupervisor supervisor) throws IOException {
         this.ensemble = ensemble;
         this.supervisor = supervisor;
-        // Without a timeout, a connection that sends half a request holds a thread forever.
-        System.setProperty("sun.net.httpserver.maxReqTime", "5");
-        System.setProperty("sun.net.httpserver.nodelay", "true");
+
         var address = new InetSocketAddress(self.host(), self.getControlPort());
         server = ensemble.credentials() == null
                 ? HttpServer.create(address, 0)

@@ -74,7 +74,10 @@ final class MemberDisk implements AutoCloseable {
 
     /** Writes a database without records, with which this member may vote. */
     void initializeDatabase() throws IOException {
-        moveDatabaseAside();
+        if (Files.exists(currentDirectory)) {
+            // No other copy may exist, so an unreadable database is kept for manual repair.
+            moveDurably(currentDirectory, directory.resolve("replaced-" + System.currentTimeMillis()));
+        }
         var files = new FileTxnSnapLog(currentDirectory.toFile(), currentDirectory.toFile());
         try {
             files.save(new DataTree(), new ConcurrentHashMap<>(), /* syncSnap= */ true);
@@ -83,7 +86,7 @@ final class MemberDisk implements AutoCloseable {
         }
         // The epoch file is written last, because it marks the database as complete.
         Files.writeString(getEpochFile(), "0", StandardOpenOption.CREATE_NEW, StandardOpenOption.SYNC);
-        syncDirectory(getEpochFile().resolveSibling(""));
+        syncDirectory(getVersionDirectory());
         syncDirectory(currentDirectory);
         syncDirectory(directory);
     }
@@ -96,6 +99,7 @@ final class MemberDisk implements AutoCloseable {
 
     void deletePreviousDatabase() throws IOException {
         // ZooKeeper does not sync the directories that it creates.
+        syncDirectory(getVersionDirectory());
         syncDirectory(currentDirectory);
         syncDirectory(directory);
         deleteRecursively(previousDirectory);
@@ -135,9 +139,11 @@ final class MemberDisk implements AutoCloseable {
     }
 
     private Path getEpochFile() {
-        return currentDirectory
-                .resolve(FileTxnSnapLog.version + FileTxnSnapLog.VERSION)
-                .resolve(QuorumPeer.CURRENT_EPOCH_FILENAME);
+        return getVersionDirectory().resolve(QuorumPeer.CURRENT_EPOCH_FILENAME);
+    }
+
+    private Path getVersionDirectory() {
+        return currentDirectory.resolve(FileTxnSnapLog.version + FileTxnSnapLog.VERSION);
     }
 
     private void moveDurably(Path source, Path target) throws IOException {

@@ -11,6 +11,8 @@ import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLException;
 import org.apache.zookeeper.ClientCnxnSocketNetty;
 import org.apache.zookeeper.client.ZKClientConfig;
+import org.apache.zookeeper.server.auth.ProviderRegistry;
+import org.apache.zookeeper.server.auth.X509AuthenticationProvider;
 
 /**
  * Gives {@link ClusterCredentials} to ZooKeeper. ZooKeeper instantiates this class by name and without arguments, so
@@ -51,9 +53,8 @@ public final class ZooKeeperTls implements Supplier<SSLContext> {
                 "zookeeper.ssl.trustStore.location",
                 credentials.getAuthorityFile().toString());
         System.setProperty("zookeeper.ssl.trustStore.type", "PEM");
-        System.setProperty(
-                "zookeeper.authProvider.x509", "org.apache.zookeeper.server.auth.X509AuthenticationProvider");
-        org.apache.zookeeper.server.auth.ProviderRegistry.addOrUpdateProvider("zookeeper.authProvider.x509");
+        System.setProperty("zookeeper.authProvider.x509", X509AuthenticationProvider.class.getName());
+        ProviderRegistry.addOrUpdateProvider("zookeeper.authProvider.x509");
     }
 
     static void configureClient(ClusterCredentials credentials, ZKClientConfig config) {

@@ -161,8 +161,7 @@ final class ModelCluster {
     private List<String> copyReplica(ShardRecord shard, ShardPlan plan, Map<String, Integer> copyCounts) {
         var newReplicas = new ArrayList<>(plan.targetReplicas());
         newReplicas.removeAll(shard.replicas());
-        assertThat(newReplicas).hasSizeLessThan(2);
-        if (newReplicas.isEmpty() || !isWorking(newReplicas.get(0)) || !hasQuorum(shard)) {
+        if (newReplicas.size() != 1 || !isWorking(newReplicas.get(0)) || !hasQuorum(shard)) {
             copySeconds.remove(shard.shard());
             return shard.replicas();
         }

@@ -2,7 +2,9 @@ package dev.lattice.coordination.placement;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.lattice.protocol.cluster.MetadataTable;
 import dev.lattice.protocol.cluster.NodeIntent.Action;
+import dev.lattice.protocol.cluster.ShardRecord;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
@@ -130,6 +132,23 @@ class PlacementTest {
 
         assertThat(cluster.countReplicas("n0")).isZero();
         assertThat(cluster.getGauge("sequencers.missing")).isZero();
+    }
+
+    @Test
+    void rebuildsReplicasOneAtATimeAfterForcedRecovery() {
+        ModelCluster cluster = createCluster(8, "abc");
+        for (ShardRecord shard : cluster.getShards()) {
+            cluster.coordinator.putRecord(
+                    MetadataTable.SHARDS,
+                    Integer.toString(shard.shard()),
+                    new ShardRecord(shard.shard(), shard.epoch() + 1, "n0", List.of("n0"), List.of()));
+        }
+
+        cluster.runSeconds(3);
+        assertThat(cluster.getGauge("shards.under.replicated")).isEqualTo(8);
+        cluster.runSeconds(20);
+
+        assertThat(cluster.getShards()).allMatch(shard -> shard.replicas().size() == 3);
     }
 
     @Test

@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Random;
 import java.util.Set;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
@@ -29,7 +30,7 @@ class ColdStartPolicyTest {
             reports.put(ENSEMBLE.members().get(index), createReport(disks.get(index)));
         }
         var order = new ArrayList<>(List.of(0, 1, 2, 3, 4));
-        Collections.shuffle(order, new java.util.Random(seed));
+        Collections.shuffle(order, new Random(seed));
         var startedDisks = new ArrayList<Integer>();
 
         for (int index : order) {
@@ -81,7 +82,7 @@ class ColdStartPolicyTest {
     }
 
     private static MemberReport createReport(int disk) {
-        // Position 2 has a higher epoch and a lower zxid than position 1, so the epoch must be compared first.
+        // Disk 2 has a higher epoch and a lower zxid than disk 1, so the epoch must be compared first.
         return new MemberReport(
                 ENSEMBLE.members(),
                 disk == RUNNING ? State.ELECTING : State.WAITING,

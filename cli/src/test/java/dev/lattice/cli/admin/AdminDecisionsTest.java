@@ -1,0 +1,117 @@
+package dev.lattice.cli.admin;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.lattice.coordination.ClusterView;
+import dev.lattice.coordination.NodeView;
+import dev.lattice.coordination.NodeView.Liveness;
+import dev.lattice.coordination.zookeeper.MemberAddress;
+import dev.lattice.coordination.zookeeper.MemberReport;
+import dev.lattice.coordination.zookeeper.MemberReport.State;
+import dev.lattice.protocol.cluster.ForcedRecovery;
+import dev.lattice.protocol.cluster.NodeIntent.Action;
+import dev.lattice.protocol.cluster.NodeRecord;
+import dev.lattice.protocol.cluster.NodeStatus;
+import dev.lattice.protocol.cluster.ShardPlan;
+import dev.lattice.protocol.cluster.ShardRecord;
+import dev.lattice.runtime.MetadataStore.Versioned;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
+
+class AdminDecisionsTest {
+    private static final MemberAddress COORDINATOR = MemberAddress.parse("coordinator:7000");
+
+    private final List<NodeView> nodes = new ArrayList<>();
+    private final Map<String, Versioned<ShardRecord>> shards = new TreeMap<>();
+    private final Map<String, Versioned<ShardPlan>> plans = new TreeMap<>();
+
+    @Test
+    void reportsHealthyClusterWithoutItsRemovedNode() {
+        addShard("a", "b", "c");
+        addLiveNode("a", List.of(0), List.of());
+        addLiveNode("b", List.of(), List.of());
+        addLiveNode("c", List.of(), List.of());
+        addSilentNode("d", Action.REMOVE);
+
+        ClusterStatus status = summarizeCluster();
+
+        assertThat(status.healthy()).isTrue();
+        assertThat(status.sequencers()).extracting(ClusterStatus.Sequencer::id).containsExactly("a", "b", "c");
+    }
+
+    @Test
+    void namesNodesThatUnservedShardWaitsFor() {
+        addShard("a", "b", "c");
+        addLiveNode("a", List.of(), List.of());
+        addLiveNode("b", List.of(), List.of(0));
+        addSilentNode("c", Action.ACTIVE);
+
+        ClusterStatus status = summarizeCluster();
+
+        assertThat(status.healthy()).isFalse();
+        assertThat(status.problems())
+                .contains(
+                        "Sequencer c is missing",
+                        "1 shards are unserved (0); replicas on b, c are unavailable or unverified");
+    }
+
+    @Test
+    void refusesToDrainUntilAnotherNodeIsRunning() {
+        addShard("a", "b", "c");
+        List.of("a", "b", "c").forEach(nodeId -> addLiveNode(nodeId, List.of(), List.of()));
+        addSilentNode("d", Action.ACTIVE);
+        assertThatThrownBy(() -> NodeEvacuation.requireEnoughNodes(createView(), "a"))
+                .hasMessageContaining("Start another sequencer");
+        assertThatThrownBy(() -> NodeEvacuation.requireEnoughNodes(createView(), "x"))
+                .hasMessageContaining("nodeId=x");
+
+        addLiveNode("e", List.of(), List.of());
+
+        assertThatNoException().isThrownBy(() -> NodeEvacuation.requireEnoughNodes(createView(), "a"));
+    }
+
+    @Test
+    void forcesOnlyUnservedShardsThatHaveSurvivor() {
+        addShard("a", "b", "x");
+        addShard("a", "x", "y");
+        addShard("x", "y", "z");
+        addLiveNode("a", List.of(0), List.of());
+        addLiveNode("b", List.of(), List.of());
+        List.of("x", "y", "z").forEach(nodeId -> addSilentNode(nodeId, Action.ACTIVE));
+
+        assertThat(ForceRecoverCommand.planShardRecoveries(createView(), List.of("x", "y", "z")))
+                .containsExactly(new ForcedRecovery(1, 7, List.of("x", "y")));
+        assertThatThrownBy(() -> ForceRecoverCommand.planShardRecoveries(createView(), List.of("a", "x")))
+                .hasMessageContaining("a is running with verified replicas");
+    }
+
+    private void addShard(String... replicas) {
+        int shard = shards.size();
+        String key = Integer.toString(shard);
+        shards.put(key, new Versioned<>(new ShardRecord(shard, 7, replicas[0], List.of(replicas), List.of()), 0));
+        plans.put(key, new Versioned<>(new ShardPlan(shard, replicas[0], List.of(replicas)), 0));
+    }
+
+    private void addLiveNode(String nodeId, List<Integer> servingShards, List<Integer> unverifiedShards) {
+        var status = new NodeStatus(nodeId, 1, 0, false, true, servingShards, unverifiedShards, Map.of(), Map.of());
+        nodes.add(new NodeView(new NodeRecord(nodeId, nodeId, nodeId, 1, -1), status, Action.ACTIVE, Liveness.STABLE));
+    }
+
+    private void addSilentNode(String nodeId, Action action) {
+        nodes.add(new NodeView(new NodeRecord(nodeId, nodeId, nodeId, 1, -1), null, action, Liveness.SILENT));
+    }
+
+    private ClusterView createView() {
+        return ClusterView.fromRecords(nodes, shards, plans);
+    }
+
+    private ClusterStatus summarizeCluster() {
+        var report = new MemberReport(List.of(COORDINATOR), State.LEADING, null, "");
+        return ClusterStatus.summarize(List.of(COORDINATOR), Map.of(COORDINATOR, report), createView(), null);
+    }
+}
