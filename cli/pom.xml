@@ -78,7 +78,7 @@
         <artifactId>maven-surefire-plugin</artifactId>
         <configuration>
           <systemPropertyVariables>
-            <lattice.home>${project.parent.basedir}</lattice.home>
+            <lattice.home>${project.basedir}/..</lattice.home>
           </systemPropertyVariables>
         </configuration>
       </plugin>
