@@ -14,6 +14,7 @@ import com.nimbusds.jose.proc.SecurityContext;
 import com.nimbusds.jose.proc.SingleKeyJWSKeySelector;
 import com.nimbusds.jose.util.DefaultResourceRetriever;
 import com.nimbusds.jwt.JWTClaimsSet;
+import com.nimbusds.jwt.SignedJWT;
 import com.nimbusds.jwt.proc.BadJWTException;
 import com.nimbusds.jwt.proc.DefaultJWTProcessor;
 import dev.lattice.gateway.common.RefusalException;
@@ -80,7 +81,7 @@ public final class JwtVerifier implements TokenVerifier {
     @Override
     public Grant verifyToken(String token) {
         try {
-            return readGrant(processor.process(token, null));
+            return readGrant(processor.process(parseToken(token), null));
         } catch (KeySourceException exception) {
             LOGGER.debug("Cannot obtain the token key set", exception);
             throw new RefusalException(
@@ -89,6 +90,15 @@ public final class JwtVerifier implements TokenVerifier {
                     1_000);
         } catch (ParseException | BadJOSEException | JOSEException exception) {
             throw new RefusalException(ErrorCode.INVALID_TOKEN, "Invalid token: " + exception.getMessage());
+        }
+    }
+
+    private static SignedJWT parseToken(String token) throws ParseException {
+        try {
+            return SignedJWT.parse(token);
+        } catch (RuntimeException exception) {
+            // Nimbus throws unchecked exceptions for some headers, such as the JSON value null.
+            throw new ParseException("malformed header", 0);
         }
     }
 

@@ -58,7 +58,10 @@ public final class TimerWheel {
                 task.handleTimer(nowNanos);
             }
         }
-        slot.clear();
+        if (!slot.isEmpty()) {
+            // A cleared list would keep the capacity of the largest burst that ever passed through the slot.
+            slots.set((int) (tick % SLOT_COUNT), new ArrayList<>());
+        }
     }
 
     private List<Task> getSlot(long tick) {

@@ -98,6 +98,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     void upgradeAfterRequest(String documentId, byte[] handshakeResponse) {
         upgrade = () -> {
             timeout.cancel();
+            channel.pipeline().get(HttpServerCodec.class).removeOutboundHandler();
             WebSocketHandler.install(worker, channel, documentId, handshakeResponse);
             channel.pipeline().remove(this).remove(HttpServerCodec.class);
         };

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -64,6 +65,22 @@ public final class RequestClient {
         this.network = network;
         this.router = router;
         router.addListener(new RouterEvents());
+    }
+
+    /** Like {@link #send}, but also waits out an overloaded owner, until {@code isNeeded} returns false. */
+    public void sendWhileNeeded(
+            String documentId, DocumentRequest request, BooleanSupplier isNeeded, Consumer<DocumentResponse> callback) {
+        send(documentId, request, response -> {
+            if (response instanceof DocumentResponse.Failure failure
+                    && failure.code() == ErrorCode.OVERLOADED
+                    && isNeeded.getAsBoolean()) {
+                long delayNanos =
+                        Math.max(TimeUnit.MILLISECONDS.toNanos(failure.retryAfterMillis()), SequencerLink.TICK_NANOS);
+                loop.schedule(delayNanos, () -> sendWhileNeeded(documentId, request, isNeeded, callback));
+            } else {
+                callback.accept(response);
+            }
+        });
     }
 
     /** Calls {@code callback} exactly once, never before returning, and never with {@code NOT_OWNER}. */

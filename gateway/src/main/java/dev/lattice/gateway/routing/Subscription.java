@@ -60,7 +60,8 @@ public final class Subscription {
         }
     }
 
-    public void restart() {
+    /** Sends {@code Subscribe}, if the shard has an owner. Does not call the listener before returning. */
+    public void start() {
         subscriptions.attach(this);
     }
 

@@ -12,7 +12,7 @@ public interface SubscriptionListener {
     /** The owner or its link has failed or is silent. The subscription restores itself. */
     void onInterrupted();
 
-    /** The owner refused or ended the subscription permanently. It is retried only by {@link Subscription#restart}. */
+    /** The owner refused or ended the subscription permanently. It is retried only by {@link Subscription#start}. */
     void onRefused(RefusalException refusal);
 
     /** {@code firstSeq} may skip ahead. */

@@ -1,7 +1,6 @@
 package dev.lattice.gateway.routing;
 
 import dev.lattice.gateway.common.RefusalException;
-import dev.lattice.protocol.ErrorCode;
 import dev.lattice.protocol.link.GatewayMessage;
 import dev.lattice.protocol.link.OwnerMessage;
 import java.util.LinkedHashSet;
@@ -24,11 +23,10 @@ public final class Subscriptions {
         router.addListener(new RouterEvents());
     }
 
-    /** Does not call {@code listener} before returning. */
-    public Subscription subscribe(String documentId, SubscriptionListener listener) {
+    /** Returns a subscription that begins with {@link Subscription#start} or the next change of its route. */
+    public Subscription createSubscription(String documentId, SubscriptionListener listener) {
         var subscription = new Subscription(this, documentId, listener);
         addToShard(subscription);
-        attach(subscription);
         return subscription;
     }
 
@@ -96,7 +94,7 @@ public final class Subscriptions {
             listener.onSubscribed(subscribed.generation(), subscribed.headSeq());
         } else if (message instanceof OwnerMessage.SubscriptionEnded ended) {
             clearAttachment(subscription);
-            if (ended.code().getHttpStatus() == ErrorCode.UNAVAILABLE.getHttpStatus()) {
+            if (ended.code().isRetryable()) {
                 pendingRetries.add(subscription);
                 listener.onInterrupted();
             } else {

@@ -154,11 +154,9 @@ final class ClientSession extends TimerWheel.Task implements ConnectionListener 
         }
     }
 
-    /** Returns true on the first call only. */
-    boolean markMoving() {
-        boolean wasMoving = moving;
+    void sendMove() {
         moving = true;
-        return !wasMoving;
+        sendControl(new ServerMessage.Move().toBytes());
     }
 
     void handleStreamLive(DocumentStream liveStream) {

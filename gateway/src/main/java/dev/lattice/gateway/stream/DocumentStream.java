@@ -52,7 +52,7 @@ final class DocumentStream extends TimerWheel.Task implements SubscriptionListen
         fetcher = new EntryFetcher(context, this, cache);
         snapshots = new SnapshotLoader(context, this, hub.snapshotBudget);
         fanOut = new FanOut(context, this, cache, hub.flushScheduler);
-        subscription = context.subscriptions().subscribe(documentId, this);
+        subscription = context.subscriptions().createSubscription(documentId, this);
         onInterrupted();
     }
 
@@ -95,6 +95,9 @@ final class DocumentStream extends TimerWheel.Task implements SubscriptionListen
             session.handleStreamLive(this);
         } else {
             waitingSessions.put(session, subscription.getAttemptCount());
+            if (subscription.getAttemptCount() == 0) {
+                subscription.start();
+            }
         }
     }
 
@@ -179,7 +182,7 @@ final class DocumentStream extends TimerWheel.Task implements SubscriptionListen
             close();
         } else {
             onInterrupted();
-            subscription.restart();
+            subscription.start();
         }
     }
 
@@ -246,14 +249,15 @@ final class DocumentStream extends TimerWheel.Task implements SubscriptionListen
         if (nowNanos - outageStartNanos < CUT_OFF_NANOS) {
             return;
         }
+        boolean wasCutOff = cutOff;
         cutOff = true;
         var refusal = new RefusalException(
                 ErrorCode.UNAVAILABLE, "The gateway cannot reach the owner of document " + documentId);
         for (ClientSession session : List.copyOf(sessions.values())) {
-            if (session.isOpen()) {
-                hub.requestMove(session);
-            } else {
+            if (!session.isOpen()) {
                 session.fail(refusal);
+            } else if (!wasCutOff) {
+                hub.requestMove(session);
             }
         }
     }

@@ -48,9 +48,10 @@ final class EntryFetcher {
         int count = (int) Math.min(cache.findGapEnd(afterSeq, stream.getHeadSeq()) - afterSeq, MAX_FETCH_COUNT);
         fetching = true;
         context.requests()
-                .send(
+                .sendWhileNeeded(
                         stream.getDocumentId(),
-                        new DocumentRequest.ReadEntries(afterSeq, Math.max(1, count)),
+                        new DocumentRequest.ReadEntries(afterSeq, count),
+                        () -> !waitingReaders.isEmpty(),
                         response -> handleResponse(afterSeq, response));
     }
 

@@ -57,14 +57,19 @@ final class SnapshotLoader extends TimerWheel.Task {
         loading = true;
         context.metrics().snapshotLoads.increment();
         long minSeq = stream.getHeadSeq();
-        context.requests().send(stream.getDocumentId(), new DocumentRequest.ReadContent(0), response -> {
-            handleResponse(minSeq, response);
-            loading = false;
-            budget.finishLoad();
-            if (!waiters.isEmpty()) {
-                budget.requestLoad(this);
-            }
-        });
+        context.requests()
+                .sendWhileNeeded(
+                        stream.getDocumentId(),
+                        new DocumentRequest.ReadContent(0),
+                        () -> !waiters.isEmpty(),
+                        response -> {
+                            handleResponse(minSeq, response);
+                            loading = false;
+                            budget.finishLoad();
+                            if (!waiters.isEmpty()) {
+                                budget.requestLoad(this);
+                            }
+                        });
     }
 
     @Override

@@ -2,7 +2,6 @@ package dev.lattice.gateway.stream;
 
 import dev.lattice.gateway.common.RefusalException;
 import dev.lattice.protocol.ErrorCode;
-import dev.lattice.protocol.client.ServerMessage;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -81,10 +80,8 @@ public final class StreamHub {
     }
 
     void requestMove(ClientSession session) {
-        if (session.markMoving()) {
-            context.metrics().moves.increment();
-            moves.add(() -> session.sendControl(new ServerMessage.Move().toBytes()));
-        }
+        context.metrics().moves.increment();
+        moves.add(session::sendMove);
     }
 
     DocumentStream getOrOpenStream(String documentId) {

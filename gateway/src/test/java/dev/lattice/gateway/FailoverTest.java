@@ -1,0 +1,214 @@
+package dev.lattice.gateway;
+
+import static dev.lattice.gateway.GatewayFixture.DOCUMENT;
+import static dev.lattice.gateway.GatewayFixture.selectByType;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.lattice.ot.Delta;
+import dev.lattice.protocol.ErrorCode;
+import dev.lattice.protocol.client.ServerMessage;
+import dev.lattice.protocol.codec.DeltaCodec;
+import dev.lattice.protocol.link.DocumentRequest;
+import dev.lattice.protocol.link.DocumentResponse;
+import dev.lattice.protocol.link.GatewayMessage;
+import dev.lattice.protocol.link.OwnerMessage;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class FailoverTest {
+    private final GatewayFixture fixture = new GatewayFixture();
+    private final List<DocumentResponse> responses = new ArrayList<>();
+
+    @Test
+    void followsNewOwnerAndSendsResetWithMissedEntries() {
+        FakeConnection alice = fixture.openEditor("alice");
+        fixture.first.commitSilently(DOCUMENT, "a");
+        fixture.firstProcess.kill();
+        fixture.runMillis(200);
+
+        fixture.second.announceOwner(2, "s2");
+        fixture.runMillis(50);
+        alice.submitInsert(1, 1, "b");
+        fixture.runMillis(50);
+
+        assertThat(alice.received.getAll(ServerMessage.Reset.class)).containsExactly(new ServerMessage.Reset(2));
+        assertThat(alice.received.getText()).isEqualTo("bahello\n");
+    }
+
+    @Test
+    void reportsPausedOwnerAndIgnoresItsOldEpochAfterwards() {
+        FakeConnection alice = fixture.openEditor("alice");
+        fixture.firstProcess.pause();
+        fixture.runMillis(1_700);
+        assertThat(fixture.second.messages).contains(new GatewayMessage.NodeUnreachable("s1"));
+
+        fixture.second.announceOwner(2, "s2");
+        fixture.runMillis(6_000);
+        fixture.firstProcess.resume();
+        fixture.runMillis(4_000);
+        alice.submitInsert(1, 1, "x");
+        fixture.runMillis(50);
+
+        assertThat(selectByType(fixture.first.messages, GatewayMessage.Submit.class))
+                .isEmpty();
+        assertThat(alice.received.getText()).isEqualTo("xhello\n");
+        assertThat(alice.received.getAll(ServerMessage.Move.class)).isEmpty();
+    }
+
+    @Test
+    void doesNotBlameOwnerForItsOwnPause() {
+        FakeConnection alice = fixture.openEditor("alice");
+        fixture.gatewayProcess.pause();
+        fixture.runMillis(8_000);
+        fixture.gatewayProcess.resume();
+        fixture.runMillis(4_000);
+
+        assertThat(selectByType(fixture.second.messages, GatewayMessage.NodeUnreachable.class))
+                .isEmpty();
+        assertThat(alice.received.getAll(ServerMessage.Move.class)).isEmpty();
+    }
+
+    @Test
+    void movesClientsAndStopsHeartbeatsWhenCutOffThenRecovers() {
+        FakeConnection alice = fixture.openEditor("alice");
+        fixture.network.partitionHosts("gateway", "s1");
+        fixture.runMillis(4_500);
+        int messageCount = alice.received.messages.size();
+        FakeConnection latecomer = fixture.openEditor("bob");
+        fixture.first.commitInsert(DOCUMENT, "x");
+        fixture.runMillis(10_000);
+
+        assertThat(alice.received.messages).hasSize(messageCount).last().isEqualTo(new ServerMessage.Move());
+        assertThat(latecomer.received.getErrorCode()).isEqualTo("unavailable");
+        assertThat(fixture.core.isReady()).isFalse();
+
+        fixture.network.healPartitions();
+        fixture.runMillis(4_000);
+
+        assertThat(alice.received.getText()).isEqualTo("xhello\n");
+        assertThat(fixture.core.isReady()).isTrue();
+    }
+
+    @Test
+    void retriesSubscriptionThatOwnerEndedTemporarily() {
+        FakeConnection alice = fixture.openEditor("alice");
+        fixture.first.publish(
+                DOCUMENT, id -> new OwnerMessage.SubscriptionEnded(id, ErrorCode.INTERNAL_ERROR, "Storage failed"));
+        fixture.runMillis(300);
+
+        assertThat(alice.received.getAll(ServerMessage.Reset.class)).hasSize(1);
+        assertThat(alice.closed).isFalse();
+    }
+
+    @Test
+    void followsRestoredClusterWhoseEpochsAreLower() {
+        fixture.first.announceOwner(9, "s1");
+        fixture.runMillis(50);
+        fixture.firstProcess.kill();
+        fixture.runMillis(50);
+        fixture.second.setClusterId(2);
+        fixture.second.announceOwner(1, "s2");
+
+        assertThat(fixture.openEditor("alice").received.getText()).isEqualTo("hello\n");
+    }
+
+    @Test
+    void requestWaitsOutFailover() {
+        fixture.firstProcess.pause();
+        fixture.core.getRequests().send(DOCUMENT, new DocumentRequest.ReadPlacement(), responses::add);
+        fixture.runMillis(3_000);
+        fixture.second.announceOwner(2, "s2");
+        fixture.runMillis(50);
+
+        assertThat(responses).containsExactly(new DocumentResponse.Placement(0, 2, "s2", List.of("s2")));
+    }
+
+    @Test
+    void requestFailsAfterTenSecondsWithoutOwner() {
+        fixture.firstProcess.kill();
+        fixture.core.getRequests().send(DOCUMENT, new DocumentRequest.ReadPlacement(), responses::add);
+        fixture.runMillis(9_900);
+        assertThat(responses).isEmpty();
+        fixture.runMillis(300);
+
+        assertThat(getFailureCodes()).containsExactly(ErrorCode.UNAVAILABLE);
+    }
+
+    @Test
+    void doesNotReportConflictForCreationThatItMayHaveCommitted() {
+        fixture.first.forcedResponses.add(new DocumentResponse.Failure(ErrorCode.UNAVAILABLE, "Deposed", 0));
+        fixture.core
+                .getRequests()
+                .send(
+                        "new",
+                        new DocumentRequest.Create("alice", DeltaCodec.encode(Delta.insertAt(0, "\n"))),
+                        responses::add);
+        fixture.runMillis(300);
+
+        assertThat(getFailureCodes()).containsExactly(ErrorCode.UNAVAILABLE);
+    }
+
+    @Test
+    void asksForResendOnceLinkQueueIsFull() {
+        FakeConnection alice = fixture.openEditor("alice");
+        fixture.firstProcess.pause();
+
+        for (int clientSeq = 1; clientSeq <= 8; clientSeq++) {
+            alice.submitInsert(clientSeq, 5, "x".repeat(2_000_000));
+        }
+
+        assertThat(alice.received.getAll(ServerMessage.Resend.class))
+                .singleElement()
+                .satisfies(resend -> {
+                    assertThat(resend.attempt()).isEqualTo(5);
+                    assertThat(resend.retryAfterMillis()).isPositive();
+                });
+        fixture.firstProcess.resume();
+        fixture.runMillis(1_000);
+        assertThat(selectByType(fixture.first.messages, GatewayMessage.Submit.class))
+                .extracting(GatewayMessage.Submit::clientSeq)
+                .containsExactly(1L, 2L, 3L, 4L);
+    }
+
+    @Test
+    void drainSpreadsMovesAndKeepsServingUntilClientsLeave() {
+        List<FakeConnection> clients = IntStream.range(0, 1_000)
+                .mapToObj(index -> fixture.startOpen(fixture.createEditorToken("user-" + index)))
+                .toList();
+        fixture.runMillis(100);
+        var drained = new CompletableFuture<Boolean>();
+
+        fixture.core.drain(TimeUnit.SECONDS.toNanos(2), () -> drained.complete(true));
+        fixture.runMillis(1_000);
+        assertThat(countMoved(clients)).isBetween(400L, 700L);
+        assertThat(fixture.core.isReady()).isFalse();
+        assertThat(fixture.openEditor("latecomer").received.getErrorCode()).isEqualTo("unavailable");
+
+        clients.get(0).submitInsert(1, 0, "x");
+        fixture.runMillis(1_000);
+        assertThat(countMoved(clients)).isEqualTo(1_000);
+        assertThat(clients.get(0).received.getText()).isEqualTo("xhello\n");
+        assertThat(drained).isNotDone();
+
+        fixture.runMillis(3_000);
+        assertThat(clients).allMatch(client -> client.closed);
+        assertThat(drained).isDone();
+    }
+
+    private List<ErrorCode> getFailureCodes() {
+        return responses.stream()
+                .map(response -> ((DocumentResponse.Failure) response).code())
+                .toList();
+    }
+
+    private static long countMoved(List<FakeConnection> clients) {
+        return clients.stream()
+                .filter(client ->
+                        !client.received.getAll(ServerMessage.Move.class).isEmpty())
+                .count();
+    }
+}

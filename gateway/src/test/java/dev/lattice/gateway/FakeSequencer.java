@@ -1,0 +1,220 @@
+package dev.lattice.gateway;
+
+import dev.lattice.ot.Delta;
+import dev.lattice.ot.InvalidDeltaException;
+import dev.lattice.protocol.Entry;
+import dev.lattice.protocol.ErrorCode;
+import dev.lattice.protocol.codec.ByteReader;
+import dev.lattice.protocol.codec.DeltaCodec;
+import dev.lattice.protocol.link.DocumentRequest;
+import dev.lattice.protocol.link.DocumentResponse;
+import dev.lattice.protocol.link.GatewayMessage;
+import dev.lattice.protocol.link.NodeAddress;
+import dev.lattice.protocol.link.OwnerMessage;
+import dev.lattice.protocol.link.ShardRoute;
+import dev.lattice.runtime.EventLoop;
+import dev.lattice.runtime.Link;
+import dev.lattice.runtime.LinkListener;
+import dev.lattice.runtime.Network;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+
+/** The sequencer's side of the gateway links, for a cluster with one shard. */
+public final class FakeSequencer {
+    private static final int MAX_PAGE_BYTES = 1 << 20;
+
+    private record Subscriber(Link link, int subscriptionId, String documentId) {}
+
+    public final List<DocumentRequest> requests = new ArrayList<>();
+    public final List<GatewayMessage> messages = new ArrayList<>();
+    /** Answers the next request in place of its real answer, after the request has taken effect. */
+    public final ArrayDeque<DocumentResponse> forcedResponses = new ArrayDeque<>();
+
+    private final EventLoop loop;
+    private final String nodeId;
+    private final List<NodeAddress> nodes;
+    private final FakeStore store;
+    private final List<Link> liveLinks = new ArrayList<>();
+    private final List<Subscriber> subscribers = new ArrayList<>();
+    private ShardRoute route = new ShardRoute(0, 0, "", false);
+    private long clusterId = 1;
+
+    public FakeSequencer(EventLoop loop, Network network, String nodeId, List<NodeAddress> nodes, FakeStore store) {
+        this.loop = loop;
+        this.nodeId = nodeId;
+        this.nodes = nodes;
+        this.store = store;
+        network.listen(Network.Service.LIVE, link -> new LiveListener());
+        network.listen(Network.Service.REQUEST, link -> new RequestListener());
+        sendHeartbeats();
+    }
+
+    public void setClusterId(long value) {
+        clusterId = value;
+    }
+
+    public void announceOwner(long epoch, String owner) {
+        route = new ShardRoute(0, epoch, owner, owner.equals(nodeId));
+        liveLinks.forEach(this::sendShardMap);
+    }
+
+    public int getSubscriberCount() {
+        return subscribers.size();
+    }
+
+    /** Commits an insertion by another user, and publishes it. */
+    public void commitInsert(String documentId, String text) {
+        commitEdit(documentId, Delta.insertAt(0, text));
+    }
+
+    public void commitEdit(String documentId, Delta edit) {
+        commitEntry(documentId, new Entry("other", "other", 1, 1, DeltaCodec.encode(edit)));
+    }
+
+    /** Commits an insertion without publishing it, as an owner does while its link is unwritable. */
+    public void commitSilently(String documentId, String text) {
+        store.append(documentId, new Entry("other", "other", 1, 1, DeltaCodec.encode(Delta.insertAt(0, text))));
+    }
+
+    public void publish(String documentId, Function<Integer, OwnerMessage> createMessage) {
+        subscribers.stream()
+                .filter(subscriber -> subscriber.documentId().equals(documentId))
+                .forEach(subscriber -> subscriber.link().send(createMessage.apply(subscriber.subscriptionId())));
+    }
+
+    private long commitEntry(String documentId, Entry entry) {
+        long seq = store.append(documentId, entry);
+        publish(documentId, id -> new OwnerMessage.Entries(id, seq, List.of(entry.toBytes())));
+        return seq;
+    }
+
+    private void sendShardMap(Link link) {
+        link.send(new OwnerMessage.ShardMap(nodeId, clusterId, 1, nodes, List.of(route)));
+    }
+
+    private void sendHeartbeats() {
+        liveLinks.forEach(link -> link.send(new OwnerMessage.Heartbeat()));
+        loop.schedule(TimeUnit.MILLISECONDS.toNanos(250), this::sendHeartbeats);
+    }
+
+    private DocumentResponse answerRequest(String documentId, DocumentRequest request) {
+        FakeStore.Log log = store.logs.get(documentId);
+        if (!route.serving()) {
+            return createFailure(ErrorCode.NOT_OWNER);
+        } else if (request instanceof DocumentRequest.Create create) {
+            if (log != null) {
+                return createFailure(ErrorCode.DOCUMENT_EXISTS);
+            }
+            store.createDocument(documentId, DeltaCodec.decode(create.content()));
+            return new DocumentResponse.Committed(1);
+        } else if (log == null) {
+            return createFailure(ErrorCode.DOCUMENT_NOT_FOUND);
+        } else if (request instanceof DocumentRequest.ReadContent) {
+            return new DocumentResponse.Content(
+                    log.generation,
+                    log.entries.size(),
+                    log.content.getChecksum(),
+                    DeltaCodec.encode(log.content.toDelta()));
+        } else if (request instanceof DocumentRequest.ReadEntries read) {
+            return readEntries(log, read);
+        } else if (request instanceof DocumentRequest.SubmitEdit edit) {
+            return submitEdit(documentId, log, edit);
+        }
+        return new DocumentResponse.Placement(0, route.epoch(), nodeId, List.of(nodeId));
+    }
+
+    private static DocumentResponse readEntries(FakeStore.Log log, DocumentRequest.ReadEntries read) {
+        var page = new ArrayList<byte[]>();
+        int byteCount = 0;
+        for (long index = read.afterSeq();
+                index < log.entries.size() && page.size() < read.maxCount() && byteCount < MAX_PAGE_BYTES;
+                index++) {
+            page.add(log.entries.get((int) index));
+            byteCount += log.entries.get((int) index).length;
+        }
+        return new DocumentResponse.Entries(log.generation, read.afterSeq() + 1, page);
+    }
+
+    private DocumentResponse submitEdit(String documentId, FakeStore.Log log, DocumentRequest.SubmitEdit edit) {
+        if (log.closedClientIds.contains(edit.clientId())) {
+            return createFailure(ErrorCode.CLIENT_CLOSED);
+        }
+        try {
+            return new DocumentResponse.Committed(commitEntry(
+                    documentId, new Entry(edit.user(), edit.clientId(), edit.clientSeq(), 7, edit.delta())));
+        } catch (InvalidDeltaException exception) {
+            log.closedClientIds.add(edit.clientId());
+            return createFailure(ErrorCode.valueOf(exception.getReason().name()));
+        }
+    }
+
+    private static DocumentResponse createFailure(ErrorCode code) {
+        return new DocumentResponse.Failure(code, "Refused by the fake sequencer", 0);
+    }
+
+    private final class LiveListener implements LinkListener {
+        @Override
+        public void onOpen(Link link) {
+            liveLinks.add(link);
+            sendShardMap(link);
+        }
+
+        @Override
+        public void onFrame(Link link, ByteReader frame) {
+            GatewayMessage message = Objects.requireNonNull(GatewayMessage.readFrom(frame));
+            messages.add(message);
+            if (message instanceof GatewayMessage.Subscribe subscribe) {
+                handleSubscribe(link, subscribe);
+            } else if (message instanceof GatewayMessage.Unsubscribe unsubscribe) {
+                subscribers.removeIf(subscriber ->
+                        subscriber.link() == link && subscriber.subscriptionId() == unsubscribe.subscriptionId());
+            } else if (message instanceof GatewayMessage.Submit edit && route.serving()) {
+                subscribers.stream()
+                        .filter(subscriber ->
+                                subscriber.link() == link && subscriber.subscriptionId() == edit.subscriptionId())
+                        .forEach(subscriber -> commitEntry(
+                                subscriber.documentId(),
+                                new Entry(edit.user(), edit.clientId(), edit.clientSeq(), 7, edit.delta())));
+            }
+        }
+
+        @Override
+        public void onClose(Link link) {
+            liveLinks.remove(link);
+            subscribers.removeIf(subscriber -> subscriber.link() == link);
+        }
+
+        private void handleSubscribe(Link link, GatewayMessage.Subscribe subscribe) {
+            FakeStore.Log log = store.logs.get(subscribe.documentId());
+            if (!route.serving() || log == null) {
+                ErrorCode code = route.serving() ? ErrorCode.DOCUMENT_NOT_FOUND : ErrorCode.NOT_OWNER;
+                link.send(new OwnerMessage.SubscriptionEnded(
+                        subscribe.subscriptionId(), code, "Refused by the fake sequencer"));
+            } else {
+                subscribers.add(new Subscriber(link, subscribe.subscriptionId(), subscribe.documentId()));
+                link.send(new OwnerMessage.Subscribed(
+                        subscribe.subscriptionId(), route.epoch(), log.generation, log.entries.size()));
+            }
+        }
+    }
+
+    private final class RequestListener implements LinkListener {
+        @Override
+        public void onFrame(Link link, ByteReader frame) {
+            long requestId = frame.readVarint();
+            String documentId = frame.readString();
+            DocumentRequest request = DocumentRequest.readFrom(frame);
+            requests.add(request);
+            DocumentResponse realResponse = answerRequest(documentId, request);
+            DocumentResponse response = forcedResponses.isEmpty() ? realResponse : forcedResponses.remove();
+            link.send(writer -> response.writeTo(writer.writeVarint(requestId)));
+        }
+
+        @Override
+        public void onClose(Link link) {}
+    }
+}

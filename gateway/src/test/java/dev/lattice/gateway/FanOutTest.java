@@ -1,0 +1,197 @@
+package dev.lattice.gateway;
+
+import static dev.lattice.gateway.GatewayFixture.DOCUMENT;
+import static dev.lattice.gateway.GatewayFixture.selectByType;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.lattice.gateway.auth.UserLimits;
+import dev.lattice.ot.Delta;
+import dev.lattice.protocol.Entry;
+import dev.lattice.protocol.ErrorCode;
+import dev.lattice.protocol.Participant;
+import dev.lattice.protocol.client.ClientMessage;
+import dev.lattice.protocol.client.ServerMessage;
+import dev.lattice.protocol.codec.ByteReader;
+import dev.lattice.protocol.link.DocumentRequest;
+import dev.lattice.protocol.link.GatewayMessage;
+import dev.lattice.protocol.link.OwnerMessage;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class FanOutTest {
+    private final GatewayFixture fixture = new GatewayFixture();
+
+    @Test
+    void acknowledgesThroughTheSameArrayThatOthersReceive() {
+        FakeConnection alice = fixture.openEditor("alice");
+        FakeConnection bob = fixture.openEditor("bob");
+
+        alice.submitInsert(1, 0, "x");
+        fixture.runMillis(10);
+
+        assertThat(bob.received.getText()).isEqualTo("xhello\n");
+        assertThat(Entry.readFrom(new ByteReader(alice.received.entries.get(0))).user())
+                .isEqualTo("alice");
+        assertThat(alice.sentArrays.get(alice.sentArrays.size() - 1))
+                .isSameAs(bob.sentArrays.get(bob.sentArrays.size() - 1));
+    }
+
+    @Test
+    void batchesEntriesInLargeRoom() {
+        List<FakeConnection> readers = IntStream.range(0, 300)
+                .mapToObj(index -> fixture.startOpen(fixture.createEditorToken("user-" + index)))
+                .toList();
+        fixture.runMillis(100);
+
+        for (int count = 0; count < 1_000; count++) {
+            fixture.first.commitInsert(DOCUMENT, "x");
+            fixture.runMillis(1);
+        }
+        fixture.runMillis(30);
+
+        assertThat(readers).allSatisfy(reader -> {
+            assertThat(reader.received.getSeq()).isEqualTo(1_001);
+            assertThat(reader.sentArrays.size()).isBetween(50, 120);
+        });
+    }
+
+    @Test
+    void stalledReaderQueuesNothingAndCatchesUpPastEvictedEntries() {
+        FakeConnection stalled = fixture.openEditor("stalled");
+        FakeConnection fast = fixture.openEditor("fast");
+        stalled.setWritable(false);
+        int messageCount = stalled.sentArrays.size();
+
+        for (int count = 0; count < 200; count++) {
+            fixture.first.commitInsert(DOCUMENT, "x".repeat(200_000));
+            fixture.first.commitEdit(DOCUMENT, Delta.deleteAt(0, 199_999));
+            fixture.runMillis(20);
+        }
+
+        assertThat(fast.received.getSeq()).isEqualTo(401);
+        assertThat(stalled.sentArrays).hasSize(messageCount);
+        assertThat(fixture.getGauge("readers.lagging")).isEqualTo(1);
+        assertThat(fixture.getGauge("cache.entry.bytes")).isLessThan(34_000_000);
+
+        stalled.setWritable(true);
+        fixture.runMillis(2_000);
+
+        assertThat(selectByType(fixture.first.requests, DocumentRequest.ReadEntries.class))
+                .isNotEmpty();
+        assertThat(stalled.received.getText()).isEqualTo(fixture.getStoredText());
+        assertThat(fixture.getGauge("readers.lagging")).isZero();
+    }
+
+    @Test
+    void fetchesEntriesThatOwnerSkipped() {
+        FakeConnection alice = fixture.openEditor("alice");
+        fixture.first.commitSilently(DOCUMENT, "a");
+        fixture.first.commitSilently(DOCUMENT, "b");
+        fixture.first.publish(DOCUMENT, id -> new OwnerMessage.Entries(id, 4, List.of()));
+        fixture.runMillis(50);
+
+        assertThat(alice.received.getText()).isEqualTo("bahello\n");
+    }
+
+    @Test
+    void keepsEveryPromisedHeartbeatIntervalAndCarriesChecksum() {
+        FakeConnection alice = fixture.openEditor("alice");
+        fixture.first.commitInsert(DOCUMENT, "x");
+        fixture.first.publish(DOCUMENT, id -> new OwnerMessage.Checksum(id, 2, 1234));
+        fixture.runMillis(10);
+
+        int intervalMillis = 500;
+        for (int count = 0; count < 15; count++) {
+            int messageCount = alice.sentArrays.size();
+            assertThat(fixture.simulation.runUntil(
+                            () -> alice.sentArrays.size() > messageCount, Duration.ofMillis(intervalMillis)))
+                    .isTrue();
+            intervalMillis =
+                    alice.received.getLast(ServerMessage.Heartbeat.class).intervalMillis();
+        }
+
+        assertThat(alice.received.getLast(ServerMessage.Heartbeat.class))
+                .isEqualTo(new ServerMessage.Heartbeat(2, 4_000, true, 1234));
+    }
+
+    @Test
+    void coalescesPresenceAndReportsDeparture() {
+        FakeConnection alice = fixture.openEditor("alice");
+        FakeConnection bob = fixture.openEditor("bob");
+        var remote = new Participant("carol", "remote", "Carol", true, 1, 0, 0);
+
+        IntStream.range(0, 5).forEach(index -> alice.sendToGateway(new ClientMessage.SetPresence(1, index, index)));
+        fixture.first.publish(DOCUMENT, id -> new OwnerMessage.Presence(id, List.of(remote.toBytes())));
+        fixture.runMillis(200);
+        alice.disconnect();
+        fixture.runMillis(200);
+
+        byte[] latest = new Participant("alice", "client-1", "Name of alice", true, 1, 4, 4).toBytes();
+        byte[] departure = new Participant("alice", "client-1", "Name of alice", false, 0, 0, 0).toBytes();
+        assertThat(bob.received.getAll(ServerMessage.Presence.class).stream()
+                        .flatMap(message -> message.participants().stream()))
+                .containsExactly(latest, remote.toBytes(), departure);
+        assertThat(selectByType(fixture.first.messages, GatewayMessage.Presence.class).stream()
+                        .flatMap(message -> message.participants().stream()))
+                .containsExactly(latest, departure);
+    }
+
+    @Test
+    void passesOwnerRefusalsToTheirSenderOnly() {
+        FakeConnection alice = fixture.openEditor("alice");
+        FakeConnection bob = fixture.openEditor("bob");
+        alice.submitInsert(1, 0, "x");
+        fixture.runMillis(10);
+        long connectionId = selectByType(fixture.first.messages, GatewayMessage.Submit.class)
+                .get(0)
+                .connectionId();
+
+        fixture.first.publish(DOCUMENT, id -> new OwnerMessage.Resend(id, connectionId, 3, 2, 40));
+        fixture.first.publish(
+                DOCUMENT,
+                id -> new OwnerMessage.Rejected(id, connectionId, ErrorCode.INVALID_DELTA, "Bad", "client-1", 1, 2));
+        fixture.runMillis(10);
+
+        assertThat(alice.received.messages)
+                .endsWith(
+                        new ServerMessage.Resend(3, 2, 40),
+                        new ServerMessage.Rejected("invalid_delta", "Bad", "client-1", 1, 2));
+        assertThat(bob.received.messages).last().isInstanceOf(ServerMessage.Edits.class);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10})
+    void deliversEveryEntryOnceUnderRandomStallsGapsAndResets(long seed) {
+        var randomized = new GatewayFixture(seed, UserLimits.DEFAULT);
+        var random = new SplittableRandom(seed);
+        var clients = new ArrayList<>(List.of(randomized.openEditor("first")));
+        for (int step = 0; step < 2_000; step++) {
+            int choice = random.nextInt(100);
+            String text = "x".repeat(random.nextInt(50) == 0 ? 1 + random.nextInt(70_000) : 1) + step;
+            if (choice < 60) {
+                randomized.first.commitInsert(DOCUMENT, text);
+            } else if (choice < 65) {
+                randomized.first.commitSilently(DOCUMENT, text);
+            } else if (choice < 97) {
+                clients.get(random.nextInt(clients.size())).setWritable(random.nextBoolean());
+            } else if (choice < 99) {
+                clients.add(randomized.startOpen(randomized.createEditorToken("user-" + step)));
+            } else {
+                randomized.network.resetConnections("gateway", 0.5);
+            }
+            randomized.runMillis(random.nextInt(8));
+        }
+        randomized.first.commitInsert(DOCUMENT, "end");
+        clients.forEach(client -> client.setWritable(true));
+        randomized.runMillis(2_000);
+
+        String expectedText = randomized.getStoredText();
+        assertThat(clients).allMatch(client -> client.received.getText().equals(expectedText));
+    }
+}

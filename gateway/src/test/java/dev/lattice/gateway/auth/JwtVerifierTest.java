@@ -1,0 +1,158 @@
+package dev.lattice.gateway.auth;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.nimbusds.jose.JOSEException;
+import com.nimbusds.jose.JWSAlgorithm;
+import com.nimbusds.jose.JWSHeader;
+import com.nimbusds.jose.crypto.ECDSASigner;
+import com.nimbusds.jose.crypto.MACSigner;
+import com.nimbusds.jose.jwk.Curve;
+import com.nimbusds.jose.jwk.ECKey;
+import com.nimbusds.jose.jwk.JWK;
+import com.nimbusds.jose.jwk.JWKSet;
+import com.nimbusds.jose.jwk.gen.ECKeyGenerator;
+import com.nimbusds.jwt.JWTClaimsSet;
+import com.nimbusds.jwt.PlainJWT;
+import com.nimbusds.jwt.SignedJWT;
+import com.sun.net.httpserver.HttpServer;
+import dev.lattice.gateway.common.RefusalException;
+import dev.lattice.protocol.ErrorCode;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Base64;
+import java.util.Date;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.junit.jupiter.api.Test;
+
+class JwtVerifierTest {
+    private static final byte[] SECRET = "0123456789abcdef0123456789abcdef".getBytes(StandardCharsets.UTF_8);
+
+    private final JwtVerifier verifier = JwtVerifier.forSecret(SECRET, "issuer", "audience");
+
+    @Test
+    void readsClaimsOfIssuedToken() {
+        String token = new TokenIssuer(SECRET, "issuer", "audience")
+                .issueToken("alice", "Ålice", "deal-42", Role.EDITOR, true, Duration.ofHours(1));
+
+        Grant grant = verifier.verifyToken(token);
+
+        assertThat(grant).isEqualTo(new Grant("alice", "Ålice", "deal-42", Role.EDITOR, true, grant.expiresAtMillis()));
+        assertThat(grant.expiresAtMillis() - System.currentTimeMillis()).isBetween(3_500_000L, 3_600_000L);
+    }
+
+    @Test
+    void refusesInvalidClaims() throws JOSEException {
+        assertThat(verifier.verifyToken(signWithSecret(createClaims(), SECRET)).name())
+                .isEqualTo("alice");
+        for (JWTClaimsSet.Builder claims : List.of(
+                createClaims().issuer("other"),
+                createClaims().audience("other"),
+                createClaims().expirationTime(null),
+                createClaims().notBeforeTime(Date.from(Instant.now().plusSeconds(600))),
+                createClaims().subject(null),
+                createClaims().subject("a".repeat(257)),
+                createClaims().subject("line\nbreak"),
+                createClaims().claim("doc", null),
+                createClaims().claim("role", "owner"),
+                createClaims().claim("history", "true"))) {
+            assertRefused(verifier, signWithSecret(claims, SECRET), ErrorCode.INVALID_TOKEN);
+        }
+    }
+
+    @Test
+    void refusesUnsignedWronglySignedAndMalformedTokens() throws JOSEException {
+        String nestedHeader =
+                Base64.getUrlEncoder().encodeToString(("{\"a\":" + "[".repeat(5_000)).getBytes(StandardCharsets.UTF_8));
+        for (String token : List.of(
+                new PlainJWT(createClaims().build()).serialize(),
+                signWithSecret(createClaims(), new byte[32]),
+                signWithKey(createKey("key")),
+                nestedHeader + ".e30.e30",
+                "bnVsbA.e30.e30",
+                "..",
+                "")) {
+            assertRefused(verifier, token, ErrorCode.INVALID_TOKEN);
+        }
+    }
+
+    @Test
+    void followsKeyRotationAndSurvivesProviderOutage() throws IOException, JOSEException {
+        ECKey oldKey = createKey("old");
+        ECKey newKey = createKey("new");
+        var publishedKeys = new CopyOnWriteArrayList<JWK>(List.of(oldKey));
+        HttpServer provider = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+        provider.createContext("/keys", exchange -> {
+            byte[] body = new JWKSet(publishedKeys).toString().getBytes(StandardCharsets.UTF_8);
+            exchange.sendResponseHeaders(200, body.length);
+            exchange.getResponseBody().write(body);
+            exchange.close();
+        });
+        provider.start();
+        JwtVerifier keySetVerifier = JwtVerifier.forKeySet(
+                URI.create("http://127.0.0.1:" + provider.getAddress().getPort() + "/keys"), "issuer", "audience");
+        try {
+            assertThat(keySetVerifier.verifyToken(signWithKey(oldKey)).user()).isEqualTo("alice");
+            assertRefused(keySetVerifier, signWithSecret(createClaims(), SECRET), ErrorCode.INVALID_TOKEN);
+            publishedKeys.set(0, newKey);
+            assertThat(keySetVerifier.verifyToken(signWithKey(newKey)).user()).isEqualTo("alice");
+        } finally {
+            provider.stop(0);
+        }
+
+        assertThat(keySetVerifier.verifyToken(signWithKey(newKey)).user()).isEqualTo("alice");
+        assertThatThrownBy(() -> keySetVerifier.verifyToken(signWithKey(oldKey)))
+                .isInstanceOf(RefusalException.class);
+    }
+
+    @Test
+    void refusesShortSecretAndUnencryptedKeySetUrl() {
+        assertThatThrownBy(() -> JwtVerifier.forSecret(new byte[31], "issuer", "audience"))
+                .hasMessageContaining("31 bytes");
+        assertThatThrownBy(
+                        () -> JwtVerifier.forKeySet(URI.create("http://provider.invalid/keys"), "issuer", "audience"))
+                .hasMessageContaining("https");
+    }
+
+    private static void assertRefused(JwtVerifier verifier, String token, ErrorCode expectedCode) {
+        assertThatThrownBy(() -> verifier.verifyToken(token))
+                .isInstanceOfSatisfying(
+                        RefusalException.class,
+                        refusal -> assertThat(refusal.getCode()).isEqualTo(expectedCode));
+    }
+
+    private static JWTClaimsSet.Builder createClaims() {
+        return new JWTClaimsSet.Builder()
+                .issuer("issuer")
+                .audience("audience")
+                .subject("alice")
+                .expirationTime(Date.from(Instant.now().plusSeconds(3_600)))
+                .claim("doc", "*")
+                .claim("role", "viewer");
+    }
+
+    private static ECKey createKey(String keyId) throws JOSEException {
+        return new ECKeyGenerator(Curve.P_256).keyID(keyId).generate();
+    }
+
+    private static String signWithSecret(JWTClaimsSet.Builder claims, byte[] secret) throws JOSEException {
+        var token = new SignedJWT(new JWSHeader(JWSAlgorithm.HS256), claims.build());
+        token.sign(new MACSigner(secret));
+        return token.serialize();
+    }
+
+    private static String signWithKey(ECKey key) throws JOSEException {
+        var token = new SignedJWT(
+                new JWSHeader.Builder(JWSAlgorithm.ES256).keyID(key.getKeyID()).build(),
+                createClaims().build());
+        token.sign(new ECDSASigner(key));
+        return token.serialize();
+    }
+}
