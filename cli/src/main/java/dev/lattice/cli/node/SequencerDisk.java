@@ -1,7 +1,7 @@
 package dev.lattice.cli.node;
 
-import dev.lattice.log.disk.KeyValueJournal;
 import dev.lattice.log.disk.MappedCrashMarker;
+import dev.lattice.log.disk.SegmentJournal;
 import dev.lattice.log.rocksdb.RocksDbStore;
 import dev.lattice.runtime.storage.CrashMarker;
 import dev.lattice.runtime.storage.Journal;
@@ -25,12 +25,7 @@ final class SequencerDisk {
 
     private SequencerDisk(Path replicaDirectory) throws IOException {
         store = RocksDbStore.open(replicaDirectory.resolve("store"));
-        try {
-            journal = new KeyValueJournal(RocksDbStore.open(replicaDirectory.resolve("journal")));
-        } catch (StorageException exception) {
-            store.close();
-            throw exception;
-        }
+        journal = new SegmentJournal(replicaDirectory.resolve("journal"));
         String markerName = "lattice-"
                 + UUID.nameUUIDFromBytes(
                         replicaDirectory.toRealPath().toString().getBytes(StandardCharsets.UTF_8));

@@ -1,0 +1,133 @@
+package dev.lattice.log.disk;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.lattice.runtime.storage.StorageException;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class SegmentJournalTest {
+    private static final int SEGMENT_BYTES = 4096;
+    private static final int PAYLOAD_BYTES = 1000;
+    private static final int RECORD_BYTES = JournalSegment.HEADER_BYTES + PAYLOAD_BYTES;
+
+    @TempDir
+    private Path directory;
+
+    private SegmentJournal journal;
+
+    @BeforeEach
+    void appendTenRecords() {
+        journal = new SegmentJournal(directory, SEGMENT_BYTES);
+        for (long number = 1; number <= 10; number++) {
+            journal.appendRecord(number, createPayload(number));
+        }
+    }
+
+    @AfterEach
+    void closeJournal() {
+        journal.close();
+    }
+
+    @Test
+    void replaysRecordsAcrossSegmentsAndRestarts() {
+        assertThat(restartAndReplay()).hasSize(10);
+        journal.appendRecord(11, createPayload(11));
+
+        assertThat(restartAndReplay()).containsExactly(1L, 2L, 3L, 4L, 5L, 6L, 7L, 8L, 9L, 10L, 11L);
+    }
+
+    @Test
+    void storesRecordLargerThanSegment() {
+        journal.appendRecord(11, new byte[3 * SEGMENT_BYTES]);
+        journal.appendRecord(12, new byte[1]);
+        var sizes = new ArrayList<Integer>();
+
+        journal.replayRecords((number, record) -> sizes.add(record.length));
+
+        assertThat(sizes).endsWith(PAYLOAD_BYTES, 3 * SEGMENT_BYTES, 1);
+    }
+
+    @Test
+    void discardsOnlyWholeSegmentsBeforeRecordNumber() {
+        journal.discardRecordsBefore(7);
+
+        assertThat(restartAndReplay()).containsExactly(5L, 6L, 7L, 8L, 9L, 10L);
+    }
+
+    @Test
+    void dropsTornLastRecordAndContinues() throws IOException {
+        flipByte(9, RECORD_BYTES + 500);
+
+        assertThat(restartAndReplay()).endsWith(8L, 9L);
+        journal.appendRecord(10, createPayload(10));
+        assertThat(restartAndReplay()).endsWith(8L, 9L, 10L);
+    }
+
+    @Test
+    void reportsDamagedRecordThatValidRecordFollows() throws IOException {
+        flipByte(9, 5);
+
+        assertReplayReportsCorruption();
+    }
+
+    @Test
+    void reportsDamagedEndOfEarlierSegment() throws IOException {
+        flipByte(5, 3 * RECORD_BYTES + 500);
+
+        assertReplayReportsCorruption();
+    }
+
+    @Test
+    void reportsMissingSegmentAndRecoversByDiscardingAll() throws IOException {
+        Files.delete(getSegmentFile(5));
+
+        assertReplayReportsCorruption();
+        journal.discardAllRecords();
+        journal.appendRecord(1, createPayload(1));
+        assertThat(restartAndReplay()).containsExactly(1L);
+    }
+
+    private void assertReplayReportsCorruption() {
+        assertThatThrownBy(this::restartAndReplay)
+                .isInstanceOfSatisfying(
+                        StorageException.class,
+                        exception -> assertThat(exception.isCorruption()).isTrue());
+    }
+
+    private List<Long> restartAndReplay() {
+        journal.close();
+        journal = new SegmentJournal(directory, SEGMENT_BYTES);
+        var numbers = new ArrayList<Long>();
+        journal.replayRecords((number, record) -> {
+            assertThat(record).isEqualTo(createPayload(number));
+            numbers.add(number);
+        });
+        return numbers;
+    }
+
+    private void flipByte(long firstRecordNumber, int offset) throws IOException {
+        byte[] bytes = Files.readAllBytes(getSegmentFile(firstRecordNumber));
+        bytes[offset] ^= 0x40;
+        Files.write(getSegmentFile(firstRecordNumber), bytes);
+    }
+
+    private Path getSegmentFile(long firstRecordNumber) {
+        return directory.resolve("%020d.journal-v1".formatted(firstRecordNumber));
+    }
+
+    private static byte[] createPayload(long number) {
+        var payload = new byte[PAYLOAD_BYTES];
+        new SplittableRandom(number).nextBytes(payload);
+        return payload;
+    }
+}
