@@ -1,10 +1,18 @@
 package dev.lattice.gateway.netty;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.dataformat.yaml.YAMLMapper;
 import dev.lattice.gateway.auth.Role;
 import dev.lattice.gateway.http.HttpApi;
 import dev.lattice.protocol.ErrorCode;
 import java.io.IOException;
 import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -13,19 +21,13 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
-import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.ObjectMapper;
-import com.fasterxml.jackson.dataformat.yaml.YAMLMapper;
-import java.net.http.HttpClient;
-import java.net.http.HttpRequest;
-import java.net.http.HttpResponse;
 
 /** Keeps docs/openapi.yaml and docs/http-api.md equal to the server. */
 class ApiDocumentationTest {
     private static final Path DOCS_DIRECTORY = Path.of("..", "docs");
 
-    private final JsonNode specification = new YAMLMapper().readTree(DOCS_DIRECTORY.resolve("openapi.yaml").toFile());
+    private final JsonNode specification =
+            new YAMLMapper().readTree(DOCS_DIRECTORY.resolve("openapi.yaml").toFile());
 
     ApiDocumentationTest() throws IOException {}
 
@@ -34,15 +36,24 @@ class ApiDocumentationTest {
         var documentedRoutes = new ArrayList<String>();
         for (Map.Entry<String, JsonNode> path : specification.path("paths").properties()) {
             for (Map.Entry<String, JsonNode> operation : path.getValue().properties()) {
-                if (operation.getValue().has("operationId") && !operation.getValue().has("security")) {
-                    documentedRoutes.add(String.join(" ", operation.getKey().toUpperCase(Locale.ROOT), path.getKey(), operation.getValue().path("x-required-role").asText()));
+                if (operation.getValue().has("operationId")
+                        && !operation.getValue().has("security")) {
+                    documentedRoutes.add(String.join(
+                            " ",
+                            operation.getKey().toUpperCase(Locale.ROOT),
+                            path.getKey(),
+                            operation.getValue().path("x-required-role").asText()));
                 }
             }
         }
 
         assertThat(documentedRoutes)
                 .containsExactlyInAnyOrderElementsOf(HttpApi.ROUTES.stream()
-                        .map(route -> String.join(" ", route.method(), route.path(), route.requiredRole().getWireName()))
+                        .map(route -> String.join(
+                                " ",
+                                route.method(),
+                                route.path(),
+                                route.requiredRole().getWireName()))
                         .toList());
     }
 
@@ -50,8 +61,17 @@ class ApiDocumentationTest {
     void responsesHaveTheSpecifiedStatusAndFields() throws Exception {
         try (var fixture = new ServerFixture(config -> {})) {
             assertMatchesSpecification(fixture, "put", "/v1/documents/{id}", "");
-            assertMatchesSpecification(fixture, "post", "/v1/documents/{id}/edits", "{\"clientId\":\"c\",\"clientSeq\":1,\"baseSeq\":1,\"delta\":{\"ops\":[]}}");
-            for (String path : List.of("/v1/documents/{id}", "/v1/documents/{id}/edits", "/v1/documents/{id}/placement", "/healthz", "/readyz")) {
+            assertMatchesSpecification(
+                    fixture,
+                    "post",
+                    "/v1/documents/{id}/edits",
+                    "{\"clientId\":\"c\",\"clientSeq\":1,\"baseSeq\":1,\"delta\":{\"ops\":[]}}");
+            for (String path : List.of(
+                    "/v1/documents/{id}",
+                    "/v1/documents/{id}/edits",
+                    "/v1/documents/{id}/placement",
+                    "/healthz",
+                    "/readyz")) {
                 assertMatchesSpecification(fixture, "get", path, "");
             }
         }
@@ -62,21 +82,32 @@ class ApiDocumentationTest {
         String manual = Files.readString(DOCS_DIRECTORY.resolve("http-api.md"));
 
         assertThat(Arrays.stream(ErrorCode.values()).filter(code -> code != ErrorCode.NOT_OWNER))
-                .allMatch(code -> manual.contains("| `%s` | %d | %s |".formatted(code.getWireName(), code.getHttpStatus(), code.isRetryable() ? "yes" : "no")));
+                .allMatch(code -> manual.contains("| `%s` | %d | %s |"
+                        .formatted(code.getWireName(), code.getHttpStatus(), code.isRetryable() ? "yes" : "no")));
     }
 
-    private void assertMatchesSpecification(ServerFixture fixture, String method, String path, String body) throws Exception {
-        HttpRequest request = HttpRequest.newBuilder(URI.create("http://127.0.0.1:" + fixture.server.getPort() + path.replace("{id}", "deal-42")))
+    private void assertMatchesSpecification(ServerFixture fixture, String method, String path, String body)
+            throws Exception {
+        HttpRequest request = HttpRequest.newBuilder(
+                        URI.create("http://127.0.0.1:" + fixture.server.getPort() + path.replace("{id}", "deal-42")))
                 .header("Authorization", "Bearer " + ServerFixture.createToken("*", Role.ADMIN, true))
                 .method(method.toUpperCase(Locale.ROOT), HttpRequest.BodyPublishers.ofString(body))
                 .build();
         HttpResponse<String> response = HttpClient.newHttpClient().send(request, HttpResponse.BodyHandlers.ofString());
 
-        JsonNode specified = specification.path("paths").path(path).path(method).path("responses").path(Integer.toString(response.statusCode()));
-        assertThat(specified.isObject()).as("%s %s specifies status=%d", method, path, response.statusCode()).isTrue();
+        JsonNode specified = specification
+                .path("paths")
+                .path(path)
+                .path(method)
+                .path("responses")
+                .path(Integer.toString(response.statusCode()));
+        assertThat(specified.isObject())
+                .as("%s %s specifies status=%d", method, path, response.statusCode())
+                .isTrue();
         if (specified.has("content")) {
             JsonNode properties = specified.at("/content/application~1json/schema/properties");
-            assertThat(listFieldNames(new ObjectMapper().readTree(response.body()))).isEqualTo(listFieldNames(properties));
+            assertThat(listFieldNames(new ObjectMapper().readTree(response.body())))
+                    .isEqualTo(listFieldNames(properties));
         }
     }
 
