@@ -76,6 +76,23 @@ public record LogSettings(
                 copyBytesPerSecond);
     }
 
+    /** Returns these settings with another flush interval, which trades latency for CPU (journal/log-flush-interval.md). */
+    public LogSettings withFlushInterval(long flushIntervalNanos) {
+        return new LogSettings(
+                tickIntervalNanos,
+                leaseTimeoutNanos,
+                flushIntervalNanos,
+                applyIntervalNanos,
+                checkpointIntervalNanos,
+                stablePeriodNanos,
+                retentionNanos,
+                retentionBytes,
+                batchBytes,
+                maxShardBacklogBytes,
+                maxNodeBacklogBytes,
+                copyBytesPerSecond);
+    }
+
     /** Returns how long a link may be silent before it is closed. */
     public long getLinkTimeoutNanos() {
         return 4 * leaseTimeoutNanos;

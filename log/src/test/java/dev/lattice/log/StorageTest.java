@@ -33,9 +33,9 @@ class StorageTest {
         cluster.runFor(Duration.ofSeconds(10));
 
         for (TestNode node : cluster.getNodes()) {
-            var recordNumbers = new ArrayList<Long>();
-            node.getDisk().getJournal().replayRecords((recordNumber, record) -> recordNumbers.add(recordNumber));
-            assertThat(recordNumbers).hasSizeLessThan(20);
+            var recordSizes = new ArrayList<Integer>();
+            node.getDisk().getJournal().replayRecords((recordNumber, record) -> recordSizes.add(record.length));
+            assertThat(recordSizes.stream().mapToInt(size -> size).sum()).isLessThan(1000);
             assertThat(node.getDisk().getStore().findLast(new byte[] {'e'}, new byte[] {'f'}))
                     .isNull();
         }
@@ -128,6 +128,27 @@ class StorageTest {
 
         cluster.assertReplicasConverge();
         assertThat(owner.getCount("copies")).isEqualTo(1);
+    }
+
+    @Test
+    void repairsDamagedFollowerOfIdleShard() {
+        cluster.commitEntries(0, 5);
+        cluster.runFor(Duration.ofSeconds(1));
+        TestNode follower = cluster.getNode(1);
+
+        follower.getLog().reportCorruption(0);
+        cluster.runFor(Duration.ofSeconds(1));
+
+        assertThat(follower.getCount("copies")).isEqualTo(1);
+        assertThat(follower.isVerified()).isTrue();
+    }
+
+    @Test
+    void idleOwnerNoticesStalledDisk() {
+        cluster.getNode(0).getDisk().setStalled(true);
+
+        assertThat(cluster.waitUntil("the handover", () -> !cluster.getNode(0).isServing(0)))
+                .isLessThan(Duration.ofSeconds(3));
     }
 
     @Test

@@ -85,6 +85,15 @@ final class Follower {
         }
     }
 
+    /** Makes the owner look at this replica again. The owner of an idle shard sends nothing that could be refused. */
+    void requestProbe() {
+        ReplicaState state = replica.getState();
+        InboundLink link = services.network().findInboundLink(state.promisedOwner());
+        if (link != null) {
+            link.sendResponse(new PeerResponse.ProbeRequired(shard, state.promisedEpoch()));
+        }
+    }
+
     /** Returns whether the sender holds the promise for {@code epoch}, and tells it otherwise. */
     private boolean checkEpoch(InboundLink link, long epoch) {
         ReplicaState state = replica.getState();

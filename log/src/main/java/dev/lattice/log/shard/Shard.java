@@ -114,6 +114,11 @@ final class Shard {
         }
     }
 
+    void handleDamage() {
+        resignRole();
+        follower.requestProbe();
+    }
+
     void handleLinkReset(Peer peer) {
         if (owner != null) {
             owner.ownership().handleLinkReset(peer);

@@ -79,7 +79,7 @@ final class ShardEvents implements PeerListener, ShardDirectory.Listener, NodeSt
 
     @Override
     public void onCopyRequired(int shard) {
-        shards.get(shard).resignRole();
+        shards.get(shard).handleDamage();
     }
 
     private ShardScheduler getScheduler() {

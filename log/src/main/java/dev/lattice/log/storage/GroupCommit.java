@@ -87,6 +87,15 @@ public final class GroupCommit {
         return failing || (writing && context.clock().getNanosSince(writeStartNanos) > timeoutNanos);
     }
 
+    /** Writes an empty record now and then, because an idle node would otherwise not notice that its disk has stalled. */
+    void probeIdleJournal() {
+        if (!writing
+                && context.clock().getNanosSince(writeStartNanos)
+                        > context.settings().leaseTimeoutNanos() / 2) {
+            beginOperation();
+        }
+    }
+
     /** Returns the writer for the next operation, and requests its flush. */
     ByteWriter beginOperation() {
         requestFlush();

@@ -21,7 +21,7 @@ final class JournalCompactor {
     private long checkpointRecordNumber;
     private long checkpointNanos;
     private long writtenBytesAfterCheckpoint;
-    private boolean previousPeriodHadWrites;
+
     private boolean compacting;
 
     JournalCompactor(NodeContext context, GroupCommit groupCommit, StoreWriter storeWriter, Runnable writeCheckpoint) {
@@ -36,8 +36,7 @@ final class JournalCompactor {
         boolean due = context.clock().getNanosSince(checkpointNanos)
                         >= context.settings().checkpointIntervalNanos()
                 || newBytes >= context.settings().maxNodeBacklogBytes();
-        if (!compacting && due && (newBytes > 0 || previousPeriodHadWrites)) {
-            previousPeriodHadWrites = newBytes > 0;
+        if (due && !compacting) {
             compactJournal();
         }
     }

@@ -102,6 +102,7 @@ public final class NodeStorage {
         retention.deleteExpiredBatches(isBeingCopied);
         compactor.compactIfDue();
         storeWriter.probeFailedStore();
+        groupCommit.probeIdleJournal();
     }
 
     /** Starts no further disk operation. */
