@@ -53,6 +53,8 @@ final class GatewayConnector implements GatewayConnection.Handler {
     private @Nullable GatewayConnection candidate;
     private boolean connecting;
     private boolean tokenRefreshedSinceOpen;
+    private boolean tokenExpiredBefore;
+    private boolean hasOpened;
     private int gatewayIndex;
     private int failureCount;
     private long openedNanos;
@@ -154,11 +156,14 @@ final class GatewayConnector implements GatewayConnection.Handler {
     }
 
     private void handleErrorMessage(GatewayConnection connection, ServerMessage.Failure failure) {
-        if (!failure.retryable()) {
+        boolean tokenExpired = failure.code().equals(ErrorCode.TOKEN_EXPIRED.getWireName());
+        // Once the document is open there may be edits to save, so the client then waits for a valid token.
+        if (!failure.retryable() || (tokenExpired && tokenExpiredBefore && !hasOpened)) {
             handler.onError(new ClientException(failure.code(), failure.message()));
             return;
         }
-        if (failure.code().equals(ErrorCode.TOKEN_EXPIRED.getWireName())) {
+        if (tokenExpired) {
+            tokenExpiredBefore = true;
             tokenCache.invalidateToken();
         }
         handleFailure(
@@ -191,6 +196,7 @@ final class GatewayConnector implements GatewayConnection.Handler {
         active = connection;
         candidate = null;
         connecting = false;
+        hasOpened = true;
         openedNanos = loop.getNanoTime();
         connection.setReadingPaused(readingPaused);
         tokenCache.setRemainingLifetime(opened.expiresInMillis());

@@ -186,6 +186,17 @@ class ClientConnectionTest {
     }
 
     @Test
+    void firstOpenFailsWhenReplacementTokenIsExpiredToo() {
+        var expired = new ServerMessage.Failure("token_expired", "", true, 0);
+        fixture.client.open();
+
+        fixture.waitForOpenMessage().deliverMessages(expired);
+        fixture.waitForOpenMessage().deliverMessages(expired);
+
+        assertThat(fixture.errorCodes).containsExactly("token_expired");
+    }
+
+    @Test
     void permanentErrorStopsClientAndKeepsPendingEdits() {
         FakeSocket socket = fixture.openDocument("\n");
         fixture.submit(Delta.insertAt(0, "A"));

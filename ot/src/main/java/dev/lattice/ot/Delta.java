@@ -223,6 +223,12 @@ public final class Delta {
                 return other.withShape(shape);
             }
         }
+        if (other.getBaseLength() < getStartIndex()) {
+            return other;
+        }
+        if (getBaseLength() < other.getStartIndex()) {
+            return other.shiftBy(lengthChange);
+        }
         return ComponentOperations.transform(this, other, priority);
     }
 
@@ -262,6 +268,24 @@ public final class Delta {
         return newLengthChange == 0
                 ? EMPTY
                 : new Delta(SimpleShapes.getPosition(shape), newLengthChange, text, attributes, null);
+    }
+
+    /** Returns the first index that this delta changes. */
+    private int getStartIndex() {
+        if (components == null) {
+            return position;
+        }
+        return components[0].isPlainRetain() ? components[0].length() : 0;
+    }
+
+    /** Moves a delta whose start index is positive, and stays positive, by {@code offset}. */
+    private Delta shiftBy(int offset) {
+        Component[] shifted = null;
+        if (components != null) {
+            shifted = components.clone();
+            shifted[0] = Component.retain(getStartIndex() + offset, Attributes.NONE);
+        }
+        return new Delta(position + offset, lengthChange, text, attributes, shifted);
     }
 
     @Override

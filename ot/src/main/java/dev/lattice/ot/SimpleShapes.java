@@ -32,6 +32,13 @@ final class SimpleShapes {
         int otherChange = getLengthChange(other);
         int appliedEnd = appliedStart - Math.min(appliedChange, 0);
         int otherEnd = otherStart - Math.min(otherChange, 0);
+        // Negative if that range ends before the other starts. Which side an edit is on is unpredictable, so the
+        // usual case, ranges that do not touch, selects the shift with a mask instead of a branch.
+        int appliedFirst = appliedEnd - otherStart;
+        int otherFirst = otherEnd - appliedStart;
+        if ((appliedFirst | otherFirst) < 0) {
+            return other + ((long) (appliedChange & (appliedFirst >> 31)) << Integer.SIZE);
+        }
         if (otherChange == 0 || appliedChange == 0) {
             return other;
         }

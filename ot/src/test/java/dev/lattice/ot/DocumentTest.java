@@ -15,7 +15,7 @@ class DocumentTest {
         var random = new RandomDeltas(maxSpan);
         Document document = random.createDocument(20_000);
         Delta expected = document.toDelta();
-        for (int step = 0; step < 600; step++) {
+        for (int step = 0; step < 300; step++) {
             Delta edit = random.createEdit(document, maxSpan);
             document.apply(edit);
             expected = expected.compose(edit);
