@@ -1,12 +1,16 @@
 import { defineConfig } from "vitest/config";
 
+const FAILOVER_TEST = "test/cluster/failover.test.ts";
+const TIMEOUTS = { testTimeout: 120_000, hookTimeout: 60_000 };
+
 export default defineConfig({
   test: {
-    dir: "test/cluster",
     globalSetup: "test/support/global-setup.ts",
-    // The files share one cluster, and one of them kills its nodes.
-    fileParallelism: false,
-    testTimeout: 120_000,
-    hookTimeout: 60_000,
+    projects: [
+      { test: { ...TIMEOUTS, name: "editing", include: ["test/cluster/*.test.ts"], exclude: [FAILOVER_TEST] } },
+      // All files share one cluster, so the one that kills its nodes runs after the others.
+      { test: { ...TIMEOUTS, name: "failover", include: [FAILOVER_TEST], sequence: { groupOrder: 1 } } },
+      { test: { ...TIMEOUTS, name: "bench", include: ["bench/*.test.ts"], sequence: { groupOrder: 2 } } },
+    ],
   },
 });

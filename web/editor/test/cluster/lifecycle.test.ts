@@ -53,13 +53,16 @@ test("rejected edits are removed, and their text is displayed until dismissed", 
   const { editor } = await scenario.start("\n", { network });
   await editor.type("1");
   await scenario.expectConvergence(editor, "1\n");
-  network.dropMessages("toServer");
+  network.dropMessages("toServer", "toPage");
   await editor.type("234");
+  await editor.waitForStatus(UNSAVED_STATUS);
   // An invalid edit under the window's own ID makes the server refuse that ID's further edits.
   const { clientId, seq } = (await scenario.readLog()).at(-1)!;
   const body = { clientId, clientSeq: 2, baseSeq: seq, delta: new Delta().retain(99).insert("x") };
   const path = `/v1/documents/${scenario.documentId}/edits`;
-  await expect(scenario.createClient("alice").request(path, { method: "POST", body })).rejects.toThrow();
+  await expect(scenario.createClient("alice").request(path, { method: "POST", body })).rejects.toMatchObject({
+    code: "invalid_delta",
+  });
 
   network.restore();
 
