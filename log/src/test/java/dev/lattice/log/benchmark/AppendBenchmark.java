@@ -3,8 +3,8 @@ package dev.lattice.log.benchmark;
 import dev.lattice.log.LogEnvironment;
 import dev.lattice.log.LogNode;
 import dev.lattice.log.LogSettings;
-import dev.lattice.log.disk.KeyValueJournal;
 import dev.lattice.log.disk.MappedCrashMarker;
+import dev.lattice.log.disk.SegmentJournal;
 import dev.lattice.log.rocksdb.RocksDbStore;
 import dev.lattice.protocol.cluster.ClusterConfig;
 import dev.lattice.protocol.cluster.MetadataTable;
@@ -99,7 +99,7 @@ public final class AppendBenchmark {
                 loop,
                 network,
                 metadata.attachLoop(loop),
-                new KeyValueJournal(RocksDbStore.open(directory.resolve("journal"))),
+                new SegmentJournal(directory.resolve("journal")),
                 RocksDbStore.open(directory.resolve("store")),
                 new MappedCrashMarker(directory.resolve("marker")),
                 loop.createExecutor("journal", 1),
