@@ -19,19 +19,19 @@ import org.jspecify.annotations.Nullable;
 /**
  * One client's copy of one document: the client side of docs/protocol.md, without I/O. Call it only on its event loop.
  *
- * <p>This class applies the stream. {@link GatewayConnector} keeps it connected, and {@link EditSender} decides when
- * pending edits are sent.
+ * <p>{@link GatewayConnector} keeps it connected, {@link StreamApplier} applies what it receives, and {@link
+ * EditSender} decides when pending edits are sent.
  */
 public final class DocumentClient {
     private static final String VIEWER_ROLE = "viewer";
     private static final long NOT_CATCHING_UP = Long.MAX_VALUE;
-    private static final byte[] NO_BYTES = {};
 
     private final ClientEnvironment environment;
     private final DocumentCopy copy;
     private final DocumentListener listener;
     private final PendingEdits pendingEdits = new PendingEdits();
     private final EditSender sender;
+    private final StreamApplier stream;
     private final GatewayConnector connector;
     private final Presence presence;
 
@@ -39,10 +39,8 @@ public final class DocumentClient {
     private String clientId = "";
     private String user = "";
     private String role = "";
-    private byte[] encodedAuthor = NO_BYTES;
-    private byte[] resumeToken = NO_BYTES;
+    private byte[] resumeToken = {};
     private long generation;
-    private long seq;
     private long catchUpSeq = NOT_CATCHING_UP;
     private @Nullable SnapshotAssembler snapshotAssembler;
 
@@ -62,6 +60,7 @@ public final class DocumentClient {
         this.copy = copy;
         this.listener = listener;
         this.sender = new EditSender(environment.loop(), environment.settings().windowSize(), pendingEdits);
+        this.stream = new StreamApplier(copy, pendingEdits, sender);
         this.connector = new GatewayConnector(environment, documentId, tokenProvider, new StreamHandler());
         this.presence = new Presence(environment, copy, pendingEdits, this::sendSelection);
     }
@@ -94,7 +93,7 @@ public final class DocumentClient {
     public long submit(Delta edit) {
         if (!canSubmit()) {
             throw new IllegalStateException(
-                    "Cannot submit an edit: status=%s, role=%s, seq=%d".formatted(status, role, seq));
+                    "Cannot submit an edit: status=%s, role=%s, seq=%d".formatted(status, role, getSeq()));
         }
         pendingEdits.requireCapacity(edit);
         copy.applyLocalEdit(edit);
@@ -133,7 +132,7 @@ public final class DocumentClient {
 
     /** Returns the last applied entry, or 0 before the content is loaded. */
     public long getSeq() {
-        return seq;
+        return stream.getSeq();
     }
 
     public String getClientId() {
@@ -172,15 +171,15 @@ public final class DocumentClient {
         if (generation != 0
                 && (opened.generation() != generation || !opened.user().equals(user))) {
             ErrorCode code = opened.user().equals(user) ? ErrorCode.GENERATION_MISMATCH : ErrorCode.INVALID_TOKEN;
-            fail(code.getWireName(), "The generation or the user changed while resuming generation=" + generation);
-            return;
+            throw new ClientException(
+                    code.getWireName(), "The generation or the user changed while resuming generation=" + generation);
         }
         if (generation == 0 && !opened.sendsSnapshot()) {
             throw new MalformedDataException("The first OPENED announces no snapshot");
         }
         user = opened.user();
         role = opened.role();
-        encodedAuthor = ReceivedEntry.encodeAuthor(user, clientId);
+        stream.setAuthor(user, clientId);
         sender.stop();
         catchUpSeq = NOT_CATCHING_UP;
         snapshotAssembler = opened.sendsSnapshot() ? new SnapshotAssembler(opened) : null;
@@ -210,77 +209,37 @@ public final class DocumentClient {
             connector.reconnect();
             return;
         }
-        Delta content;
-        try {
-            content = assembler.addPart(part);
-            if (content == null) {
-                return;
-            }
-            copy.loadContent(content);
-        } catch (InvalidDeltaException exception) {
-            throw new MalformedDataException("Invalid snapshot: " + exception.getMessage());
-        }
-        snapshotAssembler = null;
-        setSeq(part.seq());
-        if (verifyChecksum(part.checksum())) {
-            presence.handleSnapshot(seq);
+        Delta content = stream.applySnapshotPart(assembler, part);
+        if (content != null) {
+            snapshotAssembler = null;
+            presence.handleSnapshot(part.seq());
             startStream(Objects.requireNonNull(connector.getActiveConnection()), assembler.getOpened());
-            listener.onSnapshot(seq, content);
+            listener.onSnapshot(part.seq(), content);
         }
     }
 
     private void handleEntries(GatewayConnection connection, long firstSeq, int entryCount, ByteReader entries) {
-        if (snapshotAssembler != null || firstSeq > seq + 1) {
-            connector.onFailure(connection, "Entries from firstSeq=" + firstSeq + " do not follow seq=" + seq);
+        if (snapshotAssembler != null || firstSeq > getSeq() + 1) {
+            connector.onFailure(connection, "Entries from firstSeq=" + firstSeq + " do not follow seq=" + getSeq());
             return;
         }
         var entry = new ReceivedEntry();
         for (int index = 0; index < entryCount && !connection.isClosed(); index++) {
             ByteReader encodedEntry = entries.readDelimited();
             // After a move, the new connection repeats what the old one delivered since OPEN.
-            if (firstSeq + index > seq && applyEntry(entry, encodedEntry)) {
+            if (firstSeq + index > getSeq()) {
+                stream.applyEntry(entry, encodedEntry);
+                presence.handleEntry(entry);
                 listener.onEntry(entry);
             }
         }
         finishInput();
     }
 
-    /** Returns false if the client failed instead. */
-    private boolean applyEntry(ReceivedEntry entry, ByteReader encodedEntry) {
-        try {
-            entry.readFrom(seq + 1, encodedEntry, encodedAuthor);
-            if (!entry.isOwn()) {
-                entry.setChange(pendingEdits.transformEntry(entry.getDelta()));
-            } else if (matchesOldestEdit(entry)) {
-                sender.handleAcknowledgement(pendingEdits.removeOldest());
-            } else {
-                fail(
-                        ClientException.DIVERGED,
-                        "Own entry seq=%d with clientSeq=%d is not the oldest pending edit"
-                                .formatted(entry.getSeq(), entry.getClientSeq()));
-                return false;
-            }
-            copy.applyEntry(entry.getDelta(), entry.getChange(), !pendingEdits.isEmpty());
-        } catch (InvalidDeltaException exception) {
-            fail(ClientException.DIVERGED, "Cannot apply entry seq=" + (seq + 1) + ": " + exception.getMessage());
-            return false;
-        }
-        setSeq(entry.getSeq());
-        presence.handleEntry(entry);
-        return true;
-    }
-
-    /** The owner and the client transform an edit through the same entries, so they must get the same delta. */
-    private boolean matchesOldestEdit(ReceivedEntry entry) {
-        return pendingEdits.hasSentEdit()
-                && pendingEdits.get(0).clientSeq == entry.getClientSeq()
-                && pendingEdits.get(0).delta.equals(entry.getDelta());
-    }
-
     private void handleMessage(ServerMessage message) {
         if (message instanceof ServerMessage.Heartbeat heartbeat) {
-            if (heartbeat.hasChecksum() && heartbeat.seq() == seq && snapshotAssembler == null) {
-                verifyChecksum(heartbeat.checksum());
+            if (heartbeat.hasChecksum() && heartbeat.seq() == getSeq() && snapshotAssembler == null) {
+                stream.verifyChecksum(heartbeat.checksum());
             }
         } else if (message instanceof ServerMessage.Snapshot part) {
             handleSnapshotPart(part);
@@ -302,60 +261,32 @@ public final class DocumentClient {
 
     /** Runs once after a message, so that edits are sent with the newest base that the message gave. */
     private void finishInput() {
-        if (rejected != null && seq >= rejected.lastSeq() && !isStopped()) {
+        if (rejected != null && getSeq() >= rejected.lastSeq() && !isStopped()) {
             revertRejectedEdits(rejected);
         }
         sender.sendDueEdits();
         updateStatus();
-        if (seq >= catchUpSeq) {
+        if (getSeq() >= catchUpSeq) {
             catchUpSeq = NOT_CATCHING_UP;
             listener.onCurrent();
         }
     }
 
-    private void revertRejectedEdits(ServerMessage.Rejected rejection) {
-        if (!pendingEdits.isEmpty() && pendingEdits.get(0).clientSeq <= rejection.lastClientSeq()) {
-            fail(
-                    ClientException.DIVERGED,
-                    "The stream through lastSeq=%d did not acknowledge lastClientSeq=%d"
-                            .formatted(rejection.lastSeq(), rejection.lastClientSeq()));
-            return;
-        }
-        List<Delta> edits = pendingEdits.getDeltas();
-        Delta revertChange = copy.revertEdits(edits);
-        presence.handleLocalChange(revertChange);
-        pendingEdits.reset();
+    private void revertRejectedEdits(ServerMessage.Rejected message) {
+        Rejection rejection = stream.revertEdits(message);
+        presence.handleLocalChange(rejection.revertChange());
         rejected = null;
         clientId = generateClientId();
         // The listener must learn of the revert before a status change can lead it to submit.
-        listener.onRejection(new Rejection(
-                rejection.code(),
-                rejection.message(),
-                rejection.clientId(),
-                rejection.lastClientSeq(),
-                edits,
-                revertChange));
+        listener.onRejection(rejection);
         reconnect();
-    }
-
-    private boolean verifyChecksum(int checksum) {
-        if (copy.contradictsChecksum(checksum)) {
-            fail(ClientException.DIVERGED, "The copy at seq=%d does not have checksum=%08x".formatted(seq, checksum));
-            return false;
-        }
-        return true;
     }
 
     private void sendSelection(int anchor, int head) {
         GatewayConnection connection = connector.getActiveConnection();
         if (connection != null && snapshotAssembler == null) {
-            connection.send(new ClientMessage.SetPresence(seq, anchor, head));
+            connection.send(new ClientMessage.SetPresence(getSeq(), anchor, head));
         }
-    }
-
-    private void setSeq(long newSeq) {
-        seq = newSeq;
-        sender.setSeq(newSeq);
     }
 
     private void updateStatus() {
@@ -378,10 +309,6 @@ public final class DocumentClient {
 
     private boolean isStopped() {
         return status == ClientStatus.ERROR || status == ClientStatus.CLOSED;
-    }
-
-    private void fail(String code, String message) {
-        fail(new ClientException(code, message));
     }
 
     private void fail(ClientException error) {
@@ -412,7 +339,7 @@ public final class DocumentClient {
             // During a move the old connection still advances the copy, which a snapshot could then rewind.
             boolean acceptsSnapshot = pendingEdits.isEmpty() && connector.getActiveConnection() == null;
             return new ClientMessage.Open(
-                    Schema.VERSION, token, clientId, generation, seq, resumeToken, acceptsSnapshot);
+                    Schema.VERSION, token, clientId, generation, getSeq(), resumeToken, acceptsSnapshot);
         }
 
         @Override

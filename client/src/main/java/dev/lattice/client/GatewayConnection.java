@@ -11,7 +11,7 @@ import java.util.concurrent.TimeUnit;
 
 /** One connection to a gateway: splits its messages, detects silence, and keeps it alive. */
 final class GatewayConnection implements ClientTransport.Listener {
-    /** Receives the events of a connection until it is closed. */
+    /** Receives the events of a connection until it is closed. What it throws for a message reaches onError. */
     interface Handler {
         void onUpgraded(GatewayConnection connection);
 
@@ -104,6 +104,8 @@ final class GatewayConnection implements ClientTransport.Listener {
             while (!closed && reader.hasRemaining()) {
                 readMessage(reader);
             }
+        } catch (ClientException error) {
+            handler.onError(error);
         } catch (MalformedDataException exception) {
             handler.onError(new ClientException(
                     ClientException.PROTOCOL_ERROR,
