@@ -34,7 +34,7 @@ public final class TimerWheel {
     }
 
     public void start() {
-        loop.schedule(SLOT_NANOS, this::runNextSlot);
+        loop.schedule(SLOT_NANOS, this::runDueSlots);
     }
 
     /** Runs {@code task} by the first slot after {@code deadlineNanos}, unless it is already scheduled earlier. */
@@ -46,11 +46,16 @@ public final class TimerWheel {
         }
     }
 
-    /** Runs one slot only, so that after a pause the loop reads its sockets between overdue slots. */
-    private void runNextSlot() {
+    /** Runs every overdue slot: on a saturated loop, one slot per wakeup would delay heartbeats without bound. */
+    private void runDueSlots() {
         long nowNanos = loop.getNanoTime();
-        long tick = ++completedTick;
-        loop.schedule(Math.max(0, (tick + 1) * SLOT_NANOS - nowNanos), this::runNextSlot);
+        loop.schedule(SLOT_NANOS - nowNanos % SLOT_NANOS, this::runDueSlots);
+        while (completedTick < nowNanos / SLOT_NANOS) {
+            runSlot(++completedTick, nowNanos);
+        }
+    }
+
+    private void runSlot(long tick, long nowNanos) {
         List<Task> slot = getSlot(tick);
         for (Task task : slot) {
             if (task.dueTick == tick) {

@@ -13,8 +13,8 @@ final class EntryCache {
 
     private final EntryCacheBudget budget;
     private final TreeMap<Long, EntrySegment> segments = new TreeMap<>();
-    /** The segment that was appended to last. It spares the live path the tree lookups. */
-    private @Nullable EntrySegment recentSegment;
+    /** The segment with the highest entries, if known. It spares the live path the tree lookups. */
+    private @Nullable EntrySegment lastSegment;
 
     EntryCache(EntryCacheBudget budget) {
         this.budget = budget;
@@ -64,8 +64,8 @@ final class EntryCache {
     void removeSegment(EntrySegment segment) {
         segments.remove(segment.firstSeq);
         budget.removeSegment(segment);
-        if (recentSegment == segment) {
-            recentSegment = null;
+        if (lastSegment == segment) {
+            lastSegment = null;
         }
     }
 
@@ -74,8 +74,7 @@ final class EntryCache {
     }
 
     private void addEntry(long seq, byte[] entry) {
-        Map.Entry<Long, EntrySegment> floor = segments.floorEntry(seq);
-        EntrySegment segment = floor == null ? null : floor.getValue();
+        EntrySegment segment = findFloorSegment(seq);
         if (segment != null && segment.getLastSeq() >= seq) {
             return;
         }
@@ -83,18 +82,23 @@ final class EntryCache {
             segment = new EntrySegment(this, seq);
             segments.put(seq, segment);
             budget.addSegment(segment);
+lastSegment = segments.lastEntry().getValue();
         }
         int previousBytes = segment.getRetainedBytes();
         segment.append(entry);
         budget.addBytes(segment.getRetainedBytes() - previousBytes);
-        recentSegment = segment;
     }
 
     private @Nullable EntrySegment findSegment(long seq) {
-        if (recentSegment != null && recentSegment.firstSeq <= seq && seq <= recentSegment.getLastSeq()) {
-            return recentSegment;
+        EntrySegment segment = findFloorSegment(seq);
+        return segment != null && segment.getLastSeq() >= seq ? segment : null;
+    }
+
+    private @Nullable EntrySegment findFloorSegment(long seq) {
+        if (lastSegment != null && lastSegment.firstSeq <= seq) {
+            return lastSegment;
         }
         Map.Entry<Long, EntrySegment> floor = segments.floorEntry(seq);
-        return floor != null && floor.getValue().getLastSeq() >= seq ? floor.getValue() : null;
+        return floor == null ? null : floor.getValue();
     }
 }
