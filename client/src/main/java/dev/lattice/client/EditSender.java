@@ -18,6 +18,7 @@ final class EditSender {
     private static final long MIN_AGE_LIMIT_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
     private static final long MIN_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
     private static final int MAX_BACKOFF_EXPONENT = 2;
+    private static final int MAX_UNANSWERED_RESEND_COUNT = 2;
     private static final int SMOOTHING_DIVISOR = 8;
 
     private final EventLoop loop;
@@ -38,6 +39,7 @@ final class EditSender {
     private long lastProgressNanos;
 
     private int backoffExponent;
+    private int unansweredResendCount;
     private long minRoundTripNanos;
     private long smoothedRoundTripNanos;
 
@@ -85,6 +87,7 @@ final class EditSender {
     void handleAcknowledgement(PendingEdits.Edit edit) {
         lastProgressNanos = loop.getNanoTime();
         backoffExponent = 0;
+        unansweredResendCount = 0;
         // The acknowledgement of a resent edit could answer any of its transmissions.
         if (edit.sendCount == 1) {
             long sampleNanos = lastProgressNanos - edit.lastSentNanos;
@@ -114,6 +117,11 @@ final class EditSender {
             lastProgressNanos = nowNanos;
             // A full send buffer still holds the previous transmission.
             if (target.isWritable()) {
+                // Heartbeats show only that the gateway reaches the client, not that the client reaches it.
+                if (!target.isReadingPaused() && ++unansweredResendCount > MAX_UNANSWERED_RESEND_COUNT) {
+                    target.onClose("No answer to resendCount=" + MAX_UNANSWERED_RESEND_COUNT + " resends");
+                    return;
+                }
                 resendEdits(target, nowNanos);
             }
         }
@@ -129,6 +137,7 @@ final class EditSender {
         earliestResendNanos = Math.max(waiting ? earliestResendNanos : 0, nowNanos + delayNanos);
         lastProgressNanos = nowNanos;
         waiting = true;
+        unansweredResendCount = 0;
     }
 
     private void resendEdits(GatewayConnection target, long nowNanos) {

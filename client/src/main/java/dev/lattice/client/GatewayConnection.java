@@ -61,6 +61,10 @@ final class GatewayConnection implements ClientTransport.Listener {
         return closed;
     }
 
+    boolean isReadingPaused() {
+        return readingPaused;
+    }
+
     boolean isWritable() {
         return socket.isWritable();
     }

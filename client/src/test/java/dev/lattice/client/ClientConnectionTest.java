@@ -57,6 +57,19 @@ class ClientConnectionTest {
     }
 
     @Test
+    void leavesGatewayThatSendsHeartbeatsButAnswersNoEdit() {
+        FakeSocket socket = fixture.openDocument("\n");
+        fixture.submit(Delta.insertAt(0, "A"));
+
+        fixture.advanceWithHeartbeats(6900);
+        assertThat(socket.closed).isFalse();
+        fixture.advanceWithHeartbeats(100);
+
+        assertThat(socket.closed).isTrue();
+        assertThat(fixture.waitForOpenMessage().gatewayUrl).isNotEqualTo(socket.gatewayUrl);
+    }
+
+    @Test
     void pausedReaderPingsAndDoesNotTreatItsPauseAsSilence() {
         FakeSocket socket = fixture.openDocument("\n");
 
