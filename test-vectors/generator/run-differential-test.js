@@ -17,7 +17,16 @@ try {
   writeCases(casesPath, createOperationCases(seed, caseCount));
   const result = spawnSync(
     "mvn",
-    ["-B", "-q", "-pl", "protocol", "-am", "test", "-Dtest=QuillDeltaDifferentialTest", `-Dlattice.operationCases=${casesPath}`],
+    [
+      "-B",
+      "-q",
+      "-pl",
+      "protocol",
+      "-am",
+      "test",
+      "-Dtest=QuillDeltaDifferentialTest",
+      `-Dlattice.operationCases=${casesPath}`,
+    ],
     { cwd: new URL("../..", import.meta.url), stdio: "inherit" },
   );
   if (result.error) {

@@ -66,7 +66,10 @@ function encodeComponent(op) {
   const length = op.retain ?? op.delete ?? text.length;
   const bytes = [...encodeVarint(length * 8 + (attributes.length > 0 ? 4 : 0) + kind), ...text];
   if (attributes.length > 0) {
-    bytes.push(attributes.length, ...attributes.flatMap(([key, value]) => [...encodeString(key), ...encodeValue(value)]));
+    bytes.push(
+      attributes.length,
+      ...attributes.flatMap(([key, value]) => [...encodeString(key), ...encodeValue(value)]),
+    );
   }
   return bytes;
 }

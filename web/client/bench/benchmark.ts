@@ -48,10 +48,10 @@ async function measureEntryCost(): Promise<string> {
 }
 
 /** What an editor does: reads every delta, and every cursor 10 times a second, with 100 undo steps. */
-async function measureEditorLoad(): Promise<string> {
+async function measureEditorLoad(presence: boolean): Promise<string> {
   const [entryCount, frameIntervalMillis] = [50_000, 5];
   const frames = recordTyping(LARGE_LENGTH, 300, entryCount, 25);
-  const copy = await openCopy(createContent(LARGE_LENGTH, true), {});
+  const copy = await openCopy(createContent(LARGE_LENGTH, true), { presence });
   const { document } = copy;
   for (let index = 0; index < 100; index++)
     void document.submit(new Delta().retain(index * 9000).insert("x"), { undo: "step" });
@@ -91,6 +91,7 @@ async function measureCatchUp(pendingEditCount: number, insertsPerEdit: number):
 }
 
 console.log(`100 copies of a room of 1,500 typists: ${await measureEntryCost()}`);
-console.log(`5,000 edits/s on 1,000,000 characters: ${await measureEditorLoad()}`);
+console.log(`5,000 edits/s on 1,000,000 characters: ${await measureEditorLoad(true)}`);
+console.log(`The same without the 300 cursors: ${await measureEditorLoad(false)}`);
 console.log(`100,000 entries behind with 9 small pending edits: ${await measureCatchUp(9, 1)}`);
 console.log(`100,000 entries behind with one pending edit of 200 inserts: ${await measureCatchUp(1, 200)}`);

@@ -7,6 +7,7 @@ export {
   MAX_INSERTED_LENGTH,
   normalizeText,
 } from "./delta/schema.js";
+export { getInsertedText } from "./document/rejection.js";
 export { LatticeError } from "./errors.js";
 export type * from "./storage/edit-store.js";
 export { IndexedDbStore } from "./storage/indexed-db-store.js";

@@ -22,9 +22,19 @@ export function canonicalizeDelta(delta: DeltaLike): Op[] {
 }
 
 function parseComponent(component: unknown, opIndex: number): Op {
-  const { insert, retain, delete: deleteCount, attributes } = (component ?? {}) as Record<string, unknown>;
+  const {
+    insert,
+    retain,
+    delete: deleteCount,
+    attributes,
+    ...otherFields
+  } = (component ?? {}) as Record<string, unknown>;
   if (Number(insert !== undefined) + Number(retain !== undefined) + Number(deleteCount !== undefined) !== 1) {
     throw new LatticeError("invalid_delta", `ops[${opIndex}] must have exactly one of insert, retain and delete`);
+  }
+  const unexpectedField = deleteCount !== undefined && attributes ? "attributes" : Object.keys(otherFields)[0];
+  if (unexpectedField !== undefined) {
+    throw new LatticeError("invalid_delta", `ops[${opIndex}] has the unexpected field ${unexpectedField}`);
   }
   if (deleteCount !== undefined) return { delete: parseLength(deleteCount, `ops[${opIndex}].delete`) };
   if (insert !== undefined && typeof insert !== "string") {

@@ -286,6 +286,7 @@ export class LiveDocument extends Emitter<Api.DocumentEvents> implements Api.Lat
   #prepareEdit(delta: DeltaLike): Edit {
     if (this.error !== null) throw this.error;
     if (this.role === "viewer") throw new LatticeError("forbidden", `The role "viewer" cannot edit ${this.id}`);
+    this.#state.requireCapacity();
     return prepareEdit(delta, this.getLength(), this.#copy.readRange);
   }
 

@@ -1,12 +1,19 @@
+import { canonicalizeDelta } from "../delta/canonical-form.js";
+import type { DeltaLike } from "../delta/delta.js";
 import { Edit } from "../delta/edit.js";
 import type { Rejection } from "../types.js";
 
 export function createRejection(code: string, message: string, edits: readonly Edit[]): Rejection {
+  const deltas = edits.map((edit) => edit.toDelta());
+  return { code, message, deltas, text: getInsertedText(deltas) };
+}
+
+/** Returns the text that consecutive `deltas` add, with a newline between separate passages. */
+export function getInsertedText(deltas: readonly DeltaLike[]): string {
   const passages = [""];
-  for (const op of Edit.composeAll(edits).ops) {
+  for (const op of Edit.composeAll(deltas.map((delta) => Edit.fromOps(canonicalizeDelta(delta)))).ops) {
     if (op.insert !== undefined) passages.push(passages.pop()! + (op.insert as string));
     else if (op.retain !== undefined) passages.push("");
   }
-  const text = passages.filter((passage) => passage !== "").join("\n");
-  return { code, message, deltas: edits.map((edit) => edit.toDelta()), text };
+  return passages.filter((passage) => passage !== "").join("\n");
 }

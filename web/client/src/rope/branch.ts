@@ -3,7 +3,7 @@ import { appendFormattedRuns } from "../delta/runs.js";
 import { concatenateChecksums } from "./checksum.js";
 import { Leaf } from "./leaf.js";
 
-const MAX_CHILD_COUNT = 16;
+const MAX_CHILD_COUNT = 64;
 
 /** An inner node of a B-tree. Its children are all leaves or all branches, and all leaves have the same depth. */
 export class Branch {

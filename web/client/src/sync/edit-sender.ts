@@ -122,12 +122,14 @@ export class EditSender {
 
   #handleTimeout(): void {
     if (this.#mode === "sending") {
-      this.#backoffFactor = Math.min(this.#backoffFactor * 2, MAX_BACKOFF_FACTOR);
       // A large edit that is still uploading is not lost, and a second copy would only delay it.
       if (this.#stream.hasBufferedBytes()) {
         this.#timer.setDelay(this.#getTimeoutMillis());
         return;
       }
+      // The gateway is not silent, but repeated resends got no answer: the link may carry only one direction.
+      if (this.#backoffFactor === MAX_BACKOFF_FACTOR) this.#stream.connect();
+      this.#backoffFactor = Math.min(this.#backoffFactor * 2, MAX_BACKOFF_FACTOR);
     }
     this.#beginAttempt();
     this.sendEdits();

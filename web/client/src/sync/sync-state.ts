@@ -36,6 +36,13 @@ export class SyncState {
   nextClientSeq = 1;
   pendingEdits: PendingEdit[] = [];
 
+  /** Throws unless another local edit fits in the queue. */
+  requireCapacity(): void {
+    if (this.pendingEdits.length >= MAX_PENDING_EDIT_COUNT) {
+      throw new LatticeError("too_many_pending_edits", `${MAX_PENDING_EDIT_COUNT} edits are waiting to be saved`);
+    }
+  }
+
   /** Queues `edit`. With `mayCompose`, it joins the last pending edit if that was never sent. */
   addLocalEdit(edit: Edit, mayCompose: boolean): PendingEdit {
     const last = this.pendingEdits.at(-1);
@@ -43,9 +50,6 @@ export class SyncState {
       last.edit = last.edit.compose(edit);
       last.revision++;
       return last;
-    }
-    if (this.pendingEdits.length >= MAX_PENDING_EDIT_COUNT) {
-      throw new LatticeError("too_many_pending_edits", `${MAX_PENDING_EDIT_COUNT} edits are waiting to be saved`);
     }
     const pendingEdit = new PendingEdit(this.nextClientSeq++, edit.clone());
     this.pendingEdits.push(pendingEdit);

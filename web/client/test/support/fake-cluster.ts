@@ -46,6 +46,8 @@ export class FakeCluster implements Platform {
   isReachable: (url: string) => boolean = () => true;
   openError: { code: string; isRetryable: boolean } | null = null;
   ignoresSubmissions = false;
+  /** Leaves OPENED and heartbeats to the test. */
+  isScripted = false;
   prefersSnapshots = false;
   sendsChecksums = true;
 
@@ -79,7 +81,7 @@ export class FakeCluster implements Platform {
     const progress = { isSettled: false };
     const markSettled = () => (progress.isSettled = true);
     opening.then(markSettled, markSettled);
-    while (!progress.isSettled) await advanceTime(this.latencyMillis);
+    while (!progress.isSettled) await advanceTime(1);
     return opening;
   }
 

@@ -28,6 +28,8 @@ export class FakeConnection implements Socket {
   dropsOutput = false;
   /** Keeps what the client sends, even past a close, until `releaseInput`. */
   holdsInput = false;
+  /** The `seq` of an OPEN that a scripted cluster leaves to the test. */
+  unansweredOpenSeq: number | null = null;
   readonly receivedTypes: number[] = [];
   #heldInput: Uint8Array[] = [];
   #sentSeq: number | null = null;
@@ -114,7 +116,9 @@ export class FakeConnection implements Socket {
   }
 
   #delayTask(task: () => void): void {
-    setTimeout(task, this.cluster.latencyMillis);
+    // A fake timer of 0 ms takes 1 ms if another timer sets it.
+    if (this.cluster.latencyMillis === 0) queueMicrotask(task);
+    else setTimeout(task, this.cluster.latencyMillis);
   }
 
   #handleMessage(message: Uint8Array): void {
@@ -149,7 +153,8 @@ export class FakeConnection implements Socket {
     const sendsSnapshot = seq === 0 || (reader.readBoolean() && this.cluster.prefersSnapshots);
     const fields = this.#acceptToken(token, new ByteWriter().writeString(this.user));
 
-    if (openError !== null) this.sendError(openError.code, openError.isRetryable);
+    if (this.cluster.isScripted) this.unansweredOpenSeq = seq;
+    else if (openError !== null) this.sendError(openError.code, openError.isRetryable);
     else if (Date.now() >= this.#expiresAtMillis) this.sendError("token_expired", true);
     else if (seq > 0 && generation !== this.cluster.generation) this.sendError("generation_mismatch", false);
     else if (seq > 0 && !(Number.parseInt(resumeToken) <= seq)) this.sendError("history_forbidden", false);
@@ -175,6 +180,7 @@ export class FakeConnection implements Socket {
   }
 
   #sendHeartbeat(): void {
+    if (this.cluster.isScripted) return;
     if (Date.now() >= this.#expiresAtMillis) {
       this.sendError("token_expired", true);
       return;

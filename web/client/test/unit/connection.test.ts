@@ -127,6 +127,15 @@ describe("reconnecting", () => {
     expect(cluster.getConnection(document).url).not.toBe(silent.url);
   });
 
+  it("leaves a gateway that sends heartbeats but receives nothing", async () => {
+    const cluster = new FakeCluster("\n");
+    const document = await cluster.openDocument();
+    cluster.getConnection(document).holdsInput = true;
+    void document.submit(insertAt(0, "A"));
+    await advanceTime(7500);
+    expect([document.status, cluster.log.getText()]).toEqual(["saved", "A\n"]);
+  });
+
   it("opens the next connection before it closes a draining one", async () => {
     const cluster = new FakeCluster("\n");
     const document = await cluster.openDocument();

@@ -91,6 +91,21 @@ describe("Rope", () => {
     expect(rope.readRange(0, rope.length)).toEqual(content.ops);
   });
 
+  it("matches quill-delta on a tree of three levels", () => {
+    const random = new RandomEdits(4);
+    let content = new Delta(
+      Array.from({ length: 4000 }, () => [{ insert: "ab" }, { insert: "c", attributes: { bold: true } }]).flat(),
+    ).insert("\n");
+    const rope = new Rope(content.ops);
+    for (let editIndex = 0; editIndex < 60; editIndex++) {
+      const delta = random.drawEdit(getDeltaText(content), editIndex % 2 === 0 ? 6 : 1500);
+      content = content.compose(delta);
+      rope.applyEdit(Edit.fromOps(delta.ops));
+      expect(rope.getChecksum()).toBe(computeChecksum(content));
+    }
+    expect(rope.readRange(0, rope.length)).toEqual(content.ops);
+  });
+
   it("grows by single keystrokes and shrinks to one newline", () => {
     const rope = new Rope([{ insert: "\n" }]);
     for (let index = 0; index < 200_000; index++) rope.applyEdit(Edit.fromOps([{ insert: String(index % 10) }]));

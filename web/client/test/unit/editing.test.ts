@@ -89,6 +89,14 @@ describe("submit", () => {
     expect(document.getPendingEdits()).toHaveLength(2);
   });
 
+  it("bounds the number of pending edits", async () => {
+    const document = await new FakeCluster("\n").openDocument();
+    document.disconnect();
+    for (let index = 0; index < 1000; index++) void document.submit(insertAt(0, "x"), { startsEntry: true });
+    expect(() => document.prepareEdit(insertAt(0, "x"))).toThrow("1000 edits are waiting");
+    expect(document.getText()).toHaveLength(1001);
+  });
+
   it("transforms entry by entry in catch-up", async () => {
     const cluster = new FakeCluster("a\n");
     const document = await cluster.openDocument();

@@ -1,0 +1,167 @@
+import { execFile } from "node:child_process";
+import { mkdtemp, readdir, rm, writeFile } from "node:fs/promises";
+import { tmpdir } from "node:os";
+import path from "node:path";
+import { setTimeout as sleep } from "node:timers/promises";
+import { promisify } from "node:util";
+import { afterAll, beforeAll, describe, expect, it, onTestFinished } from "vitest";
+import { startLocalCluster, type LocalCluster } from "../../../test-support/local-cluster.js";
+import { Delta, LatticeClient, type ClientOptions, type LatticeDocument } from "../../src/node.js";
+import { MemoryStore } from "../support/memory-store.js";
+import { expectConvergence, startTyping } from "../support/typists.js";
+
+let cluster: LocalCluster;
+let token: string;
+
+beforeAll(async () => {
+  cluster = await startLocalCluster();
+  token = await cluster.createToken("alice");
+});
+afterAll(() => cluster.stop());
+
+function createClient(options: Partial<ClientOptions> = {}): LatticeClient {
+  const client = new LatticeClient({ urls: cluster.gatewayUrls, token, ...options });
+  onTestFinished(() => client.close());
+  return client;
+}
+
+async function openCopies(client: LatticeClient, id: string, count: number): Promise<LatticeDocument[]> {
+  await client.createDocument(id, "The buyer\nshall pay.\n");
+  return Promise.all(Array.from({ length: count }, () => client.openDocument(id)));
+}
+
+describe("without faults", () => {
+  it("delivers an edit through another gateway", async () => {
+    const [first, second] = cluster.gatewayUrls.map((url) => createClient({ urls: [url] }));
+    await first!.createDocument("basic", "Hello\n");
+    const [writer, reader] = [await first!.openDocument("basic"), await second!.openDocument("basic")];
+    const change = new Promise((resolve) => reader.on("change", resolve));
+    const delta = new Delta().retain(5).insert(" 😀", { bold: true });
+    expect(await writer.submit(delta)).toBe(2);
+    expect(await change).toMatchObject({ delta, seq: 2, user: "alice", clientId: writer.clientId });
+
+    writer.setSelection(1, 3);
+    await expect
+      .poll(() => reader.getParticipants())
+      .toMatchObject([{ name: "alice", selection: { anchor: 1, head: 3 } }]);
+    writer.close();
+    await expect.poll(() => reader.getParticipants()).toEqual([]);
+  });
+
+  it("creates the content once if two clients race", async () => {
+    const outcomes = await Promise.allSettled([1, 2].map(() => createClient().createDocument("template", "Terms\n")));
+    expect(outcomes.filter(({ status }) => status === "rejected")).toMatchObject([
+      { reason: { code: "document_exists" } },
+    ]);
+    expect((await createClient().openDocument("template")).getText()).toBe("Terms\n");
+  });
+
+  it("reports a missing document and a wrong token", async () => {
+    await expect(createClient().openDocument("missing")).rejects.toMatchObject({ code: "document_not_found" });
+    await expect(createClient({ token: "wrong" }).openDocument("missing")).rejects.toMatchObject({
+      code: "invalid_token",
+    });
+  });
+
+  it("shows a new client the edit of one that left before its acknowledgement", async () => {
+    const client = createClient({ store: new MemoryStore() });
+    const [document] = await openCopies(client, "handoff", 1);
+    void document!.submit(new Delta().insert("X"));
+    document!.close();
+    const next = await client.openDocument("handoff");
+    await expectConvergence(client, [next]);
+    expect([next.seq, next.getText(0, 2)]).toEqual([2, "XT"]);
+  });
+
+  it("saves a paste of 2 million characters, and returns an edit that only the server can refuse", async () => {
+    const client = createClient();
+    const documents = await openCopies(client, "large", 2);
+    const writer = documents[0]!;
+    await writer.submit(new Delta().insert("é".repeat(2_000_000)));
+    // Only the server counts the bytes of formatting.
+    const links = Array.from({ length: 4500 }, (_, index) => ({
+      insert: "x",
+      attributes: { link: `https://${index}`.padEnd(2000, "a") },
+    }));
+    await expect(writer.submit({ ops: links })).rejects.toMatchObject({ code: "edit_too_large" });
+    expect(writer.getRejections()).toMatchObject([{ text: "x".repeat(4500) }]);
+    await writer.submit(new Delta().insert("Next"));
+    await expectConvergence(client, documents);
+  });
+
+  it("refreshes a token without a reconnect, and stops when a fixed one expires", async () => {
+    const createShortToken = () => cluster.createToken("alice", { extraArguments: ["--expires-in", "10s"] });
+    const client = createClient({ token: createShortToken });
+    const documents = await openCopies(client, "tokens", 1);
+    const statuses: string[] = [];
+    documents[0]!.on("status", (status) => statuses.push(status));
+    const stopTyping = startTyping(documents);
+    const expiring = await createClient({ token: await createShortToken() }).openDocument("tokens");
+    await expect.poll(() => expiring.error?.code, { timeout: 20_000 }).toBe("token_expired");
+    await expectConvergence(client, documents, stopTyping());
+    expect(statuses).not.toContain("offline");
+  });
+
+  it("works from the npm tarball, outside the checkout", async () => {
+    const directory = await mkdtemp(path.join(tmpdir(), "lattice-sdk-"));
+    onTestFinished(() => rm(directory, { recursive: true }));
+    const runCommand = promisify(execFile);
+    await runCommand("npm", ["pack", "--ignore-scripts", "--pack-destination", directory]);
+    const [tarball] = await readdir(directory);
+    await writeFile(path.join(directory, "package.json"), '{"type": "module"}');
+    await runCommand("npm", ["install", "--prefer-offline", `./${tarball!}`], { cwd: directory });
+    const script = `
+      import { Delta, LatticeClient } from "@lattice-docs/client";
+      const client = new LatticeClient(${JSON.stringify({ urls: cluster.gatewayUrls, token })});
+      await client.createDocument("tarball", "Hello\\n");
+      const document = await client.openDocument("tarball");
+      console.log(String(await document.submit(new Delta().retain(5).insert("!"))), document.getText());
+      client.close();`;
+    await writeFile(path.join(directory, "main.js"), script);
+    const { stdout } = await runCommand(process.execPath, ["main.js"], { cwd: directory, timeout: 20_000 });
+    expect(stdout.trim()).toBe("2 Hello!");
+  });
+});
+
+describe("while six clients type", () => {
+  it("loses nothing when a gateway and the owner are killed", async () => {
+    const client = createClient();
+    const documents = await openCopies(client, "killed", 6);
+    const nodeIds = ["gateway-1", await cluster.getOwner("killed")];
+    const stopTyping = startTyping(documents);
+    await sleep(1000);
+    for (const nodeId of nodeIds) cluster.signalNode(nodeId, "SIGKILL");
+    await sleep(4000);
+    await expectConvergence(client, documents, stopTyping());
+    for (const nodeId of nodeIds) await cluster.startNode(nodeId);
+  });
+
+  it("leaves a frozen gateway", async () => {
+    const client = createClient();
+    const documents = await openCopies(client, "frozen", 6);
+    const stopTyping = startTyping(documents);
+    await sleep(1000);
+    cluster.signalNode("gateway-1", "SIGSTOP");
+    onTestFinished(() => cluster.signalNode("gateway-1", "SIGCONT"));
+    await sleep(1000);
+    await expectConvergence(createClient({ urls: cluster.gatewayUrls.slice(1) }), documents, stopTyping());
+  });
+
+  it("never goes offline when a gateway stops gracefully", async () => {
+    const client = createClient();
+    const documents = await openCopies(client, "drained", 6);
+    const statuses = new Set<string>();
+    for (const document of documents) document.on("status", (status) => statuses.add(status));
+    const stopTyping = startTyping(documents);
+    await sleep(1000);
+    cluster.signalNode("gateway-2", "SIGTERM");
+    const isListening = () =>
+      fetch(`${cluster.gatewayUrls[1]!}/healthz`).then(
+        () => true,
+        () => false,
+      );
+    await expect.poll(isListening, { timeout: 30_000 }).toBe(false);
+    await expectConvergence(client, documents, stopTyping());
+    expect(statuses).toEqual(new Set(["saving", "saved"]));
+  });
+});

@@ -1,0 +1,55 @@
+import { setTimeout as sleep } from "node:timers/promises";
+import { expect } from "vitest";
+import { Delta, type Client, type LatticeDocument, type Op } from "../../src/node.js";
+import { RandomEdits } from "./random-edits.js";
+
+const KEYSTROKE_INTERVAL_MILLIS = 30;
+const FIRST_KEY_CODE = 0x3400;
+/** Promise 4 allows 10 s for a fault. */
+const SAVE_TIMEOUT_MILLIS = 10_000;
+const CONVERGENCE_TIMEOUT_MILLIS = 2000;
+
+/** Inserts unique characters, and formats text, in every copy. Returns a function that stops and returns the keys. */
+export function startTyping(documents: readonly LatticeDocument[]): () => string[] {
+  const random = new RandomEdits(1);
+  const keys: string[] = [];
+  const timer = setInterval(() => {
+    for (const document of documents) {
+      const key = String.fromCharCode(FIRST_KEY_CODE + keys.length);
+      const index = random.drawInteger(document.getLength());
+      const delta = new Delta().retain(index).insert(key);
+      if (/^[^\n]$/.test(document.getText(index, index + 1))) delta.retain(1, { bold: random.drawItem([true, null]) });
+      keys.push(key);
+      void document.submit(delta);
+    }
+  }, KEYSTROKE_INTERVAL_MILLIS);
+  return () => {
+    clearInterval(timer);
+    return keys;
+  };
+}
+
+/** Expects every copy to be saved and equal to the stored document, which must hold each of `keys` once. */
+export async function expectConvergence(
+  client: Client,
+  documents: readonly LatticeDocument[],
+  keys: readonly string[] = [],
+): Promise<void> {
+  const getStatuses = () => documents.map(({ error, status }) => error ?? status);
+  const expectedStatuses = documents.map(() => "saved");
+  await expect.poll(getStatuses, { timeout: SAVE_TIMEOUT_MILLIS }).toEqual(expectedStatuses);
+  const stored = await client.requestJson<{ seq: number; content: { ops: Op[] } }>(`/v1/documents/${documents[0]!.id}`);
+  for (const document of documents) {
+    await expect.poll(() => document.seq, { timeout: CONVERGENCE_TIMEOUT_MILLIS }).toBe(stored.seq);
+    expect(document.getContents().ops).toEqual(stored.content.ops);
+  }
+  const keySet = new Set(keys);
+  expect(
+    Array.from(documents[0]!.getText())
+      .filter((character) => keySet.has(character))
+      .sort(),
+  ).toEqual(keys);
+  // By then, heartbeats have carried the stored checksum.
+  await sleep(CONVERGENCE_TIMEOUT_MILLIS);
+  expect(getStatuses()).toEqual(expectedStatuses);
+}
