@@ -50,7 +50,7 @@ export function createOutline({ binding }: EditorContext): HTMLElement {
         list.children[entryIndex] ??
         list.appendChild(createElement("button", { type: "button", onclick: () => moveToEntry(entryIndex) }));
       if (button.textContent !== title) button.textContent = title;
-      if (button.getAttribute("data-number") !== clauseNumber) button.setAttribute("data-number", clauseNumber);
+      if (button.getAttribute("data-clause") !== clauseNumber) button.setAttribute("data-clause", clauseNumber);
     });
   };
   binding.onUpdate(throttleCalls(updateList, UPDATE_DELAY_MILLIS));

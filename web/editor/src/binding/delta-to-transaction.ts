@@ -36,7 +36,8 @@ function applyInserts(transform: Transform, index: number, inserts: Op[]): numbe
   const resolved = transform.doc.resolve(position);
   // The existing newline ends the last of the resulting lines, which therefore keeps its format.
   const lines = parseLines(inserts, getLineFormat(resolved.parent));
-  const slice = new Slice(Fragment.from(lines), 1, 1);
+  // ProseMirror applies an inline slice to its line alone, but revalidates the whole document for an open one.
+  const slice = lines.length === 1 ? new Slice(lines[0]!.content, 0, 0) : new Slice(Fragment.from(lines), 1, 1);
   transform.step(new ReplaceStep(position, position, slice));
   setLineAttributes(transform, resolved.before(), lines[0]!.attrs);
   return slice.size - (lines.length - 1);
