@@ -95,7 +95,7 @@ final class ActiveDocument implements DocumentLog.Listener {
     }
 
     private void announceChecksum() {
-        log.announceChecksum(Objects.requireNonNull(sequencer.getContent()).getChecksum());
+        log.announceChecksum(Objects.requireNonNull(sequencer.copyContent()).getChecksum());
     }
 
     private void trimState() {

@@ -60,8 +60,7 @@ public final class ActiveDocuments {
     /** Returns a copy of the content at {@link DocumentLog#getAssignedSeq}, or null if it is not in memory. */
     public @Nullable Document copyContent(DocumentLog log) {
         ActiveDocument document = documents.get(log);
-        Document content = document == null ? null : document.sequencer.getContent();
-        return content == null ? null : content.createSnapshot();
+        return document == null ? null : document.sequencer.copyContent();
     }
 
     /** Visits each document that was edited since the last call. */

@@ -9,6 +9,7 @@ import dev.lattice.sequencer.SequencerSettings;
 import dev.lattice.sequencer.shard.DocumentLog;
 import dev.lattice.sequencer.shard.Failures;
 import dev.lattice.sequencer.shard.TaskClass;
+import dev.lattice.sequencer.store.BufferedDocument;
 import dev.lattice.sequencer.store.ClientKey;
 import dev.lattice.sequencer.store.ClientRecord;
 import dev.lattice.sequencer.store.LogRecord;
@@ -39,7 +40,7 @@ final class DocumentSequencer {
     private final Runnable onGrowth;
     private final ClientTable clients = new ClientTable();
     private final RecentEntries recentEntries;
-    private @Nullable Document content;
+    private @Nullable BufferedDocument content;
     private boolean paused = true;
     private boolean draining;
     private long costSinceYield;
@@ -68,7 +69,7 @@ final class DocumentSequencer {
                     return new Loaded(loadedContent, reader.readOverlayClients());
                 },
                 loaded -> {
-                    content = loaded.content();
+                    content = new BufferedDocument(loaded.content());
                     loaded.clients().forEach((key, record) -> updateClient(clients.addClient(key), record));
                     resumeQueue();
                     onGrowth.run();
@@ -91,10 +92,10 @@ final class DocumentSequencer {
         }
     }
 
-    /** Returns the content at {@link DocumentLog#getAssignedSeq}, or null while it loads. */
+    /** Returns a copy of the content at {@link DocumentLog#getAssignedSeq}, or null while it loads. */
     @Nullable
-    Document getContent() {
-        return content;
+    Document copyContent() {
+        return content == null ? null : content.createSnapshot();
     }
 
     /** Returns whether the store and the overlay hold everything that a successor of this sequencer would need. */
@@ -103,7 +104,7 @@ final class DocumentSequencer {
     }
 
     long estimateHeapBytes() {
-        long contentBytes = content == null ? 0 : 2L * content.getLength() + content.getFormatBytes();
+        long contentBytes = content == null ? 0 : content.estimateHeapBytes();
         return 2048 + contentBytes + recentEntries.estimateHeapBytes() + clients.estimateHeapBytes();
     }
 
@@ -219,9 +220,10 @@ final class DocumentSequencer {
             return;
         }
         paused = true;
+        EditPreparation backgroundPreparation = preparation.copyContent();
         log.runInBackground(
                 TaskClass.CONTENT,
-                () -> prepareCostlyEdit(preparation),
+                () -> prepareCostlyEdit(backgroundPreparation),
                 backgroundResult -> {
                     if (canAppend()) {
                         finishEdit(submission, client, backgroundResult);
@@ -239,7 +241,7 @@ final class DocumentSequencer {
     private static EditPreparation.Result prepareCostlyEdit(EditPreparation preparation) {
         EditPreparation.Result result = preparation.prepareEdit(MAX_BACKGROUND_COST);
         if (result instanceof EditPreparation.Accepted accepted) {
-            accepted.content().getChecksum();
+            accepted.content().createSnapshot().getChecksum();
         }
         return result;
     }

@@ -1,17 +1,17 @@
 package dev.lattice.sequencer.document;
 
 import dev.lattice.ot.Delta;
-import dev.lattice.ot.Document;
 import dev.lattice.ot.InvalidDeltaException;
 import dev.lattice.protocol.Entry;
 import dev.lattice.protocol.codec.DeltaCodec;
+import dev.lattice.sequencer.store.BufferedDocument;
 import dev.lattice.sequencer.store.ClientKey;
 import dev.lattice.sequencer.store.ClientRecord;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decodes, transforms, validates and encodes one edit as the next entry. It changes none of its inputs, so it may run on
- * any thread while its document appends nothing.
+ * Decodes, transforms, validates and encodes one edit as the next entry. It changes nothing but {@code content}, to which
+ * it applies an accepted edit. With its own copy of that, it may run on any thread while its document appends nothing.
  *
  * @param bridge null if the edit follows no edit of its client that is logged after its {@code baseSeq}
  */
@@ -19,7 +19,7 @@ record EditPreparation(
         Submission submission,
         @Nullable Bridge bridge,
         RecentEntries recentEntries,
-        Document content,
+        BufferedDocument content,
         long timeMillis) {
     /** One rope operation takes about as long as transforming this many components. */
     private static final int ROPE_COST_PER_COMPONENT = 32;
@@ -28,11 +28,16 @@ record EditPreparation(
 
     sealed interface Result {}
 
-    record Accepted(Delta delta, byte[] entry, Document content, Bridge bridge, long cost) implements Result {}
+    record Accepted(Delta delta, byte[] entry, BufferedDocument content, Bridge bridge, long cost) implements Result {}
 
     record Invalid(ClientRecord.Rejection rejection) implements Result {}
 
     record TooCostly() implements Result {}
+
+    EditPreparation copyContent() {
+        return new EditPreparation(
+                submission, bridge, recentEntries, new BufferedDocument(content.createSnapshot()), timeMillis);
+    }
 
     /** Gives up before any long work if that would cost more than {@code maxCost}. */
     Result prepareEdit(long maxCost) {
@@ -54,12 +59,11 @@ record EditPreparation(
                 ? Bridge.createFirst(submission.baseSeq(), edit, seq)
                 : bridge.addEdit(submission.baseSeq(), edit, seq, recentEntries);
         Delta delta = recentEntries.transformToHead(newBridge.lastEdit(), newBridge.deferredAfterSeq());
-        Document newContent = content.createSnapshot();
-        newContent.apply(delta);
+        content.apply(delta);
         ClientKey client = submission.client();
         var entry = new Entry(
                 client.user(), client.clientId(), submission.clientSeq(), timeMillis, DeltaCodec.encode(delta));
-        return new Accepted(delta, entry.toBytes(), newContent, newBridge, cost);
+        return new Accepted(delta, entry.toBytes(), content, newBridge, cost);
     }
 
     private long estimateCost(Delta edit) {

@@ -57,18 +57,19 @@ public final class DocumentReader {
         KeyValueReader.KeyValue snapshot = store.findLast(keys.createSnapshotKey(0), keys.createSnapshotKey(seq + 1));
         var replay = new Object() {
             @Nullable
-            Document content = snapshot == null ? null : SnapshotCodec.decode(snapshot.value());
+            BufferedDocument content =
+                    snapshot == null ? null : new BufferedDocument(SnapshotCodec.decode(snapshot.value()));
         };
         visitEntries(snapshot == null ? 0 : DocumentKeys.parseSeq(snapshot.key()), seq, (entrySeq, entry) -> {
             Delta delta = DeltaCodec.decode(entry.delta());
             if (replay.content == null) {
-                replay.content = Document.fromContent(delta);
+                replay.content = new BufferedDocument(Document.fromContent(delta));
             } else {
                 replay.content.applyAccepted(delta);
             }
             return true;
         });
-        return Objects.requireNonNull(replay.content, "seq must be positive");
+        return Objects.requireNonNull(replay.content, "seq must be positive").createSnapshot();
     }
 
     /** Visits the entries in {@code (afterSeq, lastSeq]}, all of which must exist. */
