@@ -25,7 +25,6 @@ final class GatewayConnection implements ClientTransport.Listener {
         void onError(ClientException error);
     }
 
-    private static final long UPGRADE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
     private static final long IDLE_HEARTBEAT_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(4);
     private static final long ACTIVE_HEARTBEAT_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
     private static final long SILENCE_MARGIN_NANOS = TimeUnit.MILLISECONDS.toNanos(1500);
@@ -36,19 +35,26 @@ final class GatewayConnection implements ClientTransport.Listener {
     private final URI gatewayUrl;
     private final DeadlineTimer timer;
     private final ClientTransport.Socket socket;
-    private long allowedSilenceNanos = UPGRADE_TIMEOUT_NANOS;
+    private long allowedSilenceNanos;
     private long lastReceivedNanos;
     private long lastSentNanos;
     private boolean readingPaused;
+    private boolean upgraded;
+    private boolean timedOut;
     private boolean closed;
 
-    GatewayConnection(ClientEnvironment environment, URI gatewayUrl, String documentId, Handler handler) {
+    GatewayConnection(
+            ClientEnvironment environment,
+            URI gatewayUrl,
+            String documentId,
+            long upgradeTimeoutNanos,
+            Handler handler) {
         this.loop = environment.loop();
         this.handler = handler;
         this.gatewayUrl = gatewayUrl;
         this.timer = new DeadlineTimer(loop, this::checkDeadlines);
         lastReceivedNanos = loop.getNanoTime();
-        lastSentNanos = lastReceivedNanos;
+        allowedSilenceNanos = upgradeTimeoutNanos;
         this.socket = environment.transport().connect(gatewayUrl, documentId, this);
         scheduleCheck();
     }
@@ -59,6 +65,10 @@ final class GatewayConnection implements ClientTransport.Listener {
 
     boolean isClosed() {
         return closed;
+    }
+
+    boolean hasUpgradeTimedOut() {
+        return timedOut && !upgraded;
     }
 
     boolean isReadingPaused() {
@@ -95,6 +105,8 @@ final class GatewayConnection implements ClientTransport.Listener {
     @Override
     public void onOpen() {
         if (!closed) {
+            upgraded = true;
+            lastSentNanos = loop.getNanoTime();
             onReadProgress();
             setHeartbeatInterval(IDLE_HEARTBEAT_INTERVAL_NANOS);
             handler.onUpgraded(this);
@@ -161,18 +173,19 @@ final class GatewayConnection implements ClientTransport.Listener {
     private void checkDeadlines() {
         long nowNanos = loop.getNanoTime();
         if (!readingPaused && nowNanos - lastReceivedNanos >= allowedSilenceNanos) {
+            timedOut = true;
             handler.onFailure(
                     this, "Nothing received for " + TimeUnit.NANOSECONDS.toMillis(allowedSilenceNanos) + " ms");
             return;
         }
-        if (nowNanos - lastSentNanos >= PING_INTERVAL_NANOS) {
+        if (upgraded && nowNanos - lastSentNanos >= PING_INTERVAL_NANOS) {
             send(new ClientMessage.Ping());
         }
         scheduleCheck();
     }
 
     private void scheduleCheck() {
-        long pingNanos = lastSentNanos + PING_INTERVAL_NANOS;
+        long pingNanos = upgraded ? lastSentNanos + PING_INTERVAL_NANOS : Long.MAX_VALUE;
         timer.scheduleBy(readingPaused ? pingNanos : Math.min(pingNanos, lastReceivedNanos + allowedSilenceNanos));
     }
 }

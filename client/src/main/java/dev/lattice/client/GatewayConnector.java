@@ -39,6 +39,8 @@ final class GatewayConnector implements GatewayConnection.Handler {
 
     private static final long INITIAL_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
     private static final int MAX_BACKOFF_EXPONENT = 5;
+    private static final long MIN_UPGRADE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
+    private static final long MAX_UPGRADE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(24);
 
     /** A connection that ends sooner counts as a failed attempt, so a gateway that opens and closes is backed off. */
     private static final long STABLE_CONNECTION_NANOS = TimeUnit.SECONDS.toNanos(2);
@@ -57,6 +59,7 @@ final class GatewayConnector implements GatewayConnection.Handler {
     private boolean hasOpened;
     private int gatewayIndex;
     private int failureCount;
+    private long upgradeTimeoutNanos = MIN_UPGRADE_TIMEOUT_NANOS;
     private long openedNanos;
     private boolean readingPaused;
     private boolean closed;
@@ -174,6 +177,10 @@ final class GatewayConnector implements GatewayConnection.Handler {
 
     private void handleFailure(GatewayConnection connection, String cause, long minDelayNanos) {
         connection.close();
+        if (connection.hasUpgradeTimedOut()) {
+            // With a fixed timeout, a gateway with a backlog of handshakes would serve only clients that have left.
+            upgradeTimeoutNanos = Math.min(2 * upgradeTimeoutNanos, MAX_UPGRADE_TIMEOUT_NANOS);
+        }
         boolean wasActive = connection == active;
         if (wasActive) {
             resetBackoffIfStable();
@@ -197,6 +204,7 @@ final class GatewayConnector implements GatewayConnection.Handler {
         candidate = null;
         connecting = false;
         hasOpened = true;
+        upgradeTimeoutNanos = MIN_UPGRADE_TIMEOUT_NANOS;
         openedNanos = loop.getNanoTime();
         connection.setReadingPaused(readingPaused);
         tokenCache.setRemainingLifetime(opened.expiresInMillis());
@@ -246,7 +254,8 @@ final class GatewayConnector implements GatewayConnection.Handler {
 
     private void connectCandidate() {
         connecting = true;
-        candidate = new GatewayConnection(environment, getGatewayUrls().get(gatewayIndex), documentId, this);
+        candidate = new GatewayConnection(
+                environment, getGatewayUrls().get(gatewayIndex), documentId, upgradeTimeoutNanos, this);
     }
 
     private void closeConnections() {

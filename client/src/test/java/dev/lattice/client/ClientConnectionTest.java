@@ -99,6 +99,20 @@ class ClientConnectionTest {
     }
 
     @Test
+    void doublesUpgradeTimeoutUpToItsLimit() {
+        fixture.transport.frozenGateways.addAll(GATEWAYS);
+
+        fixture.client.open();
+        fixture.advanceMillis(80_000);
+
+        List<FakeSocket> sockets = fixture.transport.sockets;
+        assertThat(IntStream.range(1, sockets.size())
+                        .mapToLong(index -> sockets.get(index).connectNanos - sockets.get(index - 1).connectNanos)
+                        .map(delayNanos -> TimeUnit.NANOSECONDS.toSeconds(delayNanos) / 3 * 3))
+                .containsExactly(3L, 6L, 12L, 24L, 24L);
+    }
+
+    @Test
     void backsOffWithJitterAndStopsWhenClosed() {
         fixture.transport.refusingGateways.addAll(GATEWAYS);
 
