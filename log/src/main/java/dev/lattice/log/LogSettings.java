@@ -7,7 +7,8 @@ import java.util.concurrent.TimeUnit;
  *
  * @param tickIntervalNanos the period of heartbeats and timeout checks
  * @param leaseTimeoutNanos how long a silent owner keeps its lease, and how long a journal write may take
- * @param flushIntervalNanos the minimum time between two flushes (journal write and append messages) of a node
+ * @param flushIntervalNanos the minimum time between two flushes (journal write and append messages) of a node;
+ *     under heavy load the time grows to three times this
  * @param applyIntervalNanos the mean time that a committed entry waits before it is applied to the store
  * @param checkpointIntervalNanos the period of journal compaction; the journal holds at most two periods
  * @param stablePeriodNanos how long a node must be healthy before ownership moves to it by plan

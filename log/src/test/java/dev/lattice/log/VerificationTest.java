@@ -91,7 +91,8 @@ class VerificationTest {
         SimulatedDisk backup = follower.createBackup();
         cluster.isolateNode(owner);
         cluster.getNetwork().partitionHosts("node-0", SimulatedCoordinator.HOST);
-        cluster.waitUntil("the failover", () -> cluster.getHistory(0).getServedEpoch() == 2);
+        cluster.setPlan(0, lagging, cluster.getNodes());
+        cluster.waitUntil("the failover", () -> lagging.isServing(0));
         cluster.commitEntries(0, 3);
 
         follower.restoreDisk(backup);
@@ -191,7 +192,7 @@ class VerificationTest {
         cluster.isolateNode(lagging);
         follower.cutPower();
         for (int count = 0; count < 100; count++) {
-            assertThat(owner.getUser().tryAppend(0, 200)).isPresent();
+            assertThat(owner.getUser().tryAppend(0, 20_000)).isPresent();
         }
         cluster.getNetwork().setSendBufferBytes(500);
         cluster.getNetwork().setDelayRange(Duration.ofMillis(10), Duration.ofMillis(10));

@@ -21,6 +21,14 @@ public final class GroupCommit {
     private static final int INITIAL_BUFFER_BYTES = 16 << 10;
     private static final int MAX_REUSED_BUFFER_BYTES = 1 << 20;
 
+    /**
+     * Each operation of a flush delays the next flush by this much, within limits. Above 20,000 operations per second the
+     * interval therefore grows to its maximum, which saves a third of the CPU (journal/log-flush-interval.md).
+     */
+    private static final long DELAY_PER_OPERATION_NANOS = 50_000;
+
+    private static final int MAX_FLUSH_INTERVALS = 3;
+
     private final NodeContext context;
     private final EventLoop loop;
     private final Timer syncTimer;
@@ -34,6 +42,7 @@ public final class GroupCommit {
     private long incarnation;
     private long writtenBytes;
     private long nextFlushNanos;
+    private int operationCount;
     private long writeStartNanos;
     private boolean flushRequested;
     private boolean writing;
@@ -98,6 +107,7 @@ public final class GroupCommit {
 
     /** Returns the writer for the next operation, and requests its flush. */
     ByteWriter beginOperation() {
+        operationCount++;
         requestFlush();
         return openRecord.size() == 0 ? openRecord.writeByte(JournalFormat.VERSION) : openRecord;
     }
@@ -129,7 +139,11 @@ public final class GroupCommit {
         if (closed) {
             return;
         }
-        nextFlushNanos = loop.getNanoTime() + context.settings().flushIntervalNanos();
+        long minIntervalNanos = context.settings().flushIntervalNanos();
+        long intervalNanos =
+                Math.min(operationCount * DELAY_PER_OPERATION_NANOS, MAX_FLUSH_INTERVALS * minIntervalNanos);
+        nextFlushNanos = loop.getNanoTime() + Math.max(minIntervalNanos, intervalNanos);
+        operationCount = 0;
         flushListener.run();
         flushRequested = false;
         if (writing) {

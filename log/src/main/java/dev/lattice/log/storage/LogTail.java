@@ -13,17 +13,20 @@ public final class LogTail {
     private LogPosition base = LogPosition.START;
     private long sizeBytes;
 
+    // Every append starts at the end of the tail; this copy spares it a cache miss on the last entry.
+    private LogPosition last = LogPosition.START;
+
     /** Returns the position before the first entry. For a {@link Replica}, it is the applied position. */
     public LogPosition getBase() {
         return base;
     }
 
     public long getLastIndex() {
-        return base.index() + entries.size();
+        return last.index();
     }
 
     public LogPosition getLastPosition() {
-        return getPosition(getLastIndex());
+        return last;
     }
 
     /** Returns the position at {@code index}, which lies between the base and the last index. */
@@ -55,6 +58,10 @@ public final class LogTail {
     }
 
     long getEpoch(long index) {
+        // Epochs never decrease along a log, so a tail within one epoch needs no lookup.
+        if (index == last.index() || base.epoch() == last.epoch()) {
+            return last.epoch();
+        }
         return index == base.index()
                 ? base.epoch()
                 : entries.get(countEntriesThrough(index) - 1).epoch();
@@ -71,6 +78,7 @@ public final class LogTail {
             entries.add(entry);
             sizeBytes += getEntryBytes(entry);
         }
+        last = batch.getLastPosition();
     }
 
     void discardThrough(long index) {
@@ -82,6 +90,7 @@ public final class LogTail {
     void resetTo(LogPosition newBase) {
         removeEntries(0, entries.size());
         base = newBase;
+        last = newBase;
     }
 
     private void removeEntries(int startOffset, int endOffset) {
