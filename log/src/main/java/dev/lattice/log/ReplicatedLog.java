@@ -19,7 +19,7 @@ public interface ReplicatedLog {
      */
     long append(int shard, byte[] payload);
 
-    /** Returns whether a served shard admits new entries. It does not while its backlog is full or during a handover. */
+    /** Returns whether a served shard admits new entries. It does not while its backlog is full. */
     boolean canAppend(int shard);
 
     /** Returns whether this node serves {@code shard} and a quorum answered it within the lease timeout. */

@@ -79,6 +79,19 @@ class MembershipTest {
     }
 
     @Test
+    void forcedRecoveryResumesShardWhoseReplicasAreAllDamaged() {
+        cluster.commitEntries(0, 2);
+        nodes.subList(0, 3).forEach(node -> node.getLog().reportCorruption(0));
+        cluster.runFor(Duration.ofSeconds(5));
+        assertThat(cluster.isServed(0)).isFalse();
+
+        cluster.getCoordinator().putRecord(MetadataTable.RECOVERIES, "0", new ForcedRecovery(0, 1, List.of()));
+
+        cluster.assertReplicasConverge();
+        assertThat(cluster.getHistory(0).getEntryCount()).isEqualTo(3);
+    }
+
+    @Test
     void forcedRecoveryFreesOwnerThatLostBothFollowers() {
         cluster.commitEntries(0, 2);
         nodes.get(1).kill();

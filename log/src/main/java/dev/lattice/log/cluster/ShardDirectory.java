@@ -17,8 +17,8 @@ import org.jspecify.annotations.Nullable;
 public final class ShardDirectory {
     /** Receives changes. */
     public interface Listener {
-        /** The shard has a record with a higher epoch; {@code changedLocally} means that this node wrote it. */
-        void onRecordChanged(int shard, boolean changedLocally);
+        /** The shard has a record with a higher epoch. */
+        void onRecordChanged(int shard);
 
         /** The shard's plan or forced recovery changed. */
         void onInstructionChanged(int shard);
@@ -90,7 +90,14 @@ public final class ShardDirectory {
 
     /** Adopts a record that the coordinators have stored, if it is newer than the known one. */
     public void learnRecord(Versioned<ShardRecord> record) {
-        adoptRecord(record, false);
+        int shard = record.value().shard();
+        if (record.value().epoch() > getRecord(shard).epoch()) {
+            records.set(shard, record);
+            changeNanos[shard] = context.clock().getNanos();
+            if (listener != null) {
+                listener.onRecordChanged(shard);
+            }
+        }
     }
 
     /** Returns whether a compare-and-set of this node is in progress for {@code shard}. */
@@ -108,20 +115,10 @@ public final class ShardDirectory {
                 .compareAndSet(MetadataTable.SHARDS, Integer.toString(shard), version, newRecord, outcome -> {
                     changingShards.clear(shard);
                     if (outcome == MetadataStore.Outcome.APPLIED) {
-                        adoptRecord(new Versioned<>(newRecord, version + 1), true);
+                        context.incrementCounter("handovers", context.isLocalNode(newRecord.owner()) ? 0 : 1);
+                        learnRecord(new Versioned<>(newRecord, version + 1));
                     }
                 });
-    }
-
-    private void adoptRecord(Versioned<ShardRecord> record, boolean changedLocally) {
-        int shard = record.value().shard();
-        if (record.value().epoch() > getRecord(shard).epoch()) {
-            records.set(shard, record);
-            changeNanos[shard] = context.clock().getNanos();
-            if (listener != null) {
-                listener.onRecordChanged(shard, changedLocally);
-            }
-        }
     }
 
     private void reportInstruction(int shard) {

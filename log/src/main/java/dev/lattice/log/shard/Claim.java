@@ -43,6 +43,9 @@ final class Claim {
 
     /** Starts a pre-vote if one is due. Called at every review while nobody holds the lease. */
     void pursueLease() {
+        if (services.directory().findRecovery(shard, getRecord().epoch()) != null) {
+            replica.acceptDamagedState();
+        }
         if (!canClaim()) {
             return;
         }

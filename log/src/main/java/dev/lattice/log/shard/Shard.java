@@ -95,13 +95,13 @@ final class Shard {
      * Ends any role under the previous record, and takes over if the new one names this node. Only records newer than
      * those read at startup come here, so a restarted process never resumes an epoch of an earlier start.
      */
-    void handleRecordChange(boolean changedLocally) {
+    void handleRecordChange() {
+        boolean hadRole = hasRole();
         resignRole();
         claim.reset();
         ShardRecord record = getRecord();
         if (!services.context().isLocalNode(record.owner())) {
-            if (changedLocally) {
-                services.context().incrementCounter("handovers", 1);
+            if (hadRole) {
                 services.network()
                         .getPeer(record.owner())
                         .sendRequest(new PeerRequest.RecordNotice(

@@ -61,8 +61,8 @@ final class ShardEvents implements PeerListener, ShardDirectory.Listener, NodeSt
     }
 
     @Override
-    public void onRecordChanged(int shard, boolean changedLocally) {
-        shards.get(shard).handleRecordChange(changedLocally);
+    public void onRecordChanged(int shard) {
+        shards.get(shard).handleRecordChange();
     }
 
     @Override

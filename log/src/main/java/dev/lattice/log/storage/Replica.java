@@ -143,6 +143,13 @@ public final class Replica {
         }
     }
 
+    /** Returns a damaged replica to service as it is, unless a copy has begun to replace it. For a forced recovery. */
+    public void acceptDamagedState() {
+        if (copyCursor == null && tail.getLastIndex() > 0) {
+            setState(state.withNeedsCopy(false));
+        }
+    }
+
     /** Drops the log. The caller deletes the stored state, but only after this change is fsynced. */
     public void discardLog() {
         requireCopy();
