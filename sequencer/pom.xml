@@ -15,6 +15,10 @@
       <artifactId>lattice-log</artifactId>
     </dependency>
     <dependency>
+      <groupId>org.agrona</groupId>
+      <artifactId>agrona</artifactId>
+    </dependency>
+    <dependency>
       <groupId>dev.lattice</groupId>
       <artifactId>lattice-testkit</artifactId>
       <scope>test</scope>

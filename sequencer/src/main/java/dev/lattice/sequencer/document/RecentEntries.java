@@ -37,7 +37,7 @@ final class RecentEntries {
 
     /** Transforms {@code edit}, which applies to version {@code seq}, past each later entry in turn. */
     Delta transformToHead(Delta edit, long seq) {
-        return entries.transformAfter(seq, edit);
+        return seq == headSeq ? edit : entries.transformAfter(seq, edit);
     }
 
     /** Appends the entries in {@code (afterSeq, lastSeq]} to {@code target}. */
@@ -47,6 +47,9 @@ final class RecentEntries {
 
     /** Returns the work of transforming a delta of {@code editComponentCount} components past the entries after {@code seq}. */
     long estimateCost(long seq, int editComponentCount) {
+        if (seq == headSeq) {
+            return 0;
+        }
         long cost = (headSeq - seq) * editComponentCount;
         for (var iterator = largeEntries.descendingIterator(); iterator.hasNext(); ) {
             LargeEntry entry = iterator.next();

@@ -11,13 +11,12 @@ import dev.lattice.sequencer.document.Submission;
 import dev.lattice.sequencer.shard.DocumentLog;
 import dev.lattice.sequencer.shard.Failures;
 import dev.lattice.sequencer.store.ClientKey;
-import java.util.HashMap;
+import java.util.ArrayList;
 import java.util.LinkedHashSet;
-import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
+import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** One live link of a gateway, and its subscriptions. */
@@ -31,7 +30,7 @@ final class LiveSession implements LinkListener {
     private final LiveService service;
     private final ServiceContext context;
     private final GatewayLink link;
-    private final Map<Integer, Subscription> subscriptions = new HashMap<>();
+    private final Int2ObjectHashMap<Subscription> subscriptions = new Int2ObjectHashMap<>();
     private final Set<Subscription> laggingSubscriptions = new LinkedHashSet<>();
     private @Nullable String gatewayId;
     private int ticksSinceReceive;
@@ -127,9 +126,10 @@ final class LiveSession implements LinkListener {
 
     private void handleSubscribe(GatewayMessage.Subscribe message) {
         var subscription = new Subscription(this, message.subscriptionId());
-        if (subscriptions.putIfAbsent(subscription.id, subscription) != null) {
+        if (subscriptions.containsKey(subscription.id)) {
             throw new MalformedDataException("subscriptionId=" + subscription.id + " is already in use on this link");
         }
+        subscriptions.put(subscription.id, subscription);
         Consumer<Failure> onFailure = failure -> endSubscription(subscription, failure);
         if (subscriptions.size() > MAX_SUBSCRIPTION_COUNT) {
             onFailure.accept(Failures.createOverloaded("the link has too many subscriptions"));
@@ -177,7 +177,7 @@ final class LiveSession implements LinkListener {
     }
 
     private void releaseState() {
-        List.copyOf(subscriptions.keySet()).forEach(this::removeSubscription);
+        new ArrayList<>(subscriptions.values()).forEach(subscription -> removeSubscription(subscription.id));
         service.removeSession(this);
     }
 }
