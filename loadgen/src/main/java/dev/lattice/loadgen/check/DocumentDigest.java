@@ -33,11 +33,14 @@ public record DocumentDigest(
         }
         long typedTextDigest =
                 views.stream().mapToLong(DocumentDigest::typedTextDigest).sum();
-        if (views.stream().anyMatch(view -> view.storedTextDigest != typedTextDigest)) {
+        // A generator that ran late may have typed after the others read the document.
+        DocumentDigest latest = Collections.max(views, Comparator.comparingLong(DocumentDigest::headSeq));
+        if (views.stream()
+                .anyMatch(view -> view.headSeq == latest.headSeq && view.storedTextDigest != typedTextDigest)) {
             violations.add(
                     Check.TEXT,
                     "The characters of document=%s at seq=%d are not the initial ones, plus those typed, less those deleted"
-                            .formatted(first.documentId, first.headSeq));
+                            .formatted(latest.documentId, latest.headSeq));
         }
     }
 }

@@ -4,6 +4,7 @@ import dev.lattice.client.ClientEnvironment;
 import dev.lattice.client.ClientSettings;
 import dev.lattice.client.TokenProvider;
 import dev.lattice.client.netty.WebSocketTransport;
+import dev.lattice.loadgen.check.Check;
 import dev.lattice.loadgen.check.ClientHistory;
 import dev.lattice.loadgen.check.Violations;
 import dev.lattice.loadgen.http.Target;
@@ -27,12 +28,15 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * One event loop of a generator, with what its clients share. Only the constructor, {@link #execute}, {@link #call},
  * {@link #scheduleAfter} and {@link #close} may be called from another thread.
  */
 final class GeneratorLoop implements AutoCloseable {
+    private static final Logger LOGGER = LoggerFactory.getLogger(GeneratorLoop.class);
     private static final long LAG_PROBE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
     private static final long SECOND_NANOS = TimeUnit.SECONDS.toNanos(1);
 
@@ -66,6 +70,10 @@ final class GeneratorLoop implements AutoCloseable {
         this.random = random;
         this.violations = violations;
         loop = new NettyEventLoop(threadName);
+        loop.execute(() -> Thread.currentThread().setUncaughtExceptionHandler((thread, failure) -> {
+            LOGGER.error("A simulated client failed on thread={}", thread.getName(), failure);
+            violations.add(Check.CLIENT_ERRORS, "A simulated client threw " + failure);
+        }));
         transport = new WebSocketTransport(loop, sslContext);
         measuredStartNanos = plan.workload().warmupSeconds() * SECOND_NANOS;
         stopNanos = plan.workload().computeStopSecond() * SECOND_NANOS;

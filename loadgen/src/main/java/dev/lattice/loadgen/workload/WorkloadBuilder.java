@@ -38,10 +38,7 @@ public final class WorkloadBuilder {
         root = addDefaults(
                 BUILT_IN_NAMES.contains(nameOrPath) ? readResource(nameOrPath) : readFile(Path.of(nameOrPath)),
                 "workload");
-        addDefaults(root.get("stored"), "stored");
-        addDefaults(root.get("idle"), "idle");
-        root.get("groups").forEach(group -> addDefaults(group, "group"));
-        root.get("faults").forEach(fault -> addDefaults(fault, "fault"));
+        addNestedDefaults();
     }
 
     public WorkloadBuilder applyScale(double scale) {
@@ -81,6 +78,7 @@ public final class WorkloadBuilder {
         } catch (JsonProcessingException exception) {
             throw new IllegalArgumentException("value='%s' of path='%s' is not JSON".formatted(value, path), exception);
         }
+        addNestedDefaults();
         return this;
     }
 
@@ -108,6 +106,13 @@ public final class WorkloadBuilder {
             int count = node.get(field).asInt();
             ((ObjectNode) node).put(field, count == 0 ? 0 : Math.max(1, Math.round(count * scale)));
         }
+    }
+
+    private void addNestedDefaults() {
+        addDefaults(root.get("stored"), "stored");
+        addDefaults(root.get("idle"), "idle");
+        root.get("groups").forEach(group -> addDefaults(group, "group"));
+        root.get("faults").forEach(fault -> addDefaults(fault, "fault"));
     }
 
     private ObjectNode addDefaults(JsonNode node, String section) {

@@ -1,0 +1,92 @@
+package dev.lattice.cli.bench;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.lattice.cli.LatticeCommand;
+import dev.lattice.cli.TestCluster;
+import dev.lattice.loadgen.BenchJson;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Runs the bench commands against real processes, without judging their speed. */
+class BenchCommandTest {
+    @TempDir
+    private static Path directory;
+
+    private static @Nullable TestCluster cluster;
+
+    @BeforeAll
+    static void startCluster() throws IOException, InterruptedException {
+        cluster = new TestCluster(directory.resolve("cluster"));
+        Files.writeString(directory.resolve("workload.json"), """
+                {
+                  "warmupSeconds": 0,
+                  "durationSeconds": 3,
+                  "fullCopyShare": 0.5,
+                  "groups": [
+                    {"name": "shared", "characters": 2000, "typists": 20, "slowReaders": 2},
+                    {"name": "small", "documents": 3, "characters": 2000}
+                  ],
+                  "stored": {"documents": 10, "characters": 500, "largeDocuments": 3, "largeCharacters": 20000},
+                  "idle": {"connections": 10, "meanOpenSeconds": 1, "activeShare": 0.5, "coldOpensPerSecond": 1}
+                }
+                """);
+    }
+
+    @AfterAll
+    static void stopCluster() {
+        Objects.requireNonNull(cluster).close();
+    }
+
+    @Test
+    void checksPromisesAcrossGeneratorProcesses() throws IOException {
+        Path reportFile = directory.resolve("report.json");
+
+        int exitCode = runBench("--generators=2", "--threads=1", "--json=" + reportFile);
+
+        JsonNode report = BenchJson.MAPPER.readTree(reportFile.toFile());
+        assertThat(exitCode).as("%s", report.get("violations")).isZero();
+        assertThat(report.at("/counts/connections").asInt()).isBetween(28, 38);
+        assertThat(report.at("/counts/verified-copies").asInt()).isPositive();
+        assertThat(report.at("/counts/verified-entries").asInt()).isPositive();
+        assertThat(report.at("/classes/0/steadyState/count").asInt()).isPositive();
+        assertThat(report.at("/classes/0/steadyState/missingCount").asInt()).isZero();
+        assertThat(report.get("operations").findValuesAsText("name")).contains("cold open", "shared save");
+        assertThat(report.get("leftOut").findValuesAsText("reason")).contains("slow readers");
+    }
+
+    @Test
+    void failsWhenFaultCannotBeInjected() throws IOException {
+        Path reportFile = directory.resolve("failed.json");
+
+        int exitCode = runBench(
+                "--set=faults=[{\"action\":\"pause\",\"targets\":[\"no-such-node\"]}]", "--json=" + reportFile);
+
+        assertThat(exitCode).isEqualTo(1);
+        assertThat(BenchJson.MAPPER
+                        .readTree(reportFile.toFile())
+                        .at("/violations/workload/examples/0")
+                        .asText())
+                .contains("no-such-node");
+    }
+
+    private static int runBench(String... options) {
+        var arguments = new ArrayList<>(List.of(
+                "bench",
+                directory.resolve("workload.json").toString(),
+                "--data-dir=" + directory.resolve("cluster"),
+                "--ignore-timing"));
+        arguments.addAll(List.of(options));
+        return LatticeCommand.createCommandLine().execute(arguments.toArray(String[]::new));
+    }
+}
