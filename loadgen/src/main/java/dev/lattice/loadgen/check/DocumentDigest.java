@@ -1,5 +1,7 @@
 package dev.lattice.loadgen.check;
 
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 
 /**

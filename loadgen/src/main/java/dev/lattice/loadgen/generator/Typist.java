@@ -41,6 +41,10 @@ final class Typist extends SimulatedClient {
                 ? Math.min(loop.getStopNanos(), TimeUnit.SECONDS.toNanos(warmupSeconds + group.overloadEndSecond()))
                 : loop.getStopNanos();
         schedule = new KeystrokeSchedule(random, group.keysPerSecond(), startNanos);
+        if (warmupSeconds > 1 && !group.causesOverload()) {
+            // A document's first edit loads its snapshot, which must not look like the effect of a later fault.
+            schedule.ensureKeystrokeBefore(TimeUnit.SECONDS.toNanos(warmupSeconds - 1));
+        }
     }
 
     /** Call it once the content has arrived and the clock is set. Keystrokes that are already due follow at once. */

@@ -12,6 +12,9 @@ public final class KeystrokeSchedule {
     private final double meanPauseNanos;
     private long nextNanos;
 
+    /** The end of the first pause, while an added keystroke precedes it; otherwise 0. */
+    private long postponedNanos;
+
     public KeystrokeSchedule(RandomGenerator random, double keysPerSecond, long startNanos) {
         this.random = random;
         double meanIntervalNanos = 1e9 / keysPerSecond;
@@ -26,7 +29,20 @@ public final class KeystrokeSchedule {
         return nextNanos;
     }
 
+    /** Adds one keystroke at a random time before {@code deadlineNanos} if the first pause lasts longer than that. */
+    public void ensureKeystrokeBefore(long deadlineNanos) {
+        if (nextNanos >= deadlineNanos) {
+            postponedNanos = nextNanos;
+            nextNanos = random.nextLong(deadlineNanos);
+        }
+    }
+
     public void advance() {
+        if (postponedNanos != 0) {
+            nextNanos = postponedNanos;
+            postponedNanos = 0;
+            return;
+        }
         nextNanos += (long) (burstIntervalNanos * random.nextDouble(0.3, 1.7));
         if (random.nextDouble() < 1 / MEAN_BURST_KEYS) {
             nextNanos += drawPause();
