@@ -28,3 +28,12 @@ One seed.
 
 The wrong guess was that one margin is hysteresis. It is a threshold: balancing stops just under it, and noise then crosses it. With the last rule the busiest
 node ends below 1.2 times the mean load.
+
+## On real processes
+
+Four sequencers with 256 small shards, on one shared machine, under a room of 300 typists and about 140 other keystrokes/s. Draining one node (192 replicas) took
+14 s, and it had its share back within 25 s of activation. Removing a killed node (194 replicas) took 18 s. Both times include the command's own check of the nodes,
+and the promise checker passed.
+
+The first `force-recover` after two of three sequencers were killed recovered only 170 of 256 shards. The survivor still reported the 86 that it owned, because an owner
+without a quorum keeps trying, and the model in the tests did not. A shard now counts as served only if a majority of its replicas is healthy too.

@@ -58,10 +58,13 @@ public record ClusterView(SortedMap<String, NodeView> nodes, List<ShardView> sha
                         return unverifiedShards != null && !unverifiedShards.contains(record.shard());
                     })
                     .toList();
+            // An owner that has lost its quorum keeps trying at its epoch, and still reports the shard.
+            boolean served = servedShards.contains(record.shard())
+                    && 2 * healthyReplicas.size() > record.replicas().size();
             shards.add(new ShardView(
                     record,
                     plan.value(),
-                    servedShards.contains(record.shard()),
+                    served,
                     healthyReplicas,
                     Math.min(REPLICATION_FACTOR, nodes.size()),
                     loads.getOrDefault(record.shard(), 0)));
