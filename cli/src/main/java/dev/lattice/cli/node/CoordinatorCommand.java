@@ -55,7 +55,7 @@ public final class CoordinatorCommand implements Callable<Integer> {
                 dataDirectory,
                 PlacementSettings.DEFAULTS.withReplaceAfter(replaceAfter));
         CoordinatorNode node = CoordinatorNode.start(settings, new NettyEventLoop("placement"), process.getMetrics());
-        process.runUntilSignal(node::isReady, node::close);
+        process.runUntilSignal(node::isReady, node);
         return 0;
     }
 }
