@@ -82,7 +82,7 @@ final class EntryCache {
             segment = new EntrySegment(this, seq);
             segments.put(seq, segment);
             budget.addSegment(segment);
-lastSegment = segments.lastEntry().getValue();
+            lastSegment = segments.lastEntry().getValue();
         }
         int previousBytes = segment.getRetainedBytes();
         segment.append(entry);

@@ -20,9 +20,10 @@ final class FlushScheduler {
 
     private static final int UNBATCHED_READER_COUNT = 8;
     private static final long INTERVAL_PER_READER_NANOS = TimeUnit.MICROSECONDS.toNanos(100);
-    private static final long ROOM_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(14);
-    /** Limits one very large room to about a tenth of the loop's time. */
-    private static final long LARGE_ROOM_INTERVAL_PER_READER_NANOS = TimeUnit.MICROSECONDS.toNanos(45);
+    /** Shorter than the tick on which an owner commits a hot document, so that the two waits do not add up. */
+    private static final long ROOM_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(11);
+    /** Limits one very large room to about a seventh of the loop's time. */
+    private static final long LARGE_ROOM_INTERVAL_PER_READER_NANOS = TimeUnit.MICROSECONDS.toNanos(35);
 
     private static final long MAX_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(80);
 

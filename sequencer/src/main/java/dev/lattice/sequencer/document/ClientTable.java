@@ -42,6 +42,10 @@ final class ClientTable {
         bridgeEntryCount += countEntries(client.bridge);
     }
 
+    int getClientCount() {
+        return clients.size();
+    }
+
     long estimateHeapBytes() {
         return (long) clients.size() * HEAP_BYTES_PER_CLIENT + bridgeEntryCount * 64;
     }

@@ -39,10 +39,12 @@ final class DocumentSequencer {
     private final SubmissionQueue queue;
     private final Runnable onGrowth;
     private final ClientTable clients = new ClientTable();
+    private final CommitTick commitTick = new CommitTick();
     private final RecentEntries recentEntries;
     private @Nullable BufferedDocument content;
     private boolean paused = true;
     private boolean draining;
+    private boolean tickScheduled;
     private long costSinceYield;
 
     /** {@code onGrowth} runs after the load and after each append. */
@@ -78,10 +80,19 @@ final class DocumentSequencer {
     }
 
     void submitEdit(Submission submission) {
-        if (queue.tryAdd(submission)) {
-            drainQueue();
-        } else {
+        if (!queue.tryAdd(submission)) {
             submission.listener().onFailure(Failures.createOverloaded("too many edits are waiting"));
+            return;
+        }
+        long delayNanos = commitTick.recordEdit(loop.getNanoTime(), clients.getClientCount());
+        if (delayNanos == 0) {
+            drainQueue();
+        } else if (!tickScheduled) {
+            tickScheduled = true;
+            loop.schedule(delayNanos, () -> {
+                tickScheduled = false;
+                drainQueue();
+            });
         }
     }
 
