@@ -6,7 +6,6 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.RecvByteBufAllocator;
 import io.netty.channel.socket.SocketChannel;
-import io.netty.handler.ssl.SslContext;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -19,15 +18,16 @@ final class ConnectionAcceptor extends ChannelInboundHandlerAdapter {
     private static final RecvByteBufAllocator READ_ALLOCATOR =
             new AdaptiveRecvByteBufAllocator(256, 1_024, 64 << 10).maxMessagesPerRead(2);
 
+    private static final long TLS_BACKLOG_PAUSE_MILLIS = 10;
     private static final Logger LOGGER = LoggerFactory.getLogger(ConnectionAcceptor.class);
 
     private final List<Worker> workers;
-    private final @Nullable SslContext sslContext;
+    private final @Nullable ClientTls tls;
     private int nextWorkerIndex;
 
-    ConnectionAcceptor(List<Worker> workers, @Nullable SslContext sslContext) {
+    ConnectionAcceptor(List<Worker> workers, @Nullable ClientTls tls) {
         this.workers = workers;
-        this.sslContext = sslContext;
+        this.tls = tls;
     }
 
     @Override
@@ -39,20 +39,28 @@ final class ConnectionAcceptor extends ChannelInboundHandlerAdapter {
         accepted.pipeline().addLast("initializer", new ChannelInitializer<SocketChannel>() {
             @Override
             protected void initChannel(SocketChannel channel) {
-                if (sslContext != null) {
-                    channel.pipeline().addLast("tls", sslContext.newHandler(channel.alloc()));
+                if (tls != null) {
+                    channel.pipeline().addLast("tls", tls.createHandler(channel));
                 }
                 HttpConnection.install(worker, channel);
             }
         });
         worker.loop().getNettyLoop().register(accepted);
+        if (tls != null && tls.isBacklogged()) {
+            pauseAccepting(context, TLS_BACKLOG_PAUSE_MILLIS);
+        }
     }
 
     /** The usual cause is the limit on open files, which retrying at once would only hit again. */
     @Override
     public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
         LOGGER.warn("Cannot accept a connection; pausing for 1 s: {}", cause.toString());
+        pauseAccepting(context, 1_000);
+    }
+
+    private static void pauseAccepting(ChannelHandlerContext context, long pauseMillis) {
         context.channel().config().setAutoRead(false);
-        context.executor().schedule(() -> context.channel().config().setAutoRead(true), 1, TimeUnit.SECONDS);
+        context.executor()
+                .schedule(() -> context.channel().config().setAutoRead(true), pauseMillis, TimeUnit.MILLISECONDS);
     }
 }

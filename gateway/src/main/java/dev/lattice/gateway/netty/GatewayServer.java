@@ -12,8 +12,6 @@ import io.micrometer.core.instrument.MeterRegistry;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ReflectiveChannelFactory;
 import io.netty.channel.socket.ServerSocketChannel;
-import io.netty.handler.ssl.SslContext;
-import io.netty.handler.ssl.SslContextBuilder;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -21,7 +19,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
-import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 
 /** A gateway on real sockets: one port, and an independent {@link GatewayCore} on each event loop. */
@@ -33,22 +30,24 @@ public final class GatewayServer implements AutoCloseable {
     private final GatewayConfig config;
     private final List<Worker> workers = new CopyOnWriteArrayList<>();
     private final Set<GatewayCore> readyCores = ConcurrentHashMap.newKeySet();
-    private final ServerSocketChannel serverChannel =
-            new ReflectiveChannelFactory<>(NettyTransport.getServerChannelClass()).newChannel();
+    private final ServerSocketChannel serverChannel;
+    private final @Nullable ClientTls tls;
     private volatile boolean stopping;
 
     private GatewayServer(GatewayConfig config) {
         this.config = config;
+        tls = config.tls() == null ? null : new ClientTls(config.tls(), config.eventLoopCount());
+        serverChannel = new ReflectiveChannelFactory<>(NettyTransport.getServerChannelClass()).newChannel();
     }
 
     /** Returns once the port is bound. The links to sequencers open in the background. */
     public static GatewayServer start(GatewayConfig config, MeterRegistry registry) {
-        SslContext sslContext = config.tls() == null ? null : createSslContext(config.tls());
+
         var origins = new OriginPolicy(config.gatewayUrls(), config.allowedOrigins());
         var server = new GatewayServer(config);
         try {
             server.startWorkers(origins, new GatewayMetrics(registry));
-            server.bindPort(sslContext);
+            server.bindPort();
         } catch (RuntimeException exception) {
             server.close();
             throw exception;
@@ -87,6 +86,9 @@ public final class GatewayServer implements AutoCloseable {
     public void close() {
         stopping = true;
         workers.forEach(worker -> worker.loop().close());
+        if (tls != null) {
+            tls.close();
+        }
     }
 
     private void startWorkers(OriginPolicy origins, GatewayMetrics metrics) {
@@ -132,8 +134,8 @@ public final class GatewayServer implements AutoCloseable {
         worker.loop().schedule(READINESS_INTERVAL_NANOS, () -> publishReadiness(worker));
     }
 
-    private void bindPort(@Nullable SslContext sslContext) {
-        serverChannel.pipeline().addLast(new ConnectionAcceptor(List.copyOf(workers), sslContext));
+    private void bindPort() {
+        serverChannel.pipeline().addLast(new ConnectionAcceptor(List.copyOf(workers), tls));
         workers.get(0).loop().getNettyLoop().register(serverChannel).syncUninterruptibly();
         ChannelFuture binding = serverChannel.bind(config.bindAddress()).awaitUninterruptibly();
         if (!binding.isSuccess()) {
@@ -141,18 +143,6 @@ public final class GatewayServer implements AutoCloseable {
                     "Cannot listen on " + config.bindAddress() + ": "
                             + binding.cause().getMessage(),
                     binding.cause());
-        }
-    }
-
-    private static SslContext createSslContext(GatewayConfig.TlsFiles files) {
-        try {
-            return SslContextBuilder.forServer(
-                            files.certificateChain().toFile(),
-                            files.privateKey().toFile())
-                    .protocols("TLSv1.3", "TLSv1.2")
-                    .build();
-        } catch (SSLException exception) {
-            throw new IllegalArgumentException("Cannot load the TLS certificate or key: " + files, exception);
         }
     }
 }

@@ -1,0 +1,54 @@
+package dev.lattice.gateway.netty;
+
+import io.netty.channel.Channel;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslHandler;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import javax.net.ssl.SSLException;
+
+/** TLS for clients. Handshake signatures take about a millisecond each, so they run off the event loops. */
+final class ClientTls implements AutoCloseable {
+    private static final int THREADS_PER_EVENT_LOOP = 2;
+    private static final int MAX_QUEUED_TASKS_PER_THREAD = 64;
+
+    private final SslContext context;
+    private final ThreadPoolExecutor handshakeExecutor;
+
+    ClientTls(GatewayConfig.TlsFiles files, int eventLoopCount) {
+        try {
+            context = SslContextBuilder.forServer(
+                            files.certificateChain().toFile(),
+                            files.privateKey().toFile())
+                    .protocols("TLSv1.3", "TLSv1.2")
+                    .build();
+        } catch (SSLException exception) {
+            throw new IllegalArgumentException("Cannot load the TLS certificate or key: " + files, exception);
+        }
+        int threadCount = THREADS_PER_EVENT_LOOP * eventLoopCount;
+        handshakeExecutor = new ThreadPoolExecutor(
+                threadCount,
+                threadCount,
+                0,
+                TimeUnit.SECONDS,
+                new LinkedBlockingQueue<>(),
+                new DefaultThreadFactory("gateway-tls", true));
+    }
+
+    SslHandler createHandler(Channel channel) {
+        return context.newHandler(channel.alloc(), handshakeExecutor);
+    }
+
+    /** Returns whether new connections should wait in the kernel's queue, where those that give up cost nothing. */
+    boolean isBacklogged() {
+        return handshakeExecutor.getQueue().size() > MAX_QUEUED_TASKS_PER_THREAD * handshakeExecutor.getCorePoolSize();
+    }
+
+    @Override
+    public void close() {
+        handshakeExecutor.shutdown();
+    }
+}
