@@ -20,6 +20,7 @@ export interface ClusterNode {
   id: string;
   role: "coordinator" | "sequencer" | "gateway";
   pid: number;
+  monitoringUrl: string;
 }
 
 export interface TokenOptions {
@@ -74,16 +75,13 @@ export class LocalCluster {
   }
 
   signalNode(nodeId: string, signal: NodeJS.Signals): void {
-    const node = this.#readDescription().nodes.find(({ id }) => id === nodeId);
-    if (node === undefined) throw new Error(`The cluster has no node ${nodeId}`);
-    process.kill(node.pid, signal);
+    process.kill(this.#getNode(nodeId).pid, signal);
   }
 
-  /** Starts a stopped node. For a gateway, waits until it is ready. */
+  /** Starts a stopped node, and waits until it is ready. */
   async startNode(nodeId: string): Promise<void> {
     await runLattice("cluster", "start-node", "--data-dir", this.dataDirectory, nodeId);
-    const url = this.gatewayUrls[this.getNodes("gateway").findIndex(({ id }) => id === nodeId)];
-    if (url === undefined) return;
+    const url = this.#getNode(nodeId).monitoringUrl;
     const deadlineMillis = Date.now() + READINESS_TIMEOUT_MILLIS;
     while (!(await fetch(`${url}/readyz`).catch(() => null))?.ok) {
       if (Date.now() > deadlineMillis) throw new Error(`${nodeId} is not ready after ${READINESS_TIMEOUT_MILLIS} ms`);
@@ -95,6 +93,12 @@ export class LocalCluster {
   async stop(): Promise<void> {
     await runLattice("cluster", "stop", "--data-dir", this.dataDirectory);
     await rm(this.dataDirectory, { recursive: true });
+  }
+
+  #getNode(nodeId: string): ClusterNode {
+    const node = this.#readDescription().nodes.find(({ id }) => id === nodeId);
+    if (node === undefined) throw new Error(`The cluster has no node ${nodeId}`);
+    return node;
   }
 
   #readDescription(): { gateways: string[]; nodes: ClusterNode[] } {

@@ -5,7 +5,7 @@ import path from "node:path";
 import { setTimeout as sleep } from "node:timers/promises";
 import { promisify } from "node:util";
 import { afterAll, beforeAll, describe, expect, it, onTestFinished } from "vitest";
-import { startLocalCluster, type LocalCluster } from "../../../test-support/local-cluster.js";
+import { runLattice, startLocalCluster, type LocalCluster } from "../../../test-support/local-cluster.js";
 import { Delta, LatticeClient, type ClientOptions, type LatticeDocument } from "../../src/node.js";
 import { MemoryStore } from "../support/memory-store.js";
 import { expectConvergence, startTyping } from "../support/typists.js";
@@ -134,6 +134,25 @@ describe("while six clients type", () => {
     await sleep(4000);
     await expectConvergence(client, documents, stopTyping());
     for (const nodeId of nodeIds) await cluster.startNode(nodeId);
+  });
+
+  it("agrees with Java clients through an owner failover", async () => {
+    const client = createClient();
+    const flags = ["--scale", "0.1", "--duration", "20s", "--document-id", "mixed", "--ignore-timing"];
+    // This rejects if the promise checker finds a violation among the Java clients.
+    const benchmark = runLattice("bench", "hot-room", "--data-dir", cluster.dataDirectory, ...flags);
+    const readSeq = async () => (await client.requestJson<{ seq: number }>("/v1/documents/mixed")).seq;
+    await expect.poll(readSeq, { timeout: 60_000, interval: 200 }).toBeGreaterThan(50);
+    const documents = await Promise.all(Array.from({ length: 6 }, () => client.openDocument("mixed")));
+    const owner = await cluster.getOwner("mixed");
+    const stopTyping = startTyping(documents);
+    await sleep(2000);
+    cluster.signalNode(owner, "SIGKILL");
+    await sleep(3000);
+    stopTyping();
+    await benchmark;
+    await expectConvergence(client, documents);
+    await cluster.startNode(owner);
   });
 
   it("leaves a frozen gateway", async () => {

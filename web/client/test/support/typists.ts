@@ -16,9 +16,11 @@ export function startTyping(documents: readonly LatticeDocument[]): () => string
   const timer = setInterval(() => {
     for (const document of documents) {
       const key = String.fromCharCode(FIRST_KEY_CODE + keys.length);
-      const index = random.drawInteger(document.getLength());
+      let index = random.drawInteger(document.getLength());
+      if (/[\udc00-\udfff]/.test(document.getText(index, index + 1))) index++;
       const delta = new Delta().retain(index).insert(key);
-      if (/^[^\n]$/.test(document.getText(index, index + 1))) delta.retain(1, { bold: random.drawItem([true, null]) });
+      if (/[^\n\ud800-\udbff]/.test(document.getText(index, index + 1)))
+        delta.retain(1, { bold: random.drawItem([true, null]) });
       keys.push(key);
       void document.submit(delta);
     }
