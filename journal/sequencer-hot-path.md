@@ -42,3 +42,9 @@ subscription map, and not touching the recent entries for an edit at the head, t
 | Parallel collector, 300 MB young generation | Collector 2.7 µs on the first version, but its full collections stop the world |
 | `-XX:MaxTenuringThreshold=1` | No change |
 | `-XX:+UseTransparentHugePages` | Submit 5.9 to 4.7 µs. The flag is specific to Linux, so it is left to `LATTICE_JAVA_OPTS` |
+
+## Time slices of a hot document
+
+A document yields the event loop after a fixed estimated cost. In a profile of an overloaded room of 1,000 typists, 60% of
+the sequencing ran after such a yield. The estimate charged a pipelined keystroke 8 units for each entry that it was behind, so at
+4,096 behind a slice held two edits. Steps between keystrokes now count 2. The effect on latency was not measured.

@@ -50,7 +50,8 @@ final class RecentEntries {
         if (seq == headSeq) {
             return 0;
         }
-        long cost = (headSeq - seq) * editComponentCount;
+        // A step between two keystrokes reads one long, and is several times cheaper than one between components.
+        long cost = (headSeq - seq) * (editComponentCount <= MAX_SMALL_COMPONENT_COUNT ? 1 : editComponentCount);
         for (var iterator = largeEntries.descendingIterator(); iterator.hasNext(); ) {
             LargeEntry entry = iterator.next();
             if (entry.seq() <= seq) {
