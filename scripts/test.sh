@@ -25,5 +25,6 @@ run_step npm --prefix web test
 rm -rf ./*/target/maven-status
 run_step mvn -B -Plint -T 0.5C spotless:check test
 run_step npm --prefix web run test:cluster
+run_step ./lattice bench faults-short --ignore-timing
 run_step scripts/test-release.sh
 echo "All checks passed in ${SECONDS} s."

@@ -5,7 +5,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.lattice.cli.LatticeCommand;
 import dev.lattice.cli.TestCluster;
+import dev.lattice.cli.local.LocalCluster;
 import dev.lattice.loadgen.BenchJson;
+import dev.lattice.loadgen.check.Check;
+import dev.lattice.loadgen.check.Violations;
+import dev.lattice.loadgen.cluster.ClusterControl;
+import dev.lattice.loadgen.cluster.FaultInjector;
+import dev.lattice.loadgen.http.GatewayApi;
+import dev.lattice.loadgen.measure.RunClock;
+import dev.lattice.loadgen.workload.RunPlan;
+import dev.lattice.loadgen.workload.Workload;
+import dev.lattice.loadgen.workload.WorkloadBuilder;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -17,6 +27,7 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import picocli.CommandLine;
 
 /** Runs the bench commands against real processes, without judging their speed. */
 class BenchCommandTest {
@@ -78,6 +89,52 @@ class BenchCommandTest {
                         .at("/violations/workload/examples/0")
                         .asText())
                 .contains("no-such-node");
+    }
+
+    @Test
+    void reportsOwnerFaultThatDoesNotMoveOwnership() throws IOException, InterruptedException {
+        LocalCluster localCluster = Objects.requireNonNull(cluster).getCluster();
+        var api =
+                new GatewayApi(CommandLine.populateCommand(new TargetOptions()).createTarget(localCluster));
+        Workload workload = new WorkloadBuilder("hot-room")
+                .setField("warmupSeconds", "0")
+                .setField("faults", "[{\"downSeconds\": 1}]")
+                .build();
+        var plan = new RunPlan(workload, 1, "run", 1);
+        api.createDocument(plan.getDocumentId(workload.groups().get(0), 0), 100);
+        var violations = new Violations();
+
+        new FaultInjector(
+                        new IneffectiveControl(new LocalClusterControl(localCluster).listNodes()),
+                        api,
+                        new RunClock(System.currentTimeMillis()),
+                        plan,
+                        violations,
+                        line -> {})
+                .injectFaults();
+
+        assertThat(violations.getFailures())
+                .hasEntrySatisfying(
+                        Check.WORKLOAD,
+                        failures -> assertThat(failures.examples().get(0)).contains("did not move"));
+    }
+
+    /** Leaves every node running. */
+    private record IneffectiveControl(List<Node> listNodes) implements ClusterControl {
+        @Override
+        public void startNode(String nodeId) {}
+
+        @Override
+        public void stopNode(String nodeId) {}
+
+        @Override
+        public void killNode(String nodeId) {}
+
+        @Override
+        public void pauseNode(String nodeId) {}
+
+        @Override
+        public void resumeNode(String nodeId) {}
     }
 
     private static int runBench(String... options) {
