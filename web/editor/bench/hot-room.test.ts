@@ -1,5 +1,6 @@
 // Measures keystroke-to-paint latency in Chromium while `lattice bench hot-room` edits the same document.
 // docs/editor.md describes the method. BENCH_CHARACTERS and BENCH_SECONDS override the defaults.
+import { availableParallelism, loadavg } from "node:os";
 import { setTimeout as sleep } from "node:timers/promises";
 import { Delta, type LatticeDocument } from "@lattice-docs/client";
 import type { Page } from "playwright-core";
@@ -38,7 +39,7 @@ async function sendKeysOnSchedule(
 }
 
 /** Each keystroke replaces the previous one at the top of the document, so it stays in the viewport. */
-function typeRemotely(probe: LatticeDocument): Promise<number[]> {
+function typeRemotely(probe: LatticeDocument, acknowledgementTimes: number[]): Promise<number[]> {
   let endIndex = 0;
   probe.on("change", (change) => (endIndex = change.transformPosition(endIndex)));
   return sendKeysOnSchedule(PROBE_KEYS_PER_SECOND, (keyIndex) => {
@@ -49,7 +50,7 @@ function typeRemotely(probe: LatticeDocument): Promise<number[]> {
       .insert(character)
       .delete(replacedLength);
     endIndex += 1 - replacedLength;
-    return probe.submit(edit, { undo: "none" });
+    return probe.submit(edit, { undo: "none" }).then(() => (acknowledgementTimes[keyIndex] = Date.now()));
   });
 }
 
@@ -67,27 +68,33 @@ function formatPercentiles(latencies: readonly number[]): string {
 
 async function measureEditor(scenario: Scenario): Promise<string> {
   const openProbe = () => scenario.createClient("bob").openDocument(scenario.documentId, { presence: false });
-  await expect.poll(() => scenario.readLog().then((log) => log.length), { timeout: 60_000 }).toBeGreaterThan(1);
+  await expect.poll(() => scenario.readLog(1).then((log) => log.length), { timeout: 60_000 }).toBeGreaterThan(0);
   const [probe, editor] = await Promise.all([openProbe(), scenario.openWindow()]);
   await editor.lines.nth(2).click({ position: { x: 5, y: 10 }, force: true });
   await sleep(WARMUP_MILLIS);
 
   const recorder = await startPaintRecorder(editor.page);
+  const acknowledgementTimes: number[] = [];
   const initialSeq = probe.seq;
-  const [scheduledTimes, localTimes] = await Promise.all([typeRemotely(probe), typeLocally(editor.page)]);
+  const [scheduledTimes, localTimes] = await Promise.all([
+    typeRemotely(probe, acknowledgementTimes),
+    typeLocally(editor.page),
+  ]);
   const entriesPerSecond = (probe.seq - initialSeq) / MEASURED_SECONDS;
   await sleep(2000);
   const { remotePaintTimes, localLatencies } = await recorder.jsonValue();
   expect(localLatencies).toHaveLength(localTimes.length);
 
   // A keystroke that was never painted has infinite latency.
-  const remoteLatencies = scheduledTimes.map((time, keyIndex) => (remotePaintTimes[keyIndex] ?? Infinity) - time);
+  const getLatencies = (endTimes: number[]) =>
+    scheduledTimes.map((time, keyIndex) => (endTimes[keyIndex] ?? Infinity) - time);
   await expect
     .poll(async () => (await editor.getText()) === (await scenario.readText()), { timeout: 60_000, interval: 3000 })
     .toBe(true);
   return [
-    `  load: ${entriesPerSecond.toFixed(0)} log entries/s`,
-    `  remote keystroke to paint: ${formatPercentiles(remoteLatencies)}`,
+    `  load: ${entriesPerSecond.toFixed(0)} log entries/s, load average ${loadavg()[0]!.toFixed(0)} on ${availableParallelism()} cores`,
+    `  remote keystroke to acknowledgement: ${formatPercentiles(getLatencies(acknowledgementTimes))}`,
+    `  remote keystroke to paint: ${formatPercentiles(getLatencies(remotePaintTimes))}`,
     `  local keystroke to paint: ${formatPercentiles(localLatencies)}`,
   ].join("\n");
 }

@@ -1,5 +1,4 @@
-import type { Delta, LatticeError } from "@lattice-docs/client";
-import { composeDeltas } from "../binding/conversion.js";
+import { getInsertedText, type LatticeError } from "@lattice-docs/client";
 import type { EditorContext } from "./context.js";
 import type { NoticeList } from "./notices.js";
 
@@ -41,12 +40,4 @@ export function reportUnsavedEdits({ liveDocument, notices }: EditorContext): vo
   );
   showRejections();
   showError();
-}
-
-/** Returns the text that `edits` insert, with a newline between separate passages. */
-function getInsertedText(edits: readonly Delta[]): string {
-  return composeDeltas(edits)
-    .ops.map(({ insert, retain }) => (typeof insert === "string" ? insert : retain ? "\n" : ""))
-    .join("")
-    .trim();
 }

@@ -97,8 +97,8 @@ export class Scenario {
     return getText(await this.readContents());
   }
 
-  async readLog(): Promise<LogEntry[]> {
-    const path = `/v1/documents/${this.documentId}/edits?after=0`;
+  async readLog(afterSeq = 0): Promise<LogEntry[]> {
+    const path = `/v1/documents/${this.documentId}/edits?after=${afterSeq}`;
     return (await this.#operator.requestJson<{ edits: LogEntry[] }>(path)).edits;
   }
 
