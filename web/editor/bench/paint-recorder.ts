@@ -12,7 +12,7 @@ export interface PaintRecord {
 }
 
 /**
- * Records paints in `page`. A paint's time is that of the first task after its frame, so it includes
+ * Records paints in `page`. A paint's time is that of the first task or frame after its own, so it includes
  * style, layout and paint, but not the compositor or the display.
  */
 export function startPaintRecorder(page: Page): Promise<JSHandle<PaintRecord>> {
@@ -34,23 +34,26 @@ export function startPaintRecorder(page: Page): Promise<JSHandle<PaintRecord>> {
       // The event's time stamp is taken before the event waits for the main thread.
       root.addEventListener("keydown", (event) => keyTimes.push(event.timeStamp));
 
-      // A resize observer runs after all of a frame's animation callbacks, and so sees what the frame paints.
-      const trigger = document.body.appendChild(document.createElement("div"));
-      trigger.style.cssText = "position: fixed; height: 1px; visibility: hidden; contain: strict";
+      let frameKeyTimes: number[] | null = null;
+      const recordPaint = () => {
+        if (frameKeyTimes === null) return;
+        const keyCount = findDisplayedKeyCount();
+        while (record.remotePaintTimes.length < keyCount) record.remotePaintTimes.push(Date.now());
+        record.localLatencies.push(...frameKeyTimes.map((keyTime) => performance.now() - keyTime));
+        frameKeyTimes = null;
+      };
       const { port1: receiver, port2: sender } = new MessageChannel();
-      new ResizeObserver(() => {
-        sender.postMessage({ keyCount: findDisplayedKeyCount(), keyTimes });
+      receiver.onmessage = recordPaint;
+      // This callback precedes the editor's in each frame, because it is requested a frame ahead.
+      const startFrame = () => {
+        // A busy page may start the next frame before it runs any task.
+        recordPaint();
+        frameKeyTimes = keyTimes;
         keyTimes = [];
-      }).observe(trigger);
-      receiver.onmessage = ({ data }: MessageEvent<{ keyCount: number; keyTimes: number[] }>) => {
-        while (record.remotePaintTimes.length < data.keyCount) record.remotePaintTimes.push(Date.now());
-        record.localLatencies.push(...data.keyTimes.map((keyTime) => performance.now() - keyTime));
+        sender.postMessage(null);
+        requestAnimationFrame(startFrame);
       };
-      const resizeTrigger = () => {
-        trigger.style.width = trigger.style.width === "1px" ? "2px" : "1px";
-        requestAnimationFrame(resizeTrigger);
-      };
-      resizeTrigger();
+      requestAnimationFrame(startFrame);
       return record;
     },
     { firstCode: FIRST_PROBE_CODE, maxKeyCount: MAX_PROBE_KEY_COUNT },
