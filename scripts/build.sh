@@ -23,6 +23,12 @@ run_build_step() {
   fi
 }
 
+# Concurrent commands share one build. macOS has no flock.
+if command -v flock >/dev/null; then
+  exec 9<scripts/build.sh
+  flock 9
+fi
+
 shopt -s nullglob
 if is_outdated web/editor/dist/index.html web/*.json web/*/src web/*/*.{json,html,ts}; then
   require_command node "Node.js 20 or newer"

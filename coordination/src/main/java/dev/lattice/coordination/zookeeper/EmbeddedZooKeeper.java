@@ -5,6 +5,7 @@ import java.nio.file.Path;
 import java.util.HashMap;
 import org.apache.zookeeper.server.NettyServerCnxnFactory;
 import org.apache.zookeeper.server.ServerCnxnFactory;
+import org.apache.zookeeper.server.ZKDatabase;
 import org.apache.zookeeper.server.ZooKeeperServer;
 import org.apache.zookeeper.server.quorum.QuorumPeer;
 import org.apache.zookeeper.server.quorum.QuorumPeer.QuorumServer;
@@ -48,6 +49,9 @@ final class EmbeddedZooKeeper {
                 SYNC_LIMIT_TICKS,
                 SYNC_LIMIT_TICKS,
                 connections);
+        peer.getTxnFactory().close();
+        peer.setTxnFactory(new DurableSnapshotLog(databaseDirectory));
+        peer.setZKDatabase(new ZKDatabase(peer.getTxnFactory()));
         peer.setSslQuorum(secure);
         peer.setMultiAddressEnabled(false);
         peer.setMultiAddressReachabilityCheckEnabled(false);
