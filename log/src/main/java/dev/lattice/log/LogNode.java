@@ -52,6 +52,16 @@ public final class LogNode implements ReplicatedLog {
     }
 
     @Override
+    public long getCommitIndex(int shard) {
+        return getHost().getCommitIndex(shard);
+    }
+
+    @Override
+    public long getRecoveryEpoch(int shard) {
+        return getHost().getRecoveryEpoch(shard);
+    }
+
+    @Override
     public void confirmEpoch(int shard, Consumer<Boolean> callback) {
         getHost().confirmEpoch(shard, callback);
     }

@@ -25,6 +25,12 @@ public interface ReplicatedLog {
     /** Returns whether this node serves {@code shard} and a quorum answered it within the lease timeout. */
     boolean hasQuorum(int shard);
 
+    /** Returns the last committed index of a served shard. */
+    long getCommitIndex(int shard);
+
+    /** Returns the epoch of a served shard's latest forced recovery, or 0. No committed entry was dropped since. */
+    long getRecoveryEpoch(int shard);
+
     /**
      * Reports true once a quorum has confirmed this node's epoch after the call, which makes a read of the committed
      * state linearizable. Reports false if serving stops or the lease timeout passes. Concurrent calls share messages.

@@ -179,6 +179,42 @@ class VerificationTest {
     }
 
     @Test
+    void recoveryEpochSurvivesFailoverAndHandover() {
+        commitWithoutLaggingReplica();
+        follower.kill();
+        cluster.getNetwork().healPartitions();
+        cluster.getHistory(0).clear();
+        cluster.getCoordinator()
+                .putRecord(MetadataTable.RECOVERIES, "0", new ForcedRecovery(0, 1, List.of("node-0", "node-1")));
+        cluster.waitUntil("the forced recovery", () -> lagging.isServing(0));
+        assertThat(cluster.getHistory(0).getEntryCount()).isZero();
+        assertThat(lagging.getLog().getRecoveryEpoch(0)).isEqualTo(2);
+
+        owner.start();
+        follower.start();
+        cluster.assertReplicasConverge();
+        owner.kill();
+        cluster.commitEntries(0, 1);
+
+        assertThat(cluster.findOwner(0).orElseThrow().getLog().getRecoveryEpoch(0))
+                .isEqualTo(2);
+    }
+
+    @Test
+    void forcedRecoveryLosesNothingWhenEveryReplicaReportsCorruption() {
+        cluster.commitEntries(0, 3);
+        cluster.getNodes()
+                .forEach(node -> node.getProcess().execute(() -> node.getLog().reportCorruption(0)));
+        cluster.runFor(Duration.ofSeconds(10));
+        assertThat(cluster.isServed(0)).isFalse();
+
+        cluster.getCoordinator().putRecord(MetadataTable.RECOVERIES, "0", new ForcedRecovery(0, 1, List.of("node-2")));
+
+        cluster.assertReplicasConverge();
+        assertThat(cluster.getHistory(0).getEntryCount()).isEqualTo(4);
+    }
+
+    @Test
     void refusesDiskOfAnotherNode() {
         follower.restoreDisk(owner.createBackup());
         follower.start();

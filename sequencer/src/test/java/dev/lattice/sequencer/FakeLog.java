@@ -75,6 +75,16 @@ final class FakeLog implements ReplicatedLog {
     }
 
     @Override
+    public long getCommitIndex(int shard) {
+        return commitIndex;
+    }
+
+    @Override
+    public long getRecoveryEpoch(int shard) {
+        return 0;
+    }
+
+    @Override
     public void confirmEpoch(int shard, Consumer<Boolean> callback) {
         confirmations.add(callback);
     }

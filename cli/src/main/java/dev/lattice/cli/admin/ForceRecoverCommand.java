@@ -115,6 +115,7 @@ final class ForceRecoverCommand implements Callable<Integer> {
             System.out.println(
                     "Saved edits that only " + lostSequencers + " held will be lost, and their numbers reused."
                             + " These are the last edits before the failure, or all edits since a survivor fell behind.");
+            System.out.println("Clients of these shards will get generation_mismatch, and keep their text.");
             if (!checkConfirmation()) {
                 return 1;
             }

@@ -88,7 +88,8 @@ final class Claim {
         ShardRecord record = getRecord();
         long epoch = Math.max(record.epoch(), votes.getHighestPromisedEpoch()) + 1;
         // A claim aborts any membership change, because every entry of a joint epoch is on a majority of the replicas.
-        var claimed = new ShardRecord(shard, epoch, context.getNodeId(), record.replicas(), List.of());
+        var claimed = new ShardRecord(
+                shard, epoch, context.getNodeId(), record.replicas(), List.of(), record.recoveryEpoch());
         if (!votes.isSufficient(claimed)) {
             ForcedRecovery recovery = services.directory().findRecovery(shard, record.epoch());
             if (recovery == null) {
@@ -100,7 +101,7 @@ final class Claim {
                 return;
             }
             LOGGER.warn("Forcing the recovery of shard={} from replicas={}", shard, survivors);
-            claimed = new ShardRecord(shard, epoch, context.getNodeId(), List.copyOf(survivors), List.of());
+            claimed = new ShardRecord(shard, epoch, context.getNodeId(), List.copyOf(survivors), List.of(), epoch);
         }
         votes.clear();
         services.directory().changeRecord(claimed);

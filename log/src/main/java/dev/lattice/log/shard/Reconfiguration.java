@@ -116,7 +116,8 @@ final class Reconfiguration {
     }
 
     private void changeRecord(String owner, List<String> replicas, List<String> nextReplicas) {
-        var newRecord = new ShardRecord(record.shard(), record.epoch() + 1, owner, replicas, nextReplicas);
+        var newRecord = new ShardRecord(
+                record.shard(), record.epoch() + 1, owner, replicas, nextReplicas, record.recoveryEpoch());
         LOGGER.debug("Changing record={} to newRecord={}", record, newRecord);
         services.directory().changeRecord(newRecord);
     }

@@ -114,6 +114,14 @@ public final class ShardHost {
         return ownership != null && ownership.hasQuorum();
     }
 
+    public long getCommitIndex(int shard) {
+        return storage.getReplica(shard).getCommitIndex();
+    }
+
+    public long getRecoveryEpoch(int shard) {
+        return services.directory().getRecord(shard).recoveryEpoch();
+    }
+
     public void confirmEpoch(int shard, Consumer<Boolean> callback) {
         Ownership ownership = shards.get(shard).findServingOwnership();
         if (ownership == null) {

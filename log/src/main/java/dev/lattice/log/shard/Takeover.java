@@ -86,8 +86,7 @@ final class Takeover {
             return;
         }
         answers.addAnswer(services.context().getNodeId(), replica.createSummary());
-        boolean forced = services.directory().findRecovery(record.shard(), record.epoch() - 1) != null
-                && answers.hasAnswers(Quorum.listMembers(record));
+        boolean forced = record.permitsForcedTakeover() && answers.hasAnswers(Quorum.listMembers(record));
         if (!forced && !answers.isSufficient(record)) {
             return;
         }
@@ -112,9 +111,11 @@ final class Takeover {
     /** A copy would keep the shard waiting, and this node would win the next claim again, so the source takes over. */
     private void handOverShard(String successor) {
         if (record.replicas().contains(successor) && !services.directory().isChanging(record.shard())) {
+            long epoch = record.epoch() + 1;
+            long recoveryEpoch = record.permitsForcedTakeover() ? epoch : record.recoveryEpoch();
             services.directory()
                     .changeRecord(new ShardRecord(
-                            record.shard(), record.epoch() + 1, successor, record.replicas(), List.of()));
+                            record.shard(), epoch, successor, record.replicas(), List.of(), recoveryEpoch));
         }
     }
 

@@ -15,7 +15,8 @@ final class RecordCodec {
                 reader.readVarint(),
                 reader.readString(),
                 reader.readList(ByteReader::readString),
-                reader.readList(ByteReader::readString));
+                reader.readList(ByteReader::readString),
+                reader.readVarint());
         return new Versioned<>(record, reader.readVarint32());
     }
 
@@ -24,6 +25,6 @@ final class RecordCodec {
         writer.writeVarint(record.shard()).writeVarint(record.epoch()).writeString(record.owner());
         writer.writeList(record.replicas(), ByteWriter::writeString);
         writer.writeList(record.nextReplicas(), ByteWriter::writeString);
-        writer.writeVarint(versioned.version());
+        writer.writeVarint(record.recoveryEpoch()).writeVarint(versioned.version());
     }
 }

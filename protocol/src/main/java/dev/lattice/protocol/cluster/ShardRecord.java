@@ -8,5 +8,18 @@ import java.util.List;
  * @param epoch the fencing token; 0 from cluster creation until the first claim, so no entry exists at epoch 0
  * @param owner node ID, or empty if nobody has claimed this epoch
  * @param nextReplicas empty unless a membership change is in progress
+ * @param recoveryEpoch the epoch of the latest forced recovery, or 0. Such a recovery may drop committed entries, so this
+ *     is part of the generation of the shard's documents.
  */
-public record ShardRecord(int shard, long epoch, String owner, List<String> replicas, List<String> nextReplicas) {}
+public record ShardRecord(
+        int shard, long epoch, String owner, List<String> replicas, List<String> nextReplicas, long recoveryEpoch) {
+    /** Creates the record of a shard that has had no forced recovery. */
+    public ShardRecord(int shard, long epoch, String owner, List<String> replicas, List<String> nextReplicas) {
+        this(shard, epoch, owner, replicas, nextReplicas, 0);
+    }
+
+    /** Returns whether this epoch's takeover may proceed without a verified quorum. */
+    public boolean permitsForcedTakeover() {
+        return recoveryEpoch == epoch;
+    }
+}

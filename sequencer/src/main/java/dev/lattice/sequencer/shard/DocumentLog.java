@@ -78,7 +78,7 @@ public final class DocumentLog {
     }
 
     public long getGeneration() {
-        return getCommittedHead().computeGeneration(shard.node.config.clusterId());
+        return getCommittedHead().computeGeneration(shard.node.config.clusterId(), shard.recoveryEpoch);
     }
 
     /** Returns the last number that may be revealed, or 0 if the document does not exist. */

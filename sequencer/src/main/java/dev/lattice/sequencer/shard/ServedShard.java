@@ -15,6 +15,7 @@ final class ServedShard {
     final ServedShards node;
     final int shard;
     final long epoch;
+    final long recoveryEpoch;
     private final Map<String, DocumentLog> documents = new HashMap<>();
     private final ArrayDeque<AppendedRecord> uncommittedRecords = new ArrayDeque<>();
     private final ArrayDeque<AppendedRecord> unappliedRecords = new ArrayDeque<>();
@@ -25,6 +26,7 @@ final class ServedShard {
         this.node = node;
         this.shard = shard;
         this.epoch = epoch;
+        this.recoveryEpoch = node.log.getRecoveryEpoch(shard);
         for (LogEntry entry : unappliedEntries) {
             LogRecord record = LogRecord.decode(entry.payload());
             DocumentLog document = getDocument(record.documentId());

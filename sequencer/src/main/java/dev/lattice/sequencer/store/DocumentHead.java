@@ -20,9 +20,9 @@ public record DocumentHead(long nonce, long seq) implements Encodable {
         return seq > 0;
     }
 
-    /** Returns a number from 1 to 2^53 - 1 that changes when the document is re-created or restored into a new cluster. */
-    public long computeGeneration(long clusterId) {
-        return Math.floorMod(nonce ^ (clusterId * 0x9E3779B97F4A7C15L), MAX_GENERATION) + 1;
+    /** Returns a number from 1 to 2^53 - 1 that changes when the document is re-created, restored into a new cluster, or continued by a forced recovery of its shard. */
+    public long computeGeneration(long clusterId, long recoveryEpoch) {
+        return Math.floorMod(nonce ^ ((clusterId + recoveryEpoch) * 0x9E3779B97F4A7C15L), MAX_GENERATION) + 1;
     }
 
     /** Returns the head after {@code record}. A record that this head already reflects changes nothing. */
