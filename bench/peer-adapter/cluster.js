@@ -8,6 +8,7 @@ import { fileURLToPath } from "node:url";
 import { promisify } from "node:util";
 
 const LAUNCHER_PATH = fileURLToPath(new URL("../../lattice", import.meta.url));
+const UNCOMMIT_DELAY_MS = 1500;
 const runCommand = promisify(execFile);
 
 /** Starts 3 coordinators, 3 sequencers and `gateways` gateways, all with the CPU affinity `cores`. */
@@ -52,9 +53,11 @@ function isRunning({ pid }) {
   return existsSync(`/proc/${pid}/exe`);
 }
 
-function collectGarbage({ pid }) {
+/** The JVM returns the freed heap to the kernel in the background, after the collection has ended. */
+async function collectGarbage({ pid }) {
   const jcmdPath = path.join(path.dirname(readlinkSync(`/proc/${pid}/exe`)), "jcmd");
-  return runCommand(jcmdPath, [String(pid), "GC.run"]);
+  await runCommand(jcmdPath, [String(pid), "GC.run"]);
+  await sleep(UNCOMMIT_DELAY_MS);
 }
 
 function copyLogs(dataDirectory, logDirectory) {

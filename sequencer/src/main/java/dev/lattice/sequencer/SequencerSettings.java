@@ -1,5 +1,7 @@
 package dev.lattice.sequencer;
 
+import java.time.Duration;
+
 /**
  * The memory and work limits of a sequencer node.
  *
@@ -11,6 +13,7 @@ package dev.lattice.sequencer;
  * @param maxWaitingEdits the most edits that may wait for one document
  * @param maxWaitingBytes the most bytes of edits and initial contents that may wait on the node
  * @param maxLiveFrameBytes the most entry bytes in one frame of a live link; gateways read the rest with requests
+ * @param commitTickNanos how often the edits of a hot document are sequenced (journal/flush-tick.md)
  */
 public record SequencerSettings(
         long cacheBytes,
@@ -19,10 +22,43 @@ public record SequencerSettings(
         int maxInlineCost,
         int maxWaitingEdits,
         long maxWaitingBytes,
-        int maxLiveFrameBytes) {
+        int maxLiveFrameBytes,
+        long commitTickNanos) {
+    /** Longer than a gateway's flush interval for a room, so that the gateway flushes each commit on arrival. */
+    private static final long DEFAULT_COMMIT_TICK_NANOS = 15_000_000;
+
+    private static final long MAX_COMMIT_TICK_NANOS = 100_000_000;
+
     /** Suits a heap of 1 GiB or more. */
     public static final SequencerSettings DEFAULT =
             new SequencerSettings(384L << 20, 60_000, 4096, 50_000, 8192, 128L << 20, 256 << 10);
+
+    public SequencerSettings {
+        if (commitTickNanos <= 0 || commitTickNanos > MAX_COMMIT_TICK_NANOS) {
+            throw new IllegalArgumentException(
+                    "The commit tick must be from 1 to 100 ms, not commitTickNanos=" + commitTickNanos);
+        }
+    }
+
+    /** Takes the default commit tick. */
+    public SequencerSettings(
+            long cacheBytes,
+            long idleTimeoutMillis,
+            int maxTransformEntries,
+            int maxInlineCost,
+            int maxWaitingEdits,
+            long maxWaitingBytes,
+            int maxLiveFrameBytes) {
+        this(
+                cacheBytes,
+                idleTimeoutMillis,
+                maxTransformEntries,
+                maxInlineCost,
+                maxWaitingEdits,
+                maxWaitingBytes,
+                maxLiveFrameBytes,
+                DEFAULT_COMMIT_TICK_NANOS);
+    }
 
     public SequencerSettings withCacheBytes(long newCacheBytes) {
         return new SequencerSettings(
@@ -32,6 +68,19 @@ public record SequencerSettings(
                 maxInlineCost,
                 maxWaitingEdits,
                 maxWaitingBytes,
-                maxLiveFrameBytes);
+                maxLiveFrameBytes,
+                commitTickNanos);
+    }
+
+    public SequencerSettings withCommitTick(Duration commitTick) {
+        return new SequencerSettings(
+                cacheBytes,
+                idleTimeoutMillis,
+                maxTransformEntries,
+                maxInlineCost,
+                maxWaitingEdits,
+                maxWaitingBytes,
+                maxLiveFrameBytes,
+                commitTick.toNanos());
     }
 }

@@ -17,7 +17,7 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** Selects a running cluster, and the secret with which to sign its tokens. */
-final class TargetOptions {
+public final class TargetOptions {
     private static final Duration TOKEN_LIFETIME = Duration.ofHours(12);
 
     @Option(names = "--data-dir", paramLabel = "DIR", description = "A running local cluster.")
@@ -54,7 +54,13 @@ final class TargetOptions {
                 ? SecretFiles.readSecret(tokenOptions.secretFile)
                 : Objects.requireNonNull(cluster).getTokenSecret();
         var issuer = new TokenIssuer(secret, tokenOptions.issuer, tokenOptions.audience);
-        var tokens = new Target.TokenSource() {
+        Target.TokenSource tokens = createTokenSource(issuer);
+        return new Target(
+                gatewayUrls.isEmpty() ? Objects.requireNonNull(cluster).getGatewayUrls() : gatewayUrls, tokens, caFile);
+    }
+
+    public static Target.TokenSource createTokenSource(TokenIssuer issuer) {
+        return new Target.TokenSource() {
             @Override
             public String issueEditorToken(String user, String documentId) {
                 return issuer.issueToken(user, user, documentId, Role.EDITOR, false, TOKEN_LIFETIME);
@@ -65,8 +71,6 @@ final class TargetOptions {
                 return issuer.issueToken(user, user, "*", Role.ADMIN, true, TOKEN_LIFETIME);
             }
         };
-        return new Target(
-                gatewayUrls.isEmpty() ? Objects.requireNonNull(cluster).getGatewayUrls() : gatewayUrls, tokens, caFile);
     }
 
     /** Returns the options with which a child process reaches the same target. */

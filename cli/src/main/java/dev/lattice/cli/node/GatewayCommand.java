@@ -30,6 +30,9 @@ public final class GatewayCommand implements Callable<Integer> {
     private NodeOptions options;
 
     @Mixin
+    private JitWarmup warmup;
+
+    @Mixin
     private TokenOptions tokenOptions;
 
     @Option(names = "--id", description = "The node's name. Default: host name and port.")
@@ -118,6 +121,7 @@ public final class GatewayCommand implements Callable<Integer> {
             throw new IllegalArgumentException("--tls-certificate and --tls-key must be given together");
         }
         var process = new NodeProcess(options);
+        warmup.runWarmup(1, Path.of(System.getProperty("java.io.tmpdir")), credentials);
         if (publicMetrics) {
             config.metricsSupplier(process.getMetrics()::scrape);
         }

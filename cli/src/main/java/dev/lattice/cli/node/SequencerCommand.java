@@ -14,6 +14,7 @@ import dev.lattice.sequencer.SequencerSettings;
 import dev.lattice.sequencer.store.DocumentApplier;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
@@ -33,10 +34,14 @@ import picocli.CommandLine.Option;
 public final class SequencerCommand implements Callable<Integer> {
     private static final Logger LOGGER = LoggerFactory.getLogger(SequencerCommand.class);
     private static final int STOP_TIMEOUT_SECONDS = 10;
+    private static final int WARMUP_SEQUENCER_COUNT = 3;
     private static final int READ_THREAD_COUNT = 4;
 
     @Mixin
     private NodeOptions options;
+
+    @Mixin
+    private JitWarmup warmup;
 
     @Option(names = "--id", required = true, description = "The node's permanent name.")
     private String nodeId;
@@ -59,6 +64,14 @@ public final class SequencerCommand implements Callable<Integer> {
     @Option(names = "--zone", description = "The failure domain. Default: the advertised host.")
     private @Nullable String zone;
 
+    @Option(
+            names = "--commit-tick",
+            paramLabel = "DURATION",
+            defaultValue = "15ms",
+            description =
+                    "How often a hot document commits. A longer tick adds latency, and saves CPU on every gateway.")
+    private Duration commitTick = Duration.ZERO;
+
     @Override
     public Integer call() throws IOException, InterruptedException {
         ClusterCredentials credentials = options.loadCredentials();
@@ -68,6 +81,7 @@ public final class SequencerCommand implements Callable<Integer> {
                     "--bind " + host + " needs --advertise with a host name that other nodes can reach");
         }
         var process = new NodeProcess(options);
+        warmup.runWarmup(WARMUP_SEQUENCER_COUNT, dataDirectory, credentials);
         var loop = new NettyEventLoop("sequencer");
         var network = new NettyNetwork(loop, credentials);
         var metadata = new ZooKeeperMetadataStore(Ensemble.parse(coordinators, credentials), loop);
@@ -91,8 +105,9 @@ public final class SequencerCommand implements Callable<Integer> {
                 () -> new SequencerNode(
                         environment,
                         new LogNode(environment, LogSettings.DEFAULT, new DocumentApplier()),
-                        SequencerSettings.DEFAULT.withCacheBytes(
-                                Runtime.getRuntime().maxMemory() * 3 / 8)));
+                        SequencerSettings.DEFAULT
+                                .withCacheBytes(Runtime.getRuntime().maxMemory() * 3 / 8)
+                                .withCommitTick(commitTick)));
         network.bind(options.bindHost, port);
         loop.execute(node::start);
         process.runUntilSignal(() -> callOnLoop(loop, node::isReady), () -> {
@@ -107,7 +122,7 @@ public final class SequencerCommand implements Callable<Integer> {
         return 0;
     }
 
-    private static <T> T callOnLoop(EventLoop loop, Supplier<T> task) {
+    static <T> T callOnLoop(EventLoop loop, Supplier<T> task) {
         return CompletableFuture.supplyAsync(task, loop::execute).join();
     }
 }

@@ -118,9 +118,14 @@ public final class LoadGenerator implements AutoCloseable {
         }
     }
 
+    /** Starts typing at second 0 of {@code clock}, and returns at once. {@link #runWorkload} calls this itself. */
+    public void startTyping(RunClock clock) {
+        population.startClock(clock);
+    }
+
     /** Types from second 0 of {@code clock}, waits for the clients to settle, closes them, and verifies. */
     public GeneratorResult runWorkload(RunClock clock) throws InterruptedException {
-        population.startClock(clock);
+        startTyping(clock);
         clock.sleepUntilSecond(0);
         int lateClientCount = population.getClientCount() - population.getOpenedCount();
         var progressLine = new ProgressLine(workload, measurements);

@@ -28,7 +28,8 @@ public final class WorkloadBuilder {
             "reconnect-storm",
             "rolling-restart",
             "overload",
-            "soak");
+            "soak",
+            "jit-warmup");
 
     private final JsonNode defaults = readResource("defaults");
     private final ObjectNode root;

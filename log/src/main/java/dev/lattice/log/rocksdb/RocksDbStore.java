@@ -22,8 +22,10 @@ import org.rocksdb.WriteOptions;
 
 /** A {@link KeyValueStore} in one RocksDB directory. */
 public final class RocksDbStore extends RocksDbReader implements KeyValueStore, AutoCloseable {
-    private static final long BLOCK_CACHE_BYTES = 128 << 20;
-    private static final long MEMTABLE_BYTES = 32 << 20;
+    /** Small, because active documents are in the heap and the page cache holds the compressed blocks. */
+    private static final long BLOCK_CACHE_BYTES = 16 << 20;
+
+    private static final long MEMTABLE_BYTES = 16 << 20;
 
     private final Options options;
     private final WriteOptions syncedWrite = new WriteOptions().setSync(true);

@@ -8,9 +8,6 @@ import java.util.concurrent.TimeUnit;
  * journal/flush-tick.md.
  */
 final class CommitTick {
-    /** Longer than a gateway's flush interval for a room, so that the gateway flushes each commit on arrival. */
-    private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(15);
-
     private static final long RATE_WINDOW_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
     private static final int MIN_EDITS_PER_WINDOW = 100;
 
@@ -22,7 +19,7 @@ final class CommitTick {
     private boolean hot;
 
     /** Counts an edit, and returns how long it should wait. All hot documents of a node share their ticks. */
-    long recordEdit(long nowNanos, int clientCount) {
+    long recordEdit(long nowNanos, int clientCount, long tickNanos) {
         long windowNanos = nowNanos - windowStartNanos;
         if (windowNanos >= RATE_WINDOW_NANOS) {
             hot = windowEditCount >= MIN_EDITS_PER_WINDOW
@@ -32,6 +29,6 @@ final class CommitTick {
             windowEditCount = 0;
         }
         windowEditCount++;
-        return hot ? TICK_NANOS - nowNanos % TICK_NANOS : 0;
+        return hot ? tickNanos - nowNanos % tickNanos : 0;
     }
 }

@@ -84,7 +84,8 @@ final class DocumentSequencer {
             submission.listener().onFailure(Failures.createOverloaded("too many edits are waiting"));
             return;
         }
-        long delayNanos = commitTick.recordEdit(loop.getNanoTime(), clients.getClientCount());
+        long delayNanos =
+                commitTick.recordEdit(loop.getNanoTime(), clients.getClientCount(), settings.commitTickNanos());
         if (delayNanos == 0) {
             drainQueue();
         } else if (!tickScheduled) {

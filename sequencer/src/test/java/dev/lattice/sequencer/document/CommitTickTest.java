@@ -6,6 +6,7 @@ import org.junit.jupiter.api.Test;
 
 class CommitTickTest {
     private static final long MILLISECOND_NANOS = 1_000_000;
+    private static final long TICK_NANOS = 15 * MILLISECOND_NANOS;
 
     private final CommitTick tick = new CommitTick();
     private long nowNanos;
@@ -16,7 +17,7 @@ class CommitTickTest {
 
         assertThat(delayNanos).isBetween(1L, 15 * MILLISECOND_NANOS);
         assertThat((nowNanos + delayNanos) % (15 * MILLISECOND_NANOS)).isZero();
-        assertThat(tick.recordEdit(nowNanos + 600 * MILLISECOND_NANOS, 300)).isZero();
+        assertThat(tick.recordEdit(nowNanos + 600 * MILLISECOND_NANOS, 300, TICK_NANOS)).isZero();
     }
 
     @Test
@@ -30,7 +31,7 @@ class CommitTickTest {
         long delayNanos = 0;
         for (int count = 0; count < 1_000 / intervalMillis; count++) {
             nowNanos += intervalMillis * MILLISECOND_NANOS;
-            delayNanos = tick.recordEdit(nowNanos, clientCount);
+            delayNanos = tick.recordEdit(nowNanos, clientCount, TICK_NANOS);
         }
         return delayNanos;
     }
