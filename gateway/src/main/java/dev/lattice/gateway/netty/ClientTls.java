@@ -42,7 +42,7 @@ final class ClientTls implements AutoCloseable {
         return context.newHandler(channel.alloc(), handshakeExecutor);
     }
 
-    /** Returns whether new connections should wait in the kernel's queue, where those that give up cost nothing. */
+    /** Returns whether new connections should wait, so that those that give up meanwhile cost no signature. */
     boolean isBacklogged() {
         return handshakeExecutor.getQueue().size() > MAX_QUEUED_TASKS_PER_THREAD * handshakeExecutor.getCorePoolSize();
     }

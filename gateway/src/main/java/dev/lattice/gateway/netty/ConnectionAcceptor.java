@@ -4,26 +4,37 @@ import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelInitializer;
+import io.netty.channel.MaxMessagesRecvByteBufAllocator;
 import io.netty.channel.RecvByteBufAllocator;
 import io.netty.channel.socket.SocketChannel;
+import java.util.ArrayDeque;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Assigns accepted connections to the workers in turn. */
+/**
+ * Takes connections from the kernel at once, and assigns them to the workers a few at a time. In a reconnect storm they
+ * must wait here: the kernel's queue is short, and a client that overflows it retries only after a second or more. The
+ * limit on open files bounds the queue. See journal/reconnect-storm.md.
+ */
 final class ConnectionAcceptor extends ChannelInboundHandlerAdapter {
+    private static final int ACCEPTS_PER_TURN = 512;
+    private static final int REGISTRATIONS_PER_TURN = 128;
+    private static final long TURN_INTERVAL_MICROS = 200;
+    private static final long TLS_BACKLOG_INTERVAL_MICROS = 5_000;
     /** Few reads per turn, so that one flooding client cannot hold the event loop. */
     private static final RecvByteBufAllocator READ_ALLOCATOR =
             new AdaptiveRecvByteBufAllocator(256, 1_024, 64 << 10).maxMessagesPerRead(2);
 
-    private static final long TLS_BACKLOG_PAUSE_MILLIS = 10;
     private static final Logger LOGGER = LoggerFactory.getLogger(ConnectionAcceptor.class);
 
     private final List<Worker> workers;
     private final @Nullable ClientTls tls;
+    private final ArrayDeque<SocketChannel> waitingChannels = new ArrayDeque<>();
     private int nextWorkerIndex;
+    private boolean turnScheduled;
 
     ConnectionAcceptor(List<Worker> workers, @Nullable ClientTls tls) {
         this.workers = workers;
@@ -31,10 +42,51 @@ final class ConnectionAcceptor extends ChannelInboundHandlerAdapter {
     }
 
     @Override
+    public void handlerAdded(ChannelHandlerContext context) {
+        context.channel().config().<MaxMessagesRecvByteBufAllocator>getRecvByteBufAllocator().maxMessagesPerRead(ACCEPTS_PER_TURN);
+    }
+
+    @Override
     public void channelRead(ChannelHandlerContext context, Object message) {
+        waitingChannels.add((SocketChannel) message);
+    }
+
+    @Override
+    public void channelReadComplete(ChannelHandlerContext context) {
+        if (!turnScheduled) {
+            runTurn(context);
+        }
+    }
+
+    @Override
+    public void channelInactive(ChannelHandlerContext context) {
+        // A channel without an event loop cannot be closed through its pipeline.
+        waitingChannels.forEach(channel -> channel.unsafe().closeForcibly());
+        waitingChannels.clear();
+    }
+
+    /** The usual cause is the limit on open files, which retrying at once would only hit again. */
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+        LOGGER.warn("Cannot accept a connection; pausing for 1 s: {}", cause.toString());
+        context.channel().config().setAutoRead(false);
+        context.executor().schedule(() -> context.channel().config().setAutoRead(true), 1, TimeUnit.SECONDS);
+    }
+
+    private void runTurn(ChannelHandlerContext context) {
+        boolean isBacklogged = tls != null && tls.isBacklogged();
+        for (int count = 0; !isBacklogged && count < REGISTRATIONS_PER_TURN && !waitingChannels.isEmpty(); count++) {
+            registerChannel(waitingChannels.remove());
+        }
+        turnScheduled = !waitingChannels.isEmpty();
+        if (turnScheduled) {
+            context.executor().schedule(() -> runTurn(context), isBacklogged ? TLS_BACKLOG_INTERVAL_MICROS : TURN_INTERVAL_MICROS, TimeUnit.MICROSECONDS);
+        }
+    }
+
+    private void registerChannel(SocketChannel accepted) {
         Worker worker = workers.get(nextWorkerIndex);
         nextWorkerIndex = (nextWorkerIndex + 1) % workers.size();
-        var accepted = (SocketChannel) message;
         accepted.config().setRecvByteBufAllocator(READ_ALLOCATOR);
         accepted.pipeline().addLast("initializer", new ChannelInitializer<SocketChannel>() {
             @Override
@@ -46,21 +98,5 @@ final class ConnectionAcceptor extends ChannelInboundHandlerAdapter {
             }
         });
         worker.loop().getNettyLoop().register(accepted);
-        if (tls != null && tls.isBacklogged()) {
-            pauseAccepting(context, TLS_BACKLOG_PAUSE_MILLIS);
-        }
-    }
-
-    /** The usual cause is the limit on open files, which retrying at once would only hit again. */
-    @Override
-    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-        LOGGER.warn("Cannot accept a connection; pausing for 1 s: {}", cause.toString());
-        pauseAccepting(context, 1_000);
-    }
-
-    private static void pauseAccepting(ChannelHandlerContext context, long pauseMillis) {
-        context.channel().config().setAutoRead(false);
-        context.executor()
-                .schedule(() -> context.channel().config().setAutoRead(true), pauseMillis, TimeUnit.MILLISECONDS);
     }
 }

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 public final class StreamHub {
     private static final long MAX_ENTRY_CACHE_BYTES = 32 << 20;
     private static final long MAX_SNAPSHOT_BYTES = 64 << 20;
-    private static final int ADMISSIONS_PER_TURN = 64;
+    private static final int ADMISSIONS_PER_TURN = 256;
     private static final long MOVE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
     private static final int CUT_OFF_MOVES_PER_INTERVAL = 100;
     private static final int MIN_DRAIN_MOVES_PER_INTERVAL = 2;
