@@ -28,7 +28,50 @@
     </dependency>
     <dependency>
       <groupId>dev.lattice</groupId>
-      <artifactId>lattice-loadgen</artifactId>
+      <artifactId>lattice-client</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>info.picocli</groupId>
+      <artifactId>picocli</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>ch.qos.logback</groupId>
+      <artifactId>logback-classic</artifactId>
     </dependency>
   </dependencies>
+
+  <build>
+    <plugins>
+      <plugin>
+        <artifactId>maven-shade-plugin</artifactId>
+        <version>3.6.2</version>
+        <executions>
+          <execution>
+            <phase>package</phase>
+            <goals>
+              <goal>shade</goal>
+            </goals>
+            <configuration>
+              <outputFile>${project.build.directory}/simulation.jar</outputFile>
+              <createDependencyReducedPom>false</createDependencyReducedPom>
+              <!-- The state machines use none of the adapters' libraries. -->
+              <artifactSet>
+                <excludes>
+                  <exclude>io.netty:*</exclude>
+                  <exclude>org.apache.zookeeper:*</exclude>
+                  <exclude>org.rocksdb:*</exclude>
+                  <exclude>org.xerial.snappy:*</exclude>
+                </excludes>
+              </artifactSet>
+              <transformers>
+                <transformer implementation="org.apache.maven.plugins.shade.resource.ManifestResourceTransformer">
+                  <mainClass>dev.lattice.simulation.SimulateCommand</mainClass>
+                </transformer>
+              </transformers>
+            </configuration>
+          </execution>
+        </executions>
+      </plugin>
+    </plugins>
+  </build>
 </project>

@@ -45,10 +45,16 @@ public final class SimulatedCoordinator {
         return new TreeMap<>(getTable(table).records);
     }
 
+    /** Reports every later write to {@code table} at once, for assertions. */
+    public <T> void addWriteListener(MetadataTable<T> table, Consumer<T> listener) {
+        getTable(table).writeListeners.add(listener);
+    }
+
     /** Writes a record at once and unconditionally, for test setup. */
     public <T> void putRecord(MetadataTable<T> table, String key, T value) {
         Table<T> state = getTable(table);
         state.records.put(key, new Versioned<>(value, state.getVersion(key) + 1));
+        state.writeListeners.forEach(listener -> listener.accept(value));
         state.watches.removeIf(watch -> !watch.process.isAlive());
         state.watches.forEach(watch -> watch.scheduleReport(key, sampleDelayNanos()));
     }
@@ -120,6 +126,7 @@ public final class SimulatedCoordinator {
     private static final class Table<T> {
         final TreeMap<String, Versioned<T>> records = new TreeMap<>();
         final List<Watch<T>> watches = new ArrayList<>();
+        final List<Consumer<T>> writeListeners = new ArrayList<>();
 
         int getVersion(String key) {
             Versioned<T> record = records.get(key);

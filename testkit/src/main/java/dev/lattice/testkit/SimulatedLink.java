@@ -24,6 +24,7 @@ final class SimulatedLink implements Link {
     private boolean closed;
     private boolean reset;
     private boolean deliveryScheduled;
+    private boolean readingPaused;
 
     SimulatedLink(SimulatedNetwork network, SimulatedProcess process, String peerHost) {
         this.network = network;
@@ -72,6 +73,13 @@ final class SimulatedLink implements Link {
         this.listener = listener;
     }
 
+    void setReadingPaused(boolean paused) {
+        readingPaused = paused;
+        if (peer != null) {
+            peer.scheduleDelivery();
+        }
+    }
+
     void pairWith(SimulatedLink acceptedLink) {
         peer = acceptedLink;
         acceptedLink.peer = this;
@@ -105,7 +113,7 @@ final class SimulatedLink implements Link {
 
     private void deliverFrames(SimulatedLink receiver) {
         deliveryScheduled = false;
-        if (network.isBlocked(process.getHost(), peerHost)) {
+        if (network.isBlocked(process.getHost(), peerHost) || (receiver.readingPaused && !receiver.closed)) {
             return;
         }
         for (int count = framesInTransit.size(); count > 0 && !framesInTransit.isEmpty(); count--) {

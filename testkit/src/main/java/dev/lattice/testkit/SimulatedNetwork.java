@@ -86,6 +86,17 @@ public final class SimulatedNetwork {
         blockRoute(secondHost, firstHost);
     }
 
+    public void unblockRoute(String sourceHost, String targetHost) {
+        if (blockedRoutes.remove(new Route(sourceHost, targetHost))) {
+            links.forEach(SimulatedLink::scheduleDelivery);
+        }
+    }
+
+    /** Leaves the frames for {@code link} unread while {@code paused} is set, which fills the peer's send buffer. */
+    public void setReadingPaused(Link link, boolean paused) {
+        ((SimulatedLink) link).setReadingPaused(paused);
+    }
+
     public void healPartitions() {
         blockedRoutes.clear();
         List.copyOf(links).forEach(SimulatedLink::scheduleDelivery);

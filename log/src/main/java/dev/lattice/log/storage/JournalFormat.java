@@ -8,7 +8,7 @@ import dev.lattice.protocol.codec.MalformedDataException;
  * The content of a journal record: a version byte, then operations. Each operation overwrites state, so replaying a
  * record twice, or starting from any record before the second-last checkpoint, gives the same result.
  */
-final class JournalFormat {
+public final class JournalFormat {
     static final int VERSION = 1;
 
     private static final int IDENTITY = 1;
@@ -16,7 +16,7 @@ final class JournalFormat {
     private static final int ENTRIES = 3;
 
     /** Receives the operations of a record. */
-    interface Visitor {
+    public interface Visitor {
         void visitIdentity(DiskIdentity identity);
 
         void visitState(int shard, ReplicaState state);
@@ -39,7 +39,7 @@ final class JournalFormat {
         batch.writeTo(writer.writeByte(ENTRIES).writeVarint(shard));
     }
 
-    static void readRecord(byte[] record, Visitor visitor) {
+    public static void readRecord(byte[] record, Visitor visitor) {
         var reader = new ByteReader(record);
         int version = reader.readByte();
         if (version != VERSION) {

@@ -1,0 +1,132 @@
+package dev.lattice.simulation;
+
+import dev.lattice.simulation.check.DocumentHistory;
+import dev.lattice.simulation.cluster.SequencerHost;
+import dev.lattice.simulation.cluster.SimulatedCluster;
+import dev.lattice.simulation.cluster.StoredReplicas;
+import dev.lattice.simulation.fault.Fault;
+import dev.lattice.simulation.fault.FaultInjector;
+import dev.lattice.simulation.workload.Workload;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.BooleanSupplier;
+
+/** A cluster under load, and the phases that every schedule begins and ends with. A violation throws. */
+final class ClusterRun {
+    /** After any number of overlapping faults. It covers the client's longest backoff and timeouts. */
+    private static final Duration USER_RECOVERY_TIMEOUT = Duration.ofSeconds(20);
+
+    /** Covers the replacement of a lost machine, and the copies that follow. */
+    private static final Duration REPAIR_TIMEOUT = Duration.ofSeconds(60);
+
+    private static final Duration CONVERGENCE_TIME = Duration.ofSeconds(2);
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
+
+    final ScheduleContext context;
+    final SimulatedCluster cluster;
+    final Workload workload;
+    final FaultInjector faults;
+
+    ClusterRun(ScheduleContext context, ScheduleSettings settings) {
+        this.context = context;
+        cluster = new SimulatedCluster(context, settings);
+        workload = new Workload(cluster);
+        faults = new FaultInjector(cluster, workload);
+    }
+
+    /** Creates the cluster and the documents, and returns once every editor is typing. */
+    void start() {
+        context.traceEvent(cluster.getSettings().toString());
+        cluster.start();
+        waitUntil("cluster creation", REPAIR_TIMEOUT, cluster::isHealthy);
+        workload.start();
+        waitForUsers();
+        cluster.getSequencers().forEach(SequencerHost::takeBackup);
+    }
+
+    /** Ends all faults, and requires progress, repair, convergence and identical replicas, in that order. */
+    void finish() {
+        faults.endFaults();
+        context.traceEvent("All faults have ended");
+        waitForUsers();
+        workload.stopRequests();
+        waitUntil("the repair of the cluster", REPAIR_TIMEOUT, this::scrubCluster);
+        waitForUsers();
+        workload.stopTyping();
+        runFor(CONVERGENCE_TIME);
+        workload.checkConvergence();
+        for (DocumentHistory history : cluster.getCommitCheck().listHistories()) {
+            history.checkIntents();
+            waitUntil("every replica of " + history.getDocumentId(), REPAIR_TIMEOUT, () -> isFullyStored(history));
+            listReplicas(history).forEach(replicas -> replicas.checkDocument(history));
+        }
+        checkBackgroundFailures();
+    }
+
+    void runFor(Duration duration) {
+        context.getSimulation().runFor(duration);
+    }
+
+    void waitUntil(String description, Duration timeout, BooleanSupplier condition) {
+        long deadlineNanos = context.getNanoTime() + timeout.toNanos();
+        while (!condition.getAsBoolean()) {
+            if (context.getNanoTime() >= deadlineNanos) {
+                throw new AssertionError("Waited %d s for %s\n%s\n%s"
+                        .formatted(
+                                timeout.toSeconds(), description, cluster.describeState(), workload.describeState()));
+            }
+            runFor(POLL_INTERVAL);
+        }
+    }
+
+    /** Returns a value on which two runs of one seed must agree. */
+    int computeFingerprint() {
+        return Objects.hash(
+                context.getSimulation().getScheduledEventCount(),
+                cluster.getCommitCheck().listHistories().stream()
+                        .map(DocumentHistory::computeHash)
+                        .toList());
+    }
+
+    private void waitForUsers() {
+        long startNanos = context.getNanoTime();
+        waitUntil("progress of every user", USER_RECOVERY_TIMEOUT, () -> workload.isCurrentAsOf(startNanos));
+    }
+
+    /** Reports damage that no read has found, and returns whether the cluster is healthy and undamaged. */
+    private boolean scrubCluster() {
+        if (!cluster.isHealthy()) {
+            return false;
+        }
+        List<SequencerHost> damagedHosts =
+                cluster.getSequencers().stream().filter(this::hasDamagedReplica).toList();
+        damagedHosts.forEach(SequencerHost::reportDamagedShards);
+        return damagedHosts.isEmpty();
+    }
+
+    private boolean hasDamagedReplica(SequencerHost host) {
+        return !host.getStoredReplicas().listDamagedShards().isEmpty();
+    }
+
+    private boolean isFullyStored(DocumentHistory history) {
+        return listReplicas(history).stream()
+                .allMatch(replicas -> replicas.readHeadSeq(history.getDocumentId()) == history.getCommittedSeq());
+    }
+
+    private List<StoredReplicas> listReplicas(DocumentHistory history) {
+        return cluster.getRecord(history.getDocumentId()).replicas().stream()
+                .map(nodeId -> cluster.findSequencer(nodeId).orElseThrow().getStoredReplicas())
+                .toList();
+    }
+
+    /** A sequencer turns an exception of a background task into a retryable error, which would hide a bug. */
+    private void checkBackgroundFailures() {
+        Map<String, Long> counts = context.getPathCounts();
+        if (counts.containsKey("lattice.sequencer.storage.read.failures")
+                && !counts.containsKey("fault." + Fault.CORRUPT_STORE.getName())) {
+            throw new AssertionError("A background task failed although no stored value was damaged");
+        }
+    }
+}

@@ -1,0 +1,51 @@
+package dev.lattice.simulation;
+
+import dev.lattice.simulation.fault.Fault;
+import java.time.Duration;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The outcome of one seed.
+ *
+ * @param failure the violation or the product's exception that ended the schedule, or null if it passed
+ * @param pathCounts how often the schedule reached each counted path
+ */
+record ScheduleResult(
+        long seed,
+        @Nullable Throwable failure,
+        long simulatedNanos,
+        int fingerprint,
+        SortedMap<String, Long> pathCounts) {
+    private static final int SEEDS_PER_SINGLE_FAULT_SCHEDULE = 4;
+
+    /** Runs the schedule of {@code seed}. Every fourth seed is the next single fault, and the others are random faults. */
+    static ScheduleResult runSeed(long seed) {
+        var context = new ScheduleContext(seed);
+        RandomGenerator random = context.getRandom();
+        boolean singleFault = seed % SEEDS_PER_SINGLE_FAULT_SCHEDULE == 0;
+        var run = new ClusterRun(
+                context,
+                singleFault
+                        ? ScheduleSettings.pickRealisticSettings(random)
+                        : ScheduleSettings.pickStressSettings(random));
+        Throwable failure = null;
+        try {
+            if (singleFault) {
+                List<Fault> faults = Fault.listTimeBoundedFaults();
+                Fault fault = faults.get(Math.floorMod(seed / SEEDS_PER_SINGLE_FAULT_SCHEDULE, faults.size()));
+                // Some faults outlast the 10 s within which the cluster must work around them.
+                new SingleFaultSchedule(run, fault).runSchedule(Duration.ofMillis(random.nextInt(15_000)));
+            } else {
+                RandomFaultSchedule.runSchedule(run);
+            }
+        } catch (RuntimeException | AssertionError violation) {
+            context.traceEvent("FAILED");
+            failure = violation;
+        }
+        return new ScheduleResult(
+                seed, failure, context.getNanoTime(), run.computeFingerprint(), context.getPathCounts());
+    }
+}

@@ -1,0 +1,126 @@
+package dev.lattice.simulation.check;
+
+import dev.lattice.log.LogEntry;
+import dev.lattice.protocol.cluster.ShardRecord;
+import dev.lattice.sequencer.store.LogRecord;
+import dev.lattice.simulation.ScheduleContext;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
+
+/** Checks each commit against the fsyncs that really happened, and passes it on to its {@link DocumentHistory}. */
+public final class CommitCheck {
+    /** A majority of the three replicas that every simulated shard has. */
+    private static final int MIN_COPY_COUNT = 2;
+
+    private record ShardEpoch(int shard, long epoch) {}
+
+    private record EntryKey(int shard, long epoch, long index) {}
+
+    private record SyncedEntry(byte[] payload, Set<String> nodeIds) {}
+
+    private final ScheduleContext context;
+    private final Map<String, DocumentHistory> histories = new LinkedHashMap<>();
+    private final Map<ShardEpoch, ShardRecord> records = new HashMap<>();
+    private final Set<ShardEpoch> servedEpochs = new HashSet<>();
+    private final Map<Integer, Long> highestServedEpochs = new HashMap<>();
+    private final Map<EntryKey, SyncedEntry> syncedEntries = new HashMap<>();
+
+    public CommitCheck(ScheduleContext context) {
+        this.context = context;
+    }
+
+    public DocumentHistory getHistory(String documentId) {
+        return histories.computeIfAbsent(documentId, key -> new DocumentHistory(key, context::getNanoTime));
+    }
+
+    /** Returns the histories of the documents that exist. */
+    public List<DocumentHistory> listHistories() {
+        return histories.values().stream()
+                .filter(history -> history.getCommittedSeq() > 0)
+                .toList();
+    }
+
+    public int getServedEpochCount() {
+        return servedEpochs.size();
+    }
+
+    /** Records a write of the coordinators. */
+    public void recordShardRecord(ShardRecord record) {
+        context.traceEvent(record.toString());
+        if (records.put(new ShardEpoch(record.shard(), record.epoch()), record) != null) {
+            throw new AssertionError("A second record has the epoch of " + record);
+        }
+        ShardRecord previous = records.get(new ShardEpoch(record.shard(), record.epoch() - 1));
+        if (previous != null && !previous.nextReplicas().isEmpty()) {
+            boolean aborted = record.replicas().equals(previous.replicas());
+            context.countPath(aborted ? "log.move.aborted" : "log.move.finalized");
+            if (!aborted && !servedEpochs.contains(new ShardEpoch(previous.shard(), previous.epoch()))) {
+                throw new AssertionError("A move was finalized although nobody served " + previous);
+            }
+        }
+    }
+
+    /** Checks that each epoch is served once, by the node that the coordinators granted it to. */
+    public void recordServingStart(String nodeId, int shard, long epoch) {
+        context.traceEvent(nodeId + " serves shard=" + shard + " at epoch=" + epoch);
+        var shardEpoch = new ShardEpoch(shard, epoch);
+        ShardRecord record = records.get(shardEpoch);
+        if (record == null || !record.owner().equals(nodeId) || !servedEpochs.add(shardEpoch)) {
+            throw new AssertionError("nodeId=%s may not start serving %s: %s".formatted(nodeId, shardEpoch, record));
+        }
+        highestServedEpochs.merge(shard, epoch, Math::max);
+    }
+
+    /** Returns whether an owner has served {@code shard} at a higher epoch than {@code epoch}. */
+    public boolean isSuperseded(int shard, long epoch) {
+        return highestServedEpochs.getOrDefault(shard, 0L) > epoch;
+    }
+
+    /** Records that {@code nodeId} has fsynced {@code entry}. */
+    public void recordSync(String nodeId, int shard, LogEntry entry) {
+        var key = new EntryKey(shard, entry.epoch(), entry.index());
+        SyncedEntry synced =
+                syncedEntries.computeIfAbsent(key, unused -> new SyncedEntry(entry.payload(), new TreeSet<>()));
+        if (!Arrays.equals(synced.payload(), entry.payload())) {
+            throw new AssertionError("Two different payloads were written at " + key);
+        }
+        synced.nodeIds().add(nodeId);
+    }
+
+    /** Records that an owner has committed an entry of its own epoch, which needs that epoch's quorum. */
+    public void recordOwnCommit(int shard, LogEntry entry) {
+        ShardRecord record = Objects.requireNonNull(records.get(new ShardEpoch(shard, entry.epoch())));
+        Set<String> nodeIds = findSyncedNodes(shard, entry);
+        for (List<String> members : List.of(record.replicas(), record.nextReplicas())) {
+            if (!members.isEmpty()
+                    && 2 * members.stream().filter(nodeIds::contains).count() <= members.size()) {
+                throw new AssertionError("index=%d was committed with fsyncs only on %s under %s"
+                        .formatted(entry.index(), nodeIds, record));
+            }
+        }
+        recordCommit(shard, entry);
+    }
+
+    /** Records that a node treats {@code entry}, of any epoch, as committed. */
+    public void recordCommit(int shard, LogEntry entry) {
+        Set<String> nodeIds = findSyncedNodes(shard, entry);
+        if (nodeIds.size() < MIN_COPY_COUNT) {
+            throw new AssertionError("index=%d of shard=%d was committed with fsyncs only on %s"
+                    .formatted(entry.index(), shard, nodeIds));
+        }
+        LogRecord record = LogRecord.decode(entry.payload());
+        getHistory(record.documentId()).recordCommit(record);
+    }
+
+    private Set<String> findSyncedNodes(int shard, LogEntry entry) {
+        SyncedEntry synced = syncedEntries.get(new EntryKey(shard, entry.epoch(), entry.index()));
+        return synced == null ? Set.of() : synced.nodeIds();
+    }
+}

@@ -1,0 +1,188 @@
+package dev.lattice.simulation.check;
+
+import dev.lattice.ot.Delta;
+import dev.lattice.ot.Document;
+import dev.lattice.protocol.Entry;
+import dev.lattice.protocol.codec.ByteReader;
+import dev.lattice.protocol.codec.DeltaCodec;
+import dev.lattice.sequencer.store.ClientKey;
+import dev.lattice.sequencer.store.LogRecord;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.LongSupplier;
+
+/** The one log that a document may have. Everything that a node commits or a user receives is compared with it. */
+public final class DocumentHistory {
+    /** {@code startNanos} is when the edit was typed. */
+    private record Version(byte[] entry, Document content, long startNanos) {}
+
+    private record SubmittedEdit(long startNanos, List<EditIntent> intents) {}
+
+    private final String documentId;
+    private final LongSupplier clock;
+    private final List<Version> versions = new ArrayList<>();
+    private final Map<EditId, SubmittedEdit> submittedEdits = new HashMap<>();
+    private final Map<EditId, Long> seqsByEdit = new HashMap<>();
+    private final Map<ClientKey, Long> lastClientSeqs = new HashMap<>();
+    private final Set<ClientKey> closedClients = new HashSet<>();
+    private final List<EditIntent> committedIntents = new ArrayList<>();
+    private long revealedSeq;
+
+    public DocumentHistory(String documentId, LongSupplier clock) {
+        this.documentId = documentId;
+        this.clock = clock;
+    }
+
+    public String getDocumentId() {
+        return documentId;
+    }
+
+    public long getCommittedSeq() {
+        return versions.size();
+    }
+
+    /** Returns the highest number that any user has learned. A read that starts now must not return an earlier one. */
+    public long getRevealedSeq() {
+        return revealedSeq;
+    }
+
+    /** Returns version {@code seq}, which must be committed. The caller must not change it. */
+    public Document getContent(long seq) {
+        return getVersion(seq).content();
+    }
+
+    /** Returns when the entry after {@code seq} was typed, or {@code Long.MAX_VALUE} if there is none. */
+    public long getNextStartNanos(long seq) {
+        return seq < getCommittedSeq() ? getVersion(seq + 1).startNanos() : Long.MAX_VALUE;
+    }
+
+    public boolean isCommitted(EditId editId) {
+        return seqsByEdit.containsKey(editId);
+    }
+
+    /**
+     * Records an edit before it is sent. Edits that a client composes share one {@code editId}.
+     *
+     * @param startNanos when it was typed, or {@code Long.MAX_VALUE} to measure its delay from its commit
+     */
+    public void recordSubmission(EditId editId, EditIntent intent, long startNanos) {
+        submittedEdits
+                .computeIfAbsent(editId, key -> new SubmittedEdit(startNanos, new ArrayList<>(1)))
+                .intents()
+                .add(intent);
+    }
+
+    /** Records that a node treats {@code record} as committed. Each replica and each new owner repeats the call. */
+    public void recordCommit(LogRecord record) {
+        if (record instanceof LogRecord.Numbered numbered) {
+            if (numbered.seq() == getCommittedSeq() + 1) {
+                appendVersion(numbered);
+            } else {
+                requireEntry(numbered.seq(), numbered.entry());
+            }
+        } else if (record instanceof LogRecord.ClientClosure closure) {
+            closedClients.add(closure.client());
+            checkRejection(closure.client(), closure.finalRecord().lastClientSeq());
+        }
+    }
+
+    /** Checks an entry that a user has received. */
+    public void checkEntry(long seq, byte[] entry) {
+        requireEntry(seq, entry);
+        revealedSeq = Math.max(revealedSeq, seq);
+    }
+
+    /** Checks a version that a user has received or computed. */
+    public void checkContent(long seq, Delta content) {
+        if (!getContent(seq).toDelta().equals(content)) {
+            throw createViolation("has another content at seq=%d than %s".formatted(seq, content));
+        }
+        revealedSeq = Math.max(revealedSeq, seq);
+    }
+
+    /** Checks the number that an author was given for {@code editId}. */
+    public void checkAcknowledgement(EditId editId, long seq) {
+        if (!Objects.equals(seqsByEdit.get(editId), seq)) {
+            throw createViolation(
+                    "has %s at seq=%s, but acknowledged seq=%d".formatted(editId, seqsByEdit.get(editId), seq));
+        }
+        revealedSeq = Math.max(revealedSeq, seq);
+    }
+
+    /** Checks that no edit of {@code client} after {@code lastClientSeq} is committed or can ever be. */
+    public void checkRejection(ClientKey client, long lastClientSeq) {
+        if (!closedClients.contains(client) || getLastClientSeq(client) != lastClientSeq) {
+            throw createViolation("rejected %s after lastClientSeq=%d, but has clientSeq=%d and closed=%b"
+                    .formatted(client, lastClientSeq, getLastClientSeq(client), closedClients.contains(client)));
+        }
+    }
+
+    /** Checks the latest version against what the authors of the committed edits meant. */
+    public void checkIntents() {
+        IntentCheck.checkText(documentId, getContent(getCommittedSeq()).getText(), committedIntents);
+    }
+
+    /** Returns a hash of the log, on which two runs of one seed must agree. */
+    public int computeHash() {
+        return versions.stream()
+                .map(version -> Arrays.hashCode(version.entry()))
+                .toList()
+                .hashCode();
+    }
+
+    private void appendVersion(LogRecord.Numbered record) {
+        Entry entry = Entry.readFrom(new ByteReader(record.entry()));
+        Delta delta = DeltaCodec.decode(entry.delta());
+        if (record.seq() == 1) {
+            Document content = Document.fromContent(delta);
+            committedIntents.add(new EditIntent(content.getText(), "", content.getText()));
+            versions.add(new Version(record.entry(), content, clock.getAsLong()));
+            return;
+        }
+        var client = new ClientKey(entry.user(), entry.clientId());
+        var editId = new EditId(client, entry.clientSeq());
+        SubmittedEdit edit = submittedEdits.get(editId);
+        if (edit == null || entry.clientSeq() != getLastClientSeq(client) + 1 || closedClients.contains(client)) {
+            throw createViolation("committed %s at seq=%d, although submitted=%b, lastClientSeq=%d and closed=%b"
+                    .formatted(
+                            editId,
+                            record.seq(),
+                            edit != null,
+                            getLastClientSeq(client),
+                            closedClients.contains(client)));
+        }
+        Document content = getContent(getCommittedSeq()).createSnapshot();
+        content.apply(delta);
+        versions.add(new Version(record.entry(), content, Math.min(edit.startNanos(), clock.getAsLong())));
+        lastClientSeqs.put(client, entry.clientSeq());
+        seqsByEdit.put(editId, record.seq());
+        committedIntents.addAll(edit.intents());
+    }
+
+    private void requireEntry(long seq, byte[] entry) {
+        if (!Arrays.equals(getVersion(seq).entry(), entry)) {
+            throw createViolation("has two different entries at seq=" + seq);
+        }
+    }
+
+    private Version getVersion(long seq) {
+        if (seq < 1 || seq > getCommittedSeq()) {
+            throw createViolation("used seq=%d, although committedSeq=%d".formatted(seq, getCommittedSeq()));
+        }
+        return versions.get((int) seq - 1);
+    }
+
+    private long getLastClientSeq(ClientKey client) {
+        return lastClientSeqs.getOrDefault(client, 0L);
+    }
+
+    private AssertionError createViolation(String problem) {
+        return new AssertionError("document=" + documentId + " " + problem);
+    }
+}

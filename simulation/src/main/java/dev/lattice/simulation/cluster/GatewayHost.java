@@ -1,0 +1,65 @@
+package dev.lattice.simulation.cluster;
+
+import dev.lattice.gateway.GatewayCore;
+import dev.lattice.gateway.GatewayEnvironment;
+import dev.lattice.gateway.GatewaySettings;
+import dev.lattice.gateway.auth.Grant;
+import dev.lattice.gateway.auth.Role;
+import dev.lattice.protocol.link.DocumentRequest;
+import dev.lattice.protocol.link.DocumentResponse;
+import dev.lattice.testkit.SimulatedProcess;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** A gateway's machine. It takes a token as the name of a user who may edit every document. */
+public final class GatewayHost extends Host {
+    private static final Duration DRAIN_DURATION = Duration.ofSeconds(1);
+    private static final byte[] RESUME_SECRET =
+            "the resume secret of simulated gateways".getBytes(StandardCharsets.UTF_8);
+
+    private @Nullable GatewayCore core;
+
+    GatewayHost(SimulatedCluster cluster, String name) {
+        super(cluster, name);
+    }
+
+    public boolean isReady() {
+        return isRunning() && getCore().isReady();
+    }
+
+    /** Sends what the HTTP API sends for a request. {@code callback} is never called if the process ends first. */
+    public void sendRequest(String documentId, DocumentRequest request, Consumer<DocumentResponse> callback) {
+        execute(() -> getCore().getRequests().send(documentId, request, callback));
+    }
+
+    @Override
+    void startProgram(SimulatedProcess process) {
+        var newCore = new GatewayCore(
+                new GatewayEnvironment(
+                        process,
+                        cluster.getNetwork().attachProcess(process),
+                        process.createExecutor(),
+                        cluster.getContext().getMetrics()),
+                new GatewaySettings(
+                        getName(),
+                        cluster.getSequencers().stream().map(Host::getName).toList(),
+                        user -> new Grant(user, user, Grant.ALL_DOCUMENTS, Role.EDITOR, false, Long.MAX_VALUE),
+                        RESUME_SECRET,
+                        cluster.getSettings().userLimits()));
+        core = newCore;
+        newCore.start();
+        cluster.getNetwork().acceptLinks(process, SimulatedWebSockets.PORT, link -> new GatewaySocket(newCore, link));
+    }
+
+    @Override
+    void stopProgram(Runnable onStopped) {
+        getCore().drain(DRAIN_DURATION.toNanos(), onStopped);
+    }
+
+    private GatewayCore getCore() {
+        return Objects.requireNonNull(core);
+    }
+}

@@ -1,0 +1,90 @@
+package dev.lattice.simulation.fault;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Locale;
+import java.util.function.Function;
+import java.util.stream.Stream;
+
+/** Every fault that the simulator injects, with the longest delay that it may cause when it is the only one. */
+@SuppressWarnings("ImmutableEnumChecker") // The functions have no state.
+public enum Fault {
+    NONE(Damage.NONE, 200, target -> () -> {}),
+    CLOCK_STEP(Damage.NONE, 200, ProcessFaults::stepClocks),
+    COORDINATOR_OUTAGE(Damage.NONE, 200, NetworkFaults::stopCoordinators),
+    COORDINATOR_PARTITION(Damage.NONE, 200, NetworkFaults::partitionSequencerFromCoordinators),
+    PLACEMENT_KILL(
+            Damage.NONE, 200, target -> ProcessFaults.killHost(target.cluster().getPlacement())),
+    PLACEMENT_PAUSE(
+            Damage.NONE, 200, target -> ProcessFaults.pauseHost(target.cluster().getPlacement())),
+    STALLED_READER(Damage.NONE, 200, ProcessFaults::stallReader),
+    SEQUENCER_STOP(Damage.RESTART, 200, target -> ProcessFaults.stopHost(target.sequencer())),
+    SEQUENCER_ADDITION(Damage.NONE, 200, MembershipFaults::addSequencer),
+    SEQUENCER_DRAIN(Damage.NONE, 200, MembershipFaults::drainSequencer),
+    SHARD_MOVE(Damage.NONE, 200, MembershipFaults::moveShard),
+    GATEWAY_DRAIN(Damage.NONE, 200, target -> ProcessFaults.stopHost(target.gateway())),
+
+    SEQUENCER_KILL(Damage.RESTART, 1_000, target -> ProcessFaults.killHost(target.sequencer())),
+    EMPTY_DISK(Damage.DATA_LOSS, 1_000, DiskFaults::eraseDisk),
+    OLD_DISK(Damage.DATA_LOSS, 1_000, DiskFaults::restoreOldDisk),
+    CORRUPT_JOURNAL(Damage.DATA_LOSS, 1_000, DiskFaults::corruptJournal),
+    GATEWAY_KILL(Damage.NONE, 1_000, target -> ProcessFaults.killHost(target.gateway())),
+
+    SEQUENCER_PAUSE(Damage.NONE, 3_000, target -> ProcessFaults.pauseHost(target.sequencer())),
+    SEQUENCER_ISOLATION(Damage.NONE, 3_000, NetworkFaults::isolateSequencer),
+    POWER_LOSS(Damage.RESTART, 3_000, ProcessFaults::cutPower),
+    MACHINE_LOSS(Damage.MACHINE_LOSS, 3_000, MembershipFaults::destroySequencer),
+    STALLED_DISK(Damage.NONE, 3_000, DiskFaults::stallDisk),
+    FULL_DISK(Damage.NONE, 3_000, DiskFaults::fillDisk),
+
+    CORRUPT_STORE(Damage.DATA_LOSS, 10_000, DiskFaults::corruptStore),
+    PARTITION_FROM_PEERS(Damage.NONE, 10_000, NetworkFaults::partitionSequencerFromPeers),
+    PARTITION_FROM_ONE_PEER(Damage.NONE, 10_000, NetworkFaults::partitionSequencerFromOnePeer),
+    PARTITION_FROM_GATEWAYS(Damage.NONE, 10_000, NetworkFaults::partitionSequencerFromGateways),
+    PARTITION_FROM_ONE_GATEWAY(Damage.NONE, 10_000, NetworkFaults::partitionSequencerFromOneGateway),
+    BLOCKED_OUTPUT(Damage.NONE, 10_000, NetworkFaults::blockSequencerOutput),
+    BLOCKED_INPUT(Damage.NONE, 10_000, NetworkFaults::blockSequencerInput),
+    BLOCKED_SERVER_ROUTE(Damage.NONE, 10_000, NetworkFaults::blockServerRoute),
+    BLOCKED_EDITOR_ROUTE(Damage.NONE, 10_000, NetworkFaults::blockEditorRoute),
+    CONNECTION_RESET(Damage.NONE, 10_000, NetworkFaults::resetConnections),
+    GATEWAY_PAUSE(Damage.NONE, 10_000, target -> ProcessFaults.pauseHost(target.gateway())),
+    GATEWAY_PARTITION(Damage.NONE, 10_000, NetworkFaults::partitionGatewayFromSequencers),
+
+    ALL_SEQUENCERS_KILL(Damage.RESTART, 0, ProcessFaults::killAllSequencers),
+    TOTAL_POWER_LOSS(Damage.RESTART, 0, ProcessFaults::cutAllPower),
+    NETWORK_DELAY(Damage.NONE, 0, NetworkFaults::delayNetwork),
+    EDITOR_ISOLATION(Damage.NONE, 0, NetworkFaults::isolateEditor),
+    STALLED_TYPIST(Damage.NONE, 0, ProcessFaults::stallTypist);
+
+    /** What a fault does to replicas, which decides whether the {@link FailureModel} allows it. */
+    enum Damage {
+        NONE,
+        /** The node may come back unverified. */
+        RESTART,
+        DATA_LOSS,
+        MACHINE_LOSS
+    }
+
+    final Damage damage;
+    final Function<FaultTarget, Runnable> injection;
+    private final int maxDelayMillis;
+
+    /** A {@code maxDelayMillis} of 0 means that users wait for as long as the fault lasts. */
+    Fault(Damage damage, int maxDelayMillis, Function<FaultTarget, Runnable> injection) {
+        this.damage = damage;
+        this.maxDelayMillis = maxDelayMillis;
+        this.injection = injection;
+    }
+
+    public static List<Fault> listTimeBoundedFaults() {
+        return Stream.of(values()).filter(fault -> fault.maxDelayMillis > 0).toList();
+    }
+
+    public Duration getMaxDelay() {
+        return Duration.ofMillis(maxDelayMillis);
+    }
+
+    public String getName() {
+        return name().toLowerCase(Locale.ROOT).replace('_', '-');
+    }
+}

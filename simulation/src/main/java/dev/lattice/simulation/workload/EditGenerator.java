@@ -1,0 +1,102 @@
+package dev.lattice.simulation.workload;
+
+import dev.lattice.ot.Attributes;
+import dev.lattice.ot.Delta;
+import dev.lattice.ot.Document;
+import dev.lattice.simulation.ScheduleContext;
+import dev.lattice.simulation.check.EditIntent;
+import java.util.List;
+import java.util.random.RandomGenerator;
+
+/** Creates the edits of all users: keystrokes, pastes, deletions and formatting, concentrated so that they conflict. */
+final class EditGenerator {
+    /** An edit, and what it means in the copy that it was made for. */
+    record GeneratedEdit(Delta delta, EditIntent intent) {}
+
+    /** A control character, which the schema forbids. */
+    static final String INVALID_TEXT = "\u0001";
+
+    private static final int FIRST_SUPPLEMENTARY_CODE_POINT = 0x20000;
+    private static final int LAST_BASIC_CODE_POINT = 0xD7A3;
+    private static final int CONFLICT_RANGE_LENGTH = 12;
+    private static final int MAX_PASTE_LENGTH = 3000;
+    private static final List<Attributes> FORMATS = List.of(
+            Attributes.of("bold", true),
+            Attributes.of("bold", null),
+            Attributes.of("script", "sub"),
+            Attributes.of("script", "super"));
+
+    private final ScheduleContext context;
+    private final RandomGenerator random;
+    private int nextBasicCodePoint = EditIntent.FIRST_UNIQUE_CODE_POINT;
+    private int nextSupplementaryCodePoint = FIRST_SUPPLEMENTARY_CODE_POINT;
+
+    EditGenerator(ScheduleContext context) {
+        this.context = context;
+        this.random = context.getRandom();
+    }
+
+    Delta createContent() {
+        return Delta.insertAt(0, createUniqueText(8) + "\n");
+    }
+
+    GeneratedEdit createEdit(Document content) {
+        int startIndex = pickIndex(content);
+        int choice = random.nextInt(100);
+        if (choice < 55) {
+            return createReplacement(content, startIndex, startIndex, createUniqueText(random.nextInt(1, 3)));
+        }
+        if (choice < 58) {
+            String paste =
+                    createUniqueText(1) + "x".repeat(random.nextInt(MAX_PASTE_LENGTH)) + "\n" + createUniqueText(1);
+            return createReplacement(content, startIndex, startIndex, paste);
+        }
+        int maxLength = choice < 62 ? 2 * MAX_PASTE_LENGTH : 4;
+        int endIndex = alignIndex(content, startIndex + random.nextInt(1, maxLength));
+        if (choice < 88 || content.getText(startIndex, endIndex).contains("\n")) {
+            return createReplacement(content, startIndex, endIndex, createUniqueText(random.nextInt(2)));
+        }
+        Delta format = Delta.builder()
+                .retain(startIndex)
+                .retain(endIndex - startIndex, context.pickElement(FORMATS))
+                .build();
+        return new GeneratedEdit(format, new EditIntent("", "", ""));
+    }
+
+    /** Creates an edit that the owner must reject. */
+    GeneratedEdit createInvalidEdit() {
+        return new GeneratedEdit(Delta.insertAt(0, INVALID_TEXT), new EditIntent("", "", ""));
+    }
+
+    private GeneratedEdit createReplacement(Document content, int startIndex, int endIndex, String text) {
+        String textBefore = content.getText(alignIndex(content, Math.max(0, startIndex - 3)), startIndex);
+        String textAfter = content.getText(endIndex, alignIndex(content, endIndex + 3));
+        return new GeneratedEdit(
+                Delta.builder()
+                        .retain(startIndex)
+                        .insert(text)
+                        .delete(endIndex - startIndex)
+                        .build(),
+                new EditIntent(text, content.getText(startIndex, endIndex), textBefore + text + textAfter));
+    }
+
+    private int pickIndex(Document content) {
+        return alignIndex(
+                content, random.nextInt(random.nextInt(4) == 0 ? content.getLength() : CONFLICT_RANGE_LENGTH));
+    }
+
+    /** Returns the nearest index at or before {@code index} that precedes the final newline and splits no surrogate pair. */
+    private static int alignIndex(Document content, int index) {
+        int boundedIndex = Math.min(index, content.getLength() - 1);
+        return Character.isLowSurrogate(content.getCharAt(boundedIndex)) ? boundedIndex - 1 : boundedIndex;
+    }
+
+    private String createUniqueText(int codePointCount) {
+        var text = new StringBuilder();
+        for (int index = 0; index < codePointCount; index++) {
+            boolean basic = random.nextInt(8) > 0 && nextBasicCodePoint <= LAST_BASIC_CODE_POINT;
+            text.appendCodePoint(basic ? nextBasicCodePoint++ : nextSupplementaryCodePoint++);
+        }
+        return text.toString();
+    }
+}

@@ -1,0 +1,114 @@
+package dev.lattice.simulation.workload;
+
+import dev.lattice.client.ClientEnvironment;
+import dev.lattice.client.ClientException;
+import dev.lattice.client.DocumentClient;
+import dev.lattice.client.DocumentListener;
+import dev.lattice.client.FullCopy;
+import dev.lattice.client.ReceivedEntry;
+import dev.lattice.client.Rejection;
+import dev.lattice.client.TokenProvider;
+import dev.lattice.ot.Delta;
+import dev.lattice.sequencer.store.ClientKey;
+import dev.lattice.simulation.ScheduleContext;
+import dev.lattice.simulation.check.DocumentHistory;
+import dev.lattice.simulation.check.EditId;
+import java.util.ArrayDeque;
+
+/** One {@link DocumentClient}, whose every event is checked against the document's history. */
+final class EditorSession implements DocumentListener {
+    private record PendingEdit(long clientSeq, long startNanos) {}
+
+    final DocumentClient client;
+    final FullCopy copy = new FullCopy();
+
+    private final ScheduleContext context;
+    private final DocumentHistory history;
+    private final String user;
+    private final long openNanos;
+    private final ArrayDeque<PendingEdit> pendingEdits = new ArrayDeque<>();
+    private long appliedSeq;
+    private boolean sentInvalidEdit;
+
+    @SuppressWarnings("NullAway") // The client only stores its listener.
+    EditorSession(ScheduleContext context, ClientEnvironment environment, DocumentHistory history, String user) {
+        this.context = context;
+        this.history = history;
+        this.user = user;
+        this.openNanos = context.getNanoTime();
+        client = new DocumentClient(
+                environment, history.getDocumentId(), TokenProvider.fromConstant(user), new LenientCopy(copy), this);
+    }
+
+    void submitEdit(EditGenerator.GeneratedEdit edit) {
+        sentInvalidEdit |= edit.delta().getInsertedText().equals(EditGenerator.INVALID_TEXT);
+        long clientSeq = client.submit(edit.delta());
+        history.recordSubmission(
+                new EditId(new ClientKey(user, client.getClientId()), clientSeq), edit.intent(), context.getNanoTime());
+        if (!pendingEdits.isEmpty() && pendingEdits.getLast().clientSeq() == clientSeq) {
+            context.countPath("client.edit.composed");
+            return;
+        }
+        context.countPath(pendingEdits.isEmpty() ? "client.edit.first-in-flight" : "client.edit.pipelined");
+        pendingEdits.add(new PendingEdit(clientSeq, context.getNanoTime()));
+    }
+
+    /** Returns since when this copy has lacked something: the content, an acknowledgement or a committed edit. */
+    long getOutstandingSinceNanos() {
+        if (appliedSeq == 0) {
+            return openNanos;
+        }
+        long pendingNanos =
+                pendingEdits.isEmpty() ? Long.MAX_VALUE : pendingEdits.element().startNanos();
+        return Math.min(pendingNanos, history.getNextStartNanos(appliedSeq));
+    }
+
+    @Override
+    public void onSnapshot(long seq, Delta content) {
+        history.checkContent(seq, content);
+        appliedSeq = seq;
+    }
+
+    @Override
+    public void onEntry(ReceivedEntry entry) {
+        if (entry.getSeq() != ++appliedSeq) {
+            throw new AssertionError(
+                    "user=%s received seq=%d, expected seq=%d".formatted(user, entry.getSeq(), appliedSeq));
+        }
+        history.checkEntry(appliedSeq, entry.toEntry().toBytes());
+        if (entry.isOwn()) {
+            var editId = new EditId(
+                    new ClientKey(user, client.getClientId()),
+                    pendingEdits.remove().clientSeq());
+            history.checkAcknowledgement(editId, appliedSeq);
+        }
+    }
+
+    @Override
+    public void onRejection(Rejection rejection) {
+        if (!sentInvalidEdit) {
+            throw new AssertionError("user=" + user + " sent only valid edits, but got " + rejection);
+        }
+        history.checkRejection(new ClientKey(user, rejection.clientId()), rejection.lastClientSeq());
+        history.checkContent(appliedSeq, copy.getDocument().toDelta());
+        context.countPath("client.rejection");
+        pendingEdits.clear();
+        sentInvalidEdit = false;
+    }
+
+    @Override
+    public void onCurrent() {
+        context.traceEvent(user + " is current on " + client.getGatewayUrl());
+    }
+
+    @Override
+    public void onConnectionFailure(String cause) {
+        context.countPath("client.connection-failure");
+        context.traceEvent(user + " lost a connection: " + cause);
+    }
+
+    @Override
+    public void onError(ClientException error) {
+        throw new AssertionError("user=" + user + " stopped with " + error.getMessage(), error);
+    }
+}

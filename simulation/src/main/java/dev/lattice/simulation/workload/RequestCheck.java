@@ -1,0 +1,86 @@
+package dev.lattice.simulation.workload;
+
+import dev.lattice.protocol.ErrorCode;
+import dev.lattice.protocol.codec.DeltaCodec;
+import dev.lattice.protocol.link.DocumentRequest;
+import dev.lattice.protocol.link.DocumentResponse;
+import dev.lattice.sequencer.store.ClientKey;
+import dev.lattice.simulation.check.DocumentHistory;
+import dev.lattice.simulation.check.EditId;
+
+/** Checks the answers to one request against the history as it was when the request began. */
+final class RequestCheck {
+    private final DocumentHistory history;
+    private final DocumentRequest request;
+    private final long revealedSeq;
+
+    RequestCheck(DocumentHistory history, DocumentRequest request) {
+        this.history = history;
+        this.request = request;
+        this.revealedSeq = history.getRevealedSeq();
+    }
+
+    /** Checks any answer but a retryable failure. */
+    void checkResponse(DocumentResponse response) {
+        if (request instanceof DocumentRequest.Create create) {
+            checkCreation(create, response);
+        } else if (request instanceof DocumentRequest.SubmitEdit edit) {
+            checkEdit(edit, response);
+        } else if (request instanceof DocumentRequest.ReadContent read
+                && response instanceof DocumentResponse.Content content) {
+            history.checkContent(content.seq(), DeltaCodec.decode(content.content()));
+            boolean expectedVersion = read.seq() == 0 ? content.seq() >= revealedSeq : content.seq() == read.seq();
+            require(
+                    expectedVersion
+                            && content.checksum()
+                                    == history.getContent(content.seq()).getChecksum(),
+                    response);
+        } else if (request instanceof DocumentRequest.ReadEntries read
+                && response instanceof DocumentResponse.Entries page) {
+            require(
+                    page.firstSeq() == read.afterSeq() + 1
+                            && (!page.entries().isEmpty() || read.afterSeq() >= revealedSeq),
+                    response);
+            for (int offset = 0; offset < page.entries().size(); offset++) {
+                history.checkEntry(page.firstSeq() + offset, page.entries().get(offset));
+            }
+        } else {
+            require(false, response);
+        }
+    }
+
+    private void checkCreation(DocumentRequest.Create create, DocumentResponse response) {
+        if (response instanceof DocumentResponse.Committed committed) {
+            history.checkContent(committed.seq(), DeltaCodec.decode(create.content()));
+        } else {
+            require(hasCode(response, ErrorCode.DOCUMENT_EXISTS), response);
+            history.checkContent(1, history.getContent(1).toDelta());
+        }
+    }
+
+    private void checkEdit(DocumentRequest.SubmitEdit edit, DocumentResponse response) {
+        var client = new ClientKey(edit.user(), edit.clientId());
+        if (response instanceof DocumentResponse.Committed committed) {
+            history.checkAcknowledgement(new EditId(client, edit.clientSeq()), committed.seq());
+        } else {
+            boolean invalid = DeltaCodec.decode(edit.delta()).getInsertedText().equals(EditGenerator.INVALID_TEXT);
+            require(
+                    invalid
+                            && (hasCode(response, ErrorCode.SCHEMA_VIOLATION)
+                                    || hasCode(response, ErrorCode.CLIENT_CLOSED)),
+                    response);
+            history.checkRejection(client, edit.clientSeq() - 1);
+        }
+    }
+
+    private static boolean hasCode(DocumentResponse response, ErrorCode code) {
+        return response instanceof DocumentResponse.Failure failure && failure.code() == code;
+    }
+
+    private void require(boolean condition, DocumentResponse response) {
+        if (!condition) {
+            throw new AssertionError("%s of document=%s, sent at revealedSeq=%d, was answered by %s"
+                    .formatted(request, history.getDocumentId(), revealedSeq, response));
+        }
+    }
+}

@@ -1,0 +1,78 @@
+package dev.lattice.simulation.workload;
+
+import dev.lattice.protocol.link.DocumentRequest;
+import dev.lattice.protocol.link.DocumentResponse;
+import dev.lattice.simulation.ScheduleContext;
+import dev.lattice.simulation.check.DocumentHistory;
+import dev.lattice.simulation.cluster.SimulatedCluster;
+import java.time.Duration;
+import java.util.LinkedHashSet;
+import java.util.Set;
+import java.util.function.Consumer;
+
+/** Sends requests through random gateways, and repeats each until it has a definite answer, as an HTTP client would. */
+final class RequestSender {
+    /** Shorter than the gateway's own timeout, so that two transmissions of one request overlap. */
+    private static final Duration RETRY_TIMEOUT = Duration.ofSeconds(2);
+
+    private final SimulatedCluster cluster;
+    private final ScheduleContext context;
+    private final Set<Call> calls = new LinkedHashSet<>();
+
+    RequestSender(SimulatedCluster cluster) {
+        this.cluster = cluster;
+        this.context = cluster.getContext();
+    }
+
+    /** Calls {@code callback} with the first definite answer. Later answers are checked too. */
+    void sendRequest(DocumentHistory history, DocumentRequest request, Consumer<DocumentResponse> callback) {
+        var call = new Call(history, request, callback);
+        calls.add(call);
+        call.transmit();
+    }
+
+    /** Returns when the oldest unanswered request began, or {@code Long.MAX_VALUE}. */
+    long getOutstandingSinceNanos() {
+        return calls.isEmpty() ? Long.MAX_VALUE : calls.iterator().next().startNanos;
+    }
+
+    String describeState() {
+        return "unansweredRequests=" + calls.stream().map(call -> call.request).toList();
+    }
+
+    private final class Call {
+        final DocumentHistory history;
+        final DocumentRequest request;
+        final Consumer<DocumentResponse> callback;
+        final long startNanos = context.getNanoTime();
+
+        Call(DocumentHistory history, DocumentRequest request, Consumer<DocumentResponse> callback) {
+            this.history = history;
+            this.request = request;
+            this.callback = callback;
+        }
+
+        void transmit() {
+            if (!calls.contains(this)) {
+                return;
+            }
+            var check = new RequestCheck(history, request);
+            context.pickElement(cluster.getGateways())
+                    .sendRequest(history.getDocumentId(), request, response -> handleResponse(check, response));
+            context.getSimulation().schedule(RETRY_TIMEOUT.toNanos(), this::transmit);
+        }
+
+        void handleResponse(RequestCheck check, DocumentResponse response) {
+            if (response instanceof DocumentResponse.Failure failure
+                    && failure.code().isRetryable()) {
+                context.countPath("request.failure." + failure.code().getWireName());
+                return;
+            }
+            check.checkResponse(response);
+            context.countPath("request." + request.getClass().getSimpleName());
+            if (calls.remove(this)) {
+                callback.accept(response);
+            }
+        }
+    }
+}

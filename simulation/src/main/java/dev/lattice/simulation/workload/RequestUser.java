@@ -1,0 +1,103 @@
+package dev.lattice.simulation.workload;
+
+import dev.lattice.protocol.codec.DeltaCodec;
+import dev.lattice.protocol.link.DocumentRequest;
+import dev.lattice.protocol.link.DocumentResponse;
+import dev.lattice.sequencer.store.ClientKey;
+import dev.lattice.simulation.ScheduleContext;
+import dev.lattice.simulation.check.DocumentHistory;
+import dev.lattice.simulation.check.EditId;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.random.RandomGenerator;
+
+/** A user of the HTTP API, who sends one request at a time: reads, edits on old versions, and repeats of old edits. */
+final class RequestUser {
+    private static final Duration MAX_IDLE_TIME = Duration.ofMillis(800);
+
+    private final ScheduleContext context;
+    private final RandomGenerator random;
+    private final RequestSender sender;
+    private final EditGenerator generator;
+    private final DocumentHistory history;
+    private final String user;
+    private final List<DocumentRequest> answeredEdits = new ArrayList<>();
+    private int clientNumber;
+    private long lastClientSeq;
+    private long lastOwnSeq = 1;
+    private boolean stopped;
+
+    RequestUser(
+            ScheduleContext context,
+            RequestSender sender,
+            EditGenerator generator,
+            DocumentHistory history,
+            String user) {
+        this.context = context;
+        this.random = context.getRandom();
+        this.sender = sender;
+        this.generator = generator;
+        this.history = history;
+        this.user = user;
+    }
+
+    /** Creates the document, perhaps in a race with another user, then runs {@code onCreated} and continues. */
+    void start(Runnable onCreated) {
+        var creation = new DocumentRequest.Create(user, DeltaCodec.encode(generator.createContent()));
+        sender.sendRequest(history, creation, response -> {
+            onCreated.run();
+            scheduleRequest();
+        });
+    }
+
+    void stop() {
+        stopped = true;
+    }
+
+    private void scheduleRequest() {
+        context.getSimulation().schedule(random.nextLong(MAX_IDLE_TIME.toNanos()), () -> {
+            if (!stopped) {
+                sendNextRequest();
+            }
+        });
+    }
+
+    private void sendNextRequest() {
+        long revealedSeq = history.getRevealedSeq();
+        switch (random.nextInt(answeredEdits.isEmpty() ? 7 : 8)) {
+            case 0, 1 -> sendRequest(new DocumentRequest.ReadContent(0));
+            case 2 -> sendRequest(new DocumentRequest.ReadContent(random.nextLong(revealedSeq) + 1));
+            case 3 -> sendRequest(new DocumentRequest.ReadEntries(random.nextLong(revealedSeq), random.nextInt(1, 40)));
+            case 4 -> sendRequest(new DocumentRequest.ReadEntries(revealedSeq - random.nextInt(2), 10));
+            case 5 -> submitEdit(revealedSeq);
+            case 6 -> submitEdit(random.nextLong(lastOwnSeq, revealedSeq + 1));
+            default -> sendRequest(context.pickElement(answeredEdits));
+        }
+    }
+
+    private void sendRequest(DocumentRequest request) {
+        sender.sendRequest(history, request, response -> scheduleRequest());
+    }
+
+    private void submitEdit(long baseSeq) {
+        EditGenerator.GeneratedEdit edit = random.nextInt(20) == 0
+                ? generator.createInvalidEdit()
+                : generator.createEdit(history.getContent(baseSeq));
+        var client = new ClientKey(user, "client-" + clientNumber);
+        // The time until the commit includes this user's own retry timeout, which is not the cluster's delay.
+        history.recordSubmission(new EditId(client, ++lastClientSeq), edit.intent(), Long.MAX_VALUE);
+        var request = new DocumentRequest.SubmitEdit(
+                user, client.clientId(), lastClientSeq, baseSeq, DeltaCodec.encode(edit.delta()));
+        sender.sendRequest(history, request, response -> {
+            if (response instanceof DocumentResponse.Committed committed) {
+                lastOwnSeq = committed.seq();
+            } else {
+                clientNumber++;
+                lastClientSeq = 0;
+            }
+            answeredEdits.add(request);
+            scheduleRequest();
+        });
+    }
+}

@@ -1,0 +1,85 @@
+package dev.lattice.simulation.workload;
+
+import dev.lattice.simulation.ScheduleSettings;
+import dev.lattice.simulation.check.DocumentHistory;
+import dev.lattice.simulation.cluster.SimulatedCluster;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** All users of one schedule. Each document has a user of the HTTP API, and a share of the editors. */
+public final class Workload {
+    private final SimulatedCluster cluster;
+    private final EditGenerator generator;
+    private final RequestSender requestSender;
+    private final List<Editor> editors = new ArrayList<>();
+    private final List<RequestUser> requestUsers = new ArrayList<>();
+
+    public Workload(SimulatedCluster cluster) {
+        this.cluster = cluster;
+        generator = new EditGenerator(cluster.getContext());
+        requestSender = new RequestSender(cluster);
+    }
+
+    public static String getDocumentId(int documentIndex) {
+        return "document-" + documentIndex;
+    }
+
+    /** Creates the documents, and opens each one's editors once it exists. */
+    public void start() {
+        ScheduleSettings settings = cluster.getSettings();
+        for (int documentIndex = 0; documentIndex < settings.documentCount(); documentIndex++) {
+            DocumentHistory history = cluster.getCommitCheck().getHistory(getDocumentId(documentIndex));
+            var documentEditors = new ArrayList<Editor>();
+            for (int index = documentIndex; index < settings.editorCount(); index += settings.documentCount()) {
+                documentEditors.add(new Editor(cluster, generator, history, "editor-" + index));
+            }
+            editors.addAll(documentEditors);
+            startRequestUser(history, () -> documentEditors.forEach(Editor::start));
+        }
+    }
+
+    /** Lets two users race to create one more document. */
+    public void createContendedDocument() {
+        DocumentHistory history = cluster.getCommitCheck()
+                .getHistory(getDocumentId(cluster.getSettings().documentCount()));
+        startRequestUser(history, () -> {});
+        startRequestUser(history, () -> {});
+    }
+
+    public List<Editor> getEditors() {
+        return editors;
+    }
+
+    /** Returns whether every editor is connected, and no user waits for anything that began before {@code timeNanos}. */
+    public boolean isCurrentAsOf(long timeNanos) {
+        return requestSender.getOutstandingSinceNanos() > timeNanos
+                && editors.stream()
+                        .allMatch(editor -> editor.isConnected() && editor.getOutstandingSinceNanos() > timeNanos);
+    }
+
+    public void stopRequests() {
+        requestUsers.forEach(RequestUser::stop);
+    }
+
+    public void stopTyping() {
+        editors.forEach(editor -> editor.setTyping(false));
+    }
+
+    public void checkConvergence() {
+        editors.forEach(Editor::checkConvergence);
+    }
+
+    public String describeState() {
+        return Stream.concat(editors.stream().map(Editor::describeState), Stream.of(requestSender.describeState()))
+                .collect(Collectors.joining("\n"));
+    }
+
+    private void startRequestUser(DocumentHistory history, Runnable onCreated) {
+        var user =
+                new RequestUser(cluster.getContext(), requestSender, generator, history, "api-" + requestUsers.size());
+        requestUsers.add(user);
+        user.start(onCreated);
+    }
+}

@@ -1,0 +1,60 @@
+package dev.lattice.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.lattice.simulation.fault.Fault;
+import java.util.concurrent.ExecutionException;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class SeedSearchTest {
+    /** Covers each single fault twice, with three times as many schedules of random faults. */
+    private static final int SEED_COUNT = 2 * 4 * Fault.listTimeBoundedFaults().size();
+
+    @Test
+    void fixedSeedsKeepEveryPromiseAndReachTheRarePaths() throws InterruptedException, ExecutionException {
+        var search = new SeedSearch(System.out);
+
+        search.runSeeds(0, SEED_COUNT, 2, SEED_COUNT);
+
+        assertThat(search.getFailedSeeds())
+                .as("seeds to replay with scripts/simulate.sh --seed")
+                .isEmpty();
+        assertThat(search.getReachedPaths())
+                .containsAll(Stream.of(Fault.values())
+                        .map(fault -> "fault." + fault.getName())
+                        .toList())
+                .contains(
+                        "client.edit.composed",
+                        "client.edit.pipelined",
+                        "client.rejection",
+                        "lattice.gateway.entries.fetched",
+                        "lattice.gateway.moves",
+                        "lattice.gateway.resumes",
+                        "lattice.log.copies",
+                        "lattice.log.handovers",
+                        "lattice.sequencer.refusals.base_too_old",
+                        "lattice.sequencer.refusals.client_seq_gap",
+                        "lattice.sequencer.refusals.missing_bridge",
+                        "lattice.sequencer.storage.read.failures",
+                        "log.deposed-owner.append",
+                        "log.deposed-owner.read",
+                        "log.journal.compacted",
+                        "log.journal.damage-detected",
+                        "log.move.finalized",
+                        "log.replica.unverified-to-verified",
+                        "log.replica.verified-to-stale",
+                        "log.suffix-truncated");
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3, 5, 48, 68})
+    void seedDeterminesTheWholeSchedule(long seed) {
+        ScheduleResult result = ScheduleResult.runSeed(seed);
+
+        assertThat(ScheduleResult.runSeed(seed)).isEqualTo(result);
+        assertThat(ScheduleResult.runSeed(seed + 1).fingerprint()).isNotEqualTo(result.fingerprint());
+    }
+}
