@@ -27,3 +27,6 @@ padding, and a second code path for file systems without it.
 
 **Torn write or corruption.** An invalid record counts as a torn write only in the last file and with no valid record after it. Damage to the very last
 record cannot be told from a torn write; the replica's write counter is then behind its crash marker, so it starts unverified.
+
+**End to end,** against `baseline` on `./lattice bench hot-room --duration 15s`, three alternating runs: 3.72 to 3.94 µs of server CPU per delivery against
+3.99 to 4.34, with p99 unchanged at 19 to 21 ms. The p99 of the first 5 s after a start rose from 81–110 ms to 131–161 ms; the cause was not isolated.
