@@ -1,0 +1,48 @@
+# When a room's edits are batched
+
+## Problem
+
+A room of 300 typists makes 450,000 deliveries/s. A socket write costs 5 µs at best, so writing each entry to each reader
+would take over two cores. Entries have to wait for each other somewhere, and that wait is most of the latency.
+
+All figures are from `./lattice bench` with two gateways, on a shared 32-core virtual machine at a load average of 30 to 80.
+Latencies there are noisy, and a `send` cost 17 to 19 µs; CPU ratios between alternating runs are more reliable.
+
+## The write path
+
+A reader is a cursor. A flush copies the new entries once into one message, frames it once into a direct buffer, and calls
+`send` on each reader's descriptor, bypassing Netty's pipeline. In the hot room, `send` was 67% of the gateway thread's samples,
+`epoll_wait` 10%, and the fan-out code around `send` under 4%. Nothing is left to gain in user space, only in the number of writes.
+We did not build the version that writes through the pipeline, so the bypass has no figure of its own.
+
+## Where to wait
+
+First version: only the gateway waited, 14 ms between flushes of a room, and the owner committed each edit as it arrived. The
+sequencers then used more CPU than the gateways (0.81 against 0.56 cores), for commits whose entries sat in a gateway anyway.
+
+| Option | Sequencers, cores | Gateways, cores | p50, ms | p99, ms |
+|---|---|---|---|---|
+| The gateway waits 11 ms (three runs) | 0.73, 0.86, 0.79 | 0.50, 0.60, 0.62 | 10.4, 12.9, 10.2 | 20, 33, 18 |
+| The owner also sequences on a 15 ms tick (two runs, alternating with those) | 0.43, 0.35 | 0.50, 0.46 | 13.0, 12.7 | 26, 33 |
+
+We chose the second. The gateway's interval is shorter than the owner's tick, so it flushes each commit on arrival and the two
+waits do not add up. About 2 ms of the higher median is 15 ms against 11 ms; the p99 is within the noise.
+
+The owner does not know the reader count, so it uses the tick for documents with at least 400 edits/s from at least 64 clients.
+The client count keeps one importing client, whose throughput is its window divided by the commit latency, off the tick.
+
+Holding edits in the gateways before forwarding them would also save the owner's wakeups. We did not try it: unless the gateways'
+ticks are in phase, an edit waits at one gateway to be sent and again at another to be flushed.
+
+## Small documents
+
+A document with up to 8 readers is flushed at once. When writes take over 35% of the loop's time, a controller raises a minimum
+interval for all documents, up to 80 ms. At 60,000 edits/s over 4,000 three-person documents it reached about three entries per
+flush, but both gateway threads were saturated (p50 257 ms), with `send` at 54% and `recv` at 7%. That load needs a second event loop
+per gateway, or cheaper system calls than this machine had.
+
+## A mistake
+
+The timer wheel first ran one 25 ms slot per wakeup, to let the loop read its sockets after a pause. On a saturated loop an
+iteration takes longer than a slot, so heartbeats could fall behind without bound. A run at 45,000 edits/s lost 977 connections, which
+made us look. The wheel now runs every overdue slot, and the saturated run above lost none; the machine's load also differed between the two.
