@@ -12,7 +12,7 @@ Latencies there are noisy, and a `send` cost 17 to 19 µs; CPU ratios between al
 
 A reader is a cursor. A flush copies the new entries once into one message, frames it once into a direct buffer, and calls
 `send` on each reader's descriptor, bypassing Netty's pipeline. In the hot room, `send` was 67% of the gateway thread's samples,
-`epoll_wait` 10%, and the fan-out code around `send` under 4%. Nothing is left to gain in user space, only in the number of writes.
+`epoll_wait` 10%, and the fan-out code around `send` under 4%. What is left to gain is in the number of writes.
 We did not build the version that writes through the pipeline, so the bypass has no figure of its own.
 
 ## Where to wait

@@ -43,7 +43,10 @@ final class ConnectionAcceptor extends ChannelInboundHandlerAdapter {
 
     @Override
     public void handlerAdded(ChannelHandlerContext context) {
-        context.channel().config().<MaxMessagesRecvByteBufAllocator>getRecvByteBufAllocator().maxMessagesPerRead(ACCEPTS_PER_TURN);
+        context.channel()
+                .config()
+                .<MaxMessagesRecvByteBufAllocator>getRecvByteBufAllocator()
+                .maxMessagesPerRead(ACCEPTS_PER_TURN);
     }
 
     @Override
@@ -80,7 +83,11 @@ final class ConnectionAcceptor extends ChannelInboundHandlerAdapter {
         }
         turnScheduled = !waitingChannels.isEmpty();
         if (turnScheduled) {
-            context.executor().schedule(() -> runTurn(context), isBacklogged ? TLS_BACKLOG_INTERVAL_MICROS : TURN_INTERVAL_MICROS, TimeUnit.MICROSECONDS);
+            context.executor()
+                    .schedule(
+                            () -> runTurn(context),
+                            isBacklogged ? TLS_BACKLOG_INTERVAL_MICROS : TURN_INTERVAL_MICROS,
+                            TimeUnit.MICROSECONDS);
         }
     }
 
