@@ -23,7 +23,7 @@ test("two windows under random keys end with the markup of a freshly opened wind
 
   await Promise.all(
     editors.map(async (editor, seed) => {
-      for (const key of fc.sample(fc.constantFrom(...TYPED_TEXT, ...KEYS), { seed, numRuns: 400, unbiased: true })) {
+      for (const key of fc.sample(fc.noBias(fc.constantFrom(...TYPED_TEXT, ...KEYS)), { seed, numRuns: 400 })) {
         await (TYPED_TEXT.includes(key) ? editor.type(key) : editor.press(key));
       }
       await editor.waitForStatus("Saved");
