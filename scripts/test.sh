@@ -19,12 +19,15 @@ run_step scripts/build.sh
 mapfile -t shell_scripts < <(git ls-files '*.sh' lattice .ci/run)
 run_step shellcheck "${shell_scripts[@]}"
 run_step promtool test rules deploy/monitoring/alerts.test.yaml
+run_step npm --prefix conformance ci
 run_step npm --prefix web run lint
 run_step npm --prefix web test
+run_step npm --prefix conformance test
 # Error Prone sees only the files that are compiled, so incremental compilation state is removed first.
 rm -rf ./*/target/maven-status
 run_step mvn -B -Plint -T 0.5C spotless:check test
 run_step npm --prefix web run test:cluster
+run_step conformance/run.sh
 run_step ./lattice bench faults-short --ignore-timing
 run_step scripts/test-release.sh
 echo "All checks passed in ${SECONDS} s."

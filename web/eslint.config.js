@@ -1,4 +1,4 @@
-// ESLint runs from the repository root, so that it also covers bench/ and test-vectors/.
+// ESLint runs from the repository root, so that it also covers bench/, conformance/ and test-vectors/.
 import javascript from "@eslint/js";
 import { defineConfig, globalIgnores } from "eslint/config";
 import globals from "globals";

@@ -1,0 +1,103 @@
+/** Measures the record against the time bounds of promises 3 to 5. */
+import { formatSeconds } from "../time.js";
+import { type DocumentRecord, type FaultInterval, formatEditId, type SentEdit, type Violation } from "./record.js";
+
+export const RECOVERY_BOUND_MILLIS = 10_000;
+const CONVERGENCE_BOUND_MILLIS = 2000;
+const LATENCY_BOUND_MILLIS = 200;
+
+export interface TimingResult {
+  summaryLines: string[];
+  violations: Violation[];
+}
+
+export function checkTiming(
+  records: DocumentRecord[],
+  faults: FaultInterval[],
+  convergenceMillis: number,
+): TimingResult {
+  const result: TimingResult = { summaryLines: [], violations: [] };
+  const addFigure = (rule: string, isMet: boolean, detail: string) => {
+    result.summaryLines.push(detail);
+    if (!isMet) {
+      result.violations.push({ rule, detail });
+    }
+  };
+
+  for (const [fault, waitMillis] of findLongestWaits(records, faults)) {
+    const name = fault ? `${fault.name} at ${formatSeconds(fault.startedAt)}` : "before any fault";
+    const qualifier = fault?.isOutage ? " after the nodes were ready" : "";
+    const detail = `${name}: longest wait for an acknowledgement ${formatSeconds(waitMillis)}${qualifier}`;
+    addFigure("edits wait at most 10 s", waitMillis <= RECOVERY_BOUND_MILLIS, detail);
+  }
+  const convergence = `copies matched ${convergenceMillis.toFixed()} ms after typing stopped`;
+  addFigure("copies match within 2 s", convergenceMillis <= CONVERGENCE_BOUND_MILLIS, convergence);
+
+  const { steady, excluded } = collectLatencies(records, faults);
+  if (steady.length > 0) {
+    const isMet = getPercentile(steady, 0.99) < LATENCY_BOUND_MILLIS;
+    addFigure("p99 is under 200 ms", isMet, `steady state: ${describeLatencies(steady)}`);
+  }
+  if (excluded.length > 0) {
+    result.summaryLines.push(`left out (start, faults and the 10 s after them): ${describeLatencies(excluded)}`);
+  }
+  return result;
+}
+
+function getTimedEdits(record: DocumentRecord): Map<string, SentEdit> {
+  return new Map(record.sentEdits.filter((edit) => !edit.isDelayed).map((edit) => [formatEditId(edit), edit]));
+}
+
+/** Attributes each wait to the last fault that began before it ended. Time within an outage does not count. */
+function findLongestWaits(records: DocumentRecord[], faults: FaultInterval[]): Map<FaultInterval | undefined, number> {
+  const longestWaits = new Map([undefined, ...faults].map((fault) => [fault, 0]));
+  for (const record of records) {
+    const unacknowledgedEdits = getTimedEdits(record);
+    for (const acknowledgement of record.acknowledgements) {
+      const id = formatEditId(acknowledgement);
+      const edit = unacknowledgedEdits.get(id);
+      if (edit) {
+        unacknowledgedEdits.delete(id);
+        const earlierFaults = faults.filter(({ startedAt }) => startedAt < acknowledgement.at);
+        const waitStart = Math.max(edit.typedAt, earlierFaults.findLast(({ isOutage }) => isOutage)?.endedAt ?? 0);
+        const fault = earlierFaults.at(-1);
+        longestWaits.set(fault, Math.max(longestWaits.get(fault)!, acknowledgement.at - waitStart));
+      }
+    }
+  }
+  return longestWaits;
+}
+
+/** Returns the sorted times from typing an edit to its arrival at each other client that was connected then. */
+function collectLatencies(records: DocumentRecord[], faults: FaultInterval[]) {
+  const steady: number[] = [];
+  const excluded: number[] = [];
+  const startedAt = Math.min(...records.flatMap(({ creations }) => creations[0]?.at ?? []));
+  const unsteadyIntervals = [{ startedAt, endedAt: startedAt }, ...faults];
+  for (const record of records) {
+    const timedEdits = getTimedEdits(record);
+    const editsByIndex = record.log.map((entry) => timedEdits.get(formatEditId(entry)));
+    for (const { clientId, openedAt, batches } of record.streams.filter(({ isTimed }) => isTimed)) {
+      for (const { firstSeq, entryCount, at } of batches) {
+        for (const edit of editsByIndex.slice(firstSeq - 1, firstSeq - 1 + entryCount)) {
+          if (edit && edit.clientId !== clientId && edit.typedAt >= openedAt) {
+            const isExcluded = unsteadyIntervals.some(
+              (interval) => at >= interval.startedAt && edit.typedAt <= interval.endedAt + RECOVERY_BOUND_MILLIS,
+            );
+            (isExcluded ? excluded : steady).push(at - edit.typedAt);
+          }
+        }
+      }
+    }
+  }
+  return { steady: Float64Array.from(steady).sort(), excluded: Float64Array.from(excluded).sort() };
+}
+
+function getPercentile(sortedValues: Float64Array, fraction: number): number {
+  return sortedValues[Math.ceil(sortedValues.length * fraction) - 1]!;
+}
+
+function describeLatencies(sortedMillis: Float64Array): string {
+  const [p50, p99, max] = [0.5, 0.99, 1].map((fraction) => getPercentile(sortedMillis, fraction).toFixed());
+  return `${sortedMillis.length} deliveries, p50 ${p50!} ms, p99 ${p99!} ms, max ${max!} ms`;
+}

@@ -1,0 +1,122 @@
+import { randomBytes } from "node:crypto";
+import { writeFile } from "node:fs/promises";
+import { join } from "node:path";
+import type { Service } from "../client/service.js";
+import { waitUntil } from "../time.js";
+import { ClusterNode, LATTICE_COMMAND, READY_TIMEOUT_MILLIS, type Role } from "./cluster-node.js";
+import { createLoopbackHosts, createNamespaceHosts, type Host, runProgram } from "./hosts.js";
+
+const COORDINATOR_COUNT = 3;
+const GATEWAY_COUNT = 2;
+
+export interface ClusterOptions {
+  directory: string;
+  sequencerCount: number;
+  shardCount: number;
+  hasNamespaces: boolean;
+}
+
+/** A cluster that is created and operated as docs/runbook.md describes. */
+export class Cluster {
+  readonly coordinators: ClusterNode[];
+  readonly sequencers: ClusterNode[];
+  readonly gateways: ClusterNode[];
+  readonly nodes: ClusterNode[];
+  readonly service: Service;
+
+  static async allocateHosts(options: ClusterOptions): Promise<Cluster> {
+    const createHosts = options.hasNamespaces ? createNamespaceHosts : createLoopbackHosts;
+    return new Cluster(options, await createHosts(COORDINATOR_COUNT + options.sequencerCount + GATEWAY_COUNT));
+  }
+
+  private constructor(
+    readonly options: ClusterOptions,
+    hosts: Host[],
+  ) {
+    const createNodes = (role: Role, count: number) =>
+      hosts
+        .splice(0, count)
+        .map(
+          (host, index) =>
+            new ClusterNode(`${role}-${index + 1}`, role, host, options.directory, (node) =>
+              this.#getNodeArguments(node),
+            ),
+        );
+    this.coordinators = createNodes("coordinator", COORDINATOR_COUNT);
+    this.sequencers = createNodes("sequencer", options.sequencerCount);
+    this.gateways = createNodes("gateway", GATEWAY_COUNT);
+    this.nodes = [...this.coordinators, ...this.sequencers, ...this.gateways];
+    this.service = {
+      gatewayUrls: this.gateways.map((node) => `http://${node.getAddress()}`),
+      jwtSecret: randomBytes(32).toString("hex"),
+    };
+  }
+
+  async start(): Promise<void> {
+    const { directory, hasNamespaces, sequencerCount, shardCount } = this.options;
+    await writeFile(join(directory, "jwt-secret"), this.service.jwtSecret, { mode: 0o600 });
+    if (hasNamespaces) {
+      await runProgram(LATTICE_COMMAND, ["credentials", join(directory, "credentials")]);
+    }
+    this.nodes.forEach((node) => node.start());
+    await this.#runAdminCommand("init", "--sequencers", String(sequencerCount), "--shards", String(shardCount));
+    await this.waitUntilReady();
+  }
+
+  async waitUntilReady(): Promise<void> {
+    await Promise.all(this.nodes.map((node) => node.waitUntilReady()));
+  }
+
+  /** Waits until every shard has three verified replicas, which the runbook asks for before the next node stops. */
+  async waitUntilHealthy(): Promise<void> {
+    let report = "";
+    const isHealthy = () =>
+      this.#runAdminCommand("status").then(
+        () => true,
+        (error: unknown) => {
+          report = (error as { stdout: string }).stdout;
+          return false;
+        },
+      );
+    await waitUntil("`admin status` succeeds", READY_TIMEOUT_MILLIS, isHealthy).catch((error: unknown) => {
+      throw new Error(`${String(error)}. Its last report:\n${report}`);
+    });
+  }
+
+  async findCoordinatorLeader(): Promise<ClusterNode> {
+    let leader: ClusterNode | undefined;
+    await waitUntil("a coordinator leads", READY_TIMEOUT_MILLIS, async () => {
+      const pages = await Promise.all(this.coordinators.map((node) => node.readMonitoringPage("/metrics")));
+      leader = this.coordinators.find((_, index) =>
+        /^lattice_coordination_zookeeper_leader(\{.*\})? 1/m.test(pages[index] ?? ""),
+      );
+      return leader !== undefined;
+    });
+    return leader!;
+  }
+
+  async #runAdminCommand(...adminArguments: string[]): Promise<void> {
+    const coordinators = ["--coordinators", joinAddresses(this.coordinators)];
+    await runProgram(LATTICE_COMMAND, ["admin", ...adminArguments, ...coordinators, ...this.#getCredentialArguments()]);
+  }
+
+  #getCredentialArguments(): string[] {
+    return this.options.hasNamespaces ? ["--credentials", join(this.options.directory, "credentials")] : [];
+  }
+
+  #getNodeArguments(node: ClusterNode): string[] {
+    const identity = ["--id", node.id, "--port", String(node.host.firstPort)];
+    const storage = ["--coordinators", joinAddresses(this.coordinators), "--data-dir", node.dataDirectory];
+    const jwtSecretFile = join(this.options.directory, "jwt-secret");
+    const argumentsByRole = {
+      coordinator: [...storage, "--address", node.getAddress()],
+      sequencer: [...identity, ...storage, "--zone", node.id],
+      gateway: [...identity, "--sequencers", joinAddresses(this.sequencers), "--jwt-secret-file", jwtSecretFile],
+    };
+    return [...argumentsByRole[node.role], ...this.#getCredentialArguments()];
+  }
+}
+
+function joinAddresses(nodes: ClusterNode[]): string {
+  return nodes.map((node) => node.getAddress()).join(",");
+}

@@ -1,0 +1,104 @@
+/** Where the nodes run: on loopback, or each in a network namespace of its own, which can be partitioned. */
+import { execFile, spawn } from "node:child_process";
+import { randomInt } from "node:crypto";
+import { once } from "node:events";
+import { createServer } from "node:net";
+import { promisify } from "node:util";
+
+export const runProgram = promisify(execFile);
+
+/** A node's own ports come first; a coordinator has four. */
+export const MONITORING_PORT_OFFSET = 4;
+const PORTS_PER_HOST = 5;
+
+export interface Host {
+  address: string;
+  firstPort: number;
+  /** Prefixed to a command, runs it on this host. */
+  commandPrefix: string[];
+}
+
+export async function createLoopbackHosts(count: number): Promise<Host[]> {
+  for (;;) {
+    // Below the ephemeral range, so that no outgoing connection takes the port of a stopped node.
+    const basePort = randomInt(20_000, 32_000);
+    const ports = Array.from({ length: count * PORTS_PER_HOST }, (_, index) => basePort + index);
+    if ((await Promise.all(ports.map(isPortFree))).every(Boolean)) {
+      return Array.from({ length: count }, (_, index) => ({
+        address: "127.0.0.1",
+        firstPort: basePort + index * PORTS_PER_HOST,
+        commandPrefix: [],
+      }));
+    }
+  }
+}
+
+function isPortFree(port: number): Promise<boolean> {
+  return new Promise((resolve) => {
+    const server = createServer().on("error", () => resolve(false));
+    server.listen(port, "127.0.0.1", () => server.close(() => resolve(true)));
+  });
+}
+
+/** The clients' address on the bridge between the namespaces. */
+export const CLIENT_ADDRESS = "10.77.0.1";
+
+/** Needs root. The namespaces end with this process and its nodes. */
+export async function createNamespaceHosts(count: number): Promise<Host[]> {
+  const { stdout } = await runProgram("ip", ["-oneline", "link", "show", "up"]);
+  if (stdout !== "") {
+    throw new Error("--namespaces needs a new network namespace, but an interface is up. Start the test with run.sh");
+  }
+  await runScript([], `ip link set lo up; ip link add name hub type bridge`);
+  await runScript([], `ip address add ${CLIENT_ADDRESS}/24 dev hub; ip link set dev hub up`);
+  const hosts = [];
+  for (let index = 0; index < count; index++) {
+    // This process holds the namespaces until its standard input closes.
+    const holder = spawn("unshare", ["--net", "--mount", "sh", "-c", "echo ready; exec cat"]);
+    await once(holder.stdout, "data");
+    const pid = String(holder.pid);
+    const host = {
+      address: `10.77.0.${10 + index}`,
+      firstPort: 7000,
+      commandPrefix: ["nsenter", "--target", pid, "--net", "--mount"],
+    };
+    await runScript(
+      [],
+      `ip link add name port${index} type veth peer name eth0 netns ${pid}; ip link set dev port${index} master hub up`,
+    );
+    await runScript(
+      host.commandPrefix,
+      `ip link set lo up; ip address add ${host.address}/24 dev eth0; ip link set eth0 up`,
+    );
+    await runScript(
+      host.commandPrefix,
+      `nft 'add table ip faults; add chain ip faults input { type filter hook input priority 0; }'`,
+    );
+    await clearSharedMemory(host);
+    hosts.push(host);
+  }
+  return hosts;
+}
+
+/** Makes a namespace host silently drop what it receives from `sourceAddresses`. An empty list heals it. */
+export async function dropPacketsFrom(host: Host, sourceAddresses: string[]): Promise<void> {
+  const rules = sourceAddresses.map((address) => `; add rule ip faults input ip saddr ${address} drop`);
+  await runScript(requireNamespace(host), `nft 'flush chain ip faults input${rules.join("")}'`);
+}
+
+/** Gives a namespace host an empty /dev/shm, as a reboot does. */
+export async function clearSharedMemory(host: Host): Promise<void> {
+  await runScript(requireNamespace(host), "mount -t tmpfs tmpfs /dev/shm");
+}
+
+function requireNamespace(host: Host): string[] {
+  if (host.commandPrefix.length === 0) {
+    throw new Error(`The host with address=${host.address} has no namespace of its own`);
+  }
+  return host.commandPrefix;
+}
+
+async function runScript(commandPrefix: string[], script: string): Promise<void> {
+  const [program, ...programArguments] = [...commandPrefix, "sh", "-ec", script];
+  await runProgram(program, programArguments);
+}

@@ -1,0 +1,129 @@
+import { mkdtemp, rm, writeFile } from "node:fs/promises";
+import { loadavg, tmpdir } from "node:os";
+import { join } from "node:path";
+import { monitorEventLoopDelay } from "node:perf_hooks";
+import { parseArgs } from "node:util";
+import type { DocumentRecord, Violation } from "./check/record.js";
+import { Cluster } from "./cluster/cluster.js";
+import { FAULTS } from "./cluster/faults.js";
+import { Random } from "./random.js";
+import { printProgress, Run } from "./run.js";
+
+const SHORT_FORM_FAULTS = ["pause-owner", "empty-owner-disk", "kill-everything"];
+const MAX_PRINTED_VIOLATIONS_PER_RULE = 5;
+
+const USAGE = `Usage: conformance/run.sh [OPTION]...
+Starts a cluster, injects faults under load, and checks what clients saw. Exits with 1 on a violation.
+
+  --seed TEXT          Selects the edits and the faults. Default: 1
+  --duration SECONDS   The long form: injects faults in random order for this long, and enforces the time bounds.
+                       Without it, each fault runs once, and time bounds are only reported
+  --namespaces         Gives each node a network namespace, which adds partitions, reboots and mutual TLS.
+                       Needs Linux, root, iproute2 and nftables
+  --faults NAME,...    Default: all in the long form, otherwise ${SHORT_FORM_FAULTS.join(",")}
+  --typists COUNT      Typists in the hot document. Default: 20 in the long form, otherwise 5
+  --sequencers COUNT   Default: 3
+
+Faults: ${Object.keys(FAULTS).join(", ")}`;
+
+function parseCount(option: string, text: string, minimum: number): number {
+  if (!/^\d+$/.test(text) || Number(text) < minimum) {
+    throw new Error(`--${option} must be an integer of at least ${minimum}, but is "${text}"`);
+  }
+  return Number(text);
+}
+
+function parseOptions() {
+  const { values } = parseArgs({
+    options: {
+      seed: { type: "string", default: "1" },
+      duration: { type: "string" },
+      namespaces: { type: "boolean", default: false },
+      faults: { type: "string" },
+      typists: { type: "string" },
+      sequencers: { type: "string", default: "3" },
+      help: { type: "boolean", default: false },
+    },
+  });
+  const isLongForm = values.duration !== undefined;
+  const availableNames = Object.keys(FAULTS).filter((name) => values.namespaces || !FAULTS[name]!.needsNamespaces);
+  const faultNames = values.faults?.split(",") ?? (isLongForm ? availableNames : SHORT_FORM_FAULTS);
+  const unavailableName = faultNames.find((name) => !availableNames.includes(name));
+  if (unavailableName !== undefined) {
+    throw new Error(`The fault "${unavailableName}" is unknown, or needs --namespaces`);
+  }
+  return {
+    seed: values.seed,
+    isHelpRequested: values.help,
+    hasNamespaces: values.namespaces,
+    faultNames,
+    durationMillis: values.duration === undefined ? undefined : 1000 * parseCount("duration", values.duration, 0),
+    hotTypistCount: parseCount("typists", values.typists ?? (isLongForm ? "20" : "5"), 1),
+    smallDocumentCount: isLongForm ? 6 : 2,
+    sequencerCount: parseCount("sequencers", values.sequencers, 3),
+    shardCount: isLongForm ? 256 : 16,
+  };
+}
+
+function describeRecords(records: DocumentRecord[]): string {
+  const sumCounts = (getCount: (record: DocumentRecord) => number) =>
+    records.reduce((sum, record) => sum + getCount(record), 0);
+  return [
+    `${records.length} documents`,
+    `${sumCounts(({ log }) => log.length)} entries`,
+    `${sumCounts(({ sentEdits }) => sentEdits.filter(({ isForbidden }) => isForbidden).length)} forbidden edits`,
+    `${sumCounts(({ versions }) => versions.length)} versions`,
+    `${sumCounts(({ streams }) => streams.length)} connections`,
+  ].join(", ");
+}
+
+function printViolations(violations: Violation[]): void {
+  for (const rule of new Set(violations.map((violation) => violation.rule))) {
+    const details = violations.filter((violation) => violation.rule === rule).map(({ detail }) => detail);
+    console.log(`VIOLATED (${details.length}): ${rule}`);
+    details.slice(0, MAX_PRINTED_VIOLATIONS_PER_RULE).forEach((detail) => console.log(`  ${detail.slice(0, 1000)}`));
+  }
+}
+
+async function runConformanceTest(): Promise<boolean> {
+  const options = parseOptions();
+  if (options.isHelpRequested) {
+    console.log(USAGE);
+    return true;
+  }
+  const directory = await mkdtemp(join(tmpdir(), "lattice-conformance-"));
+  const cluster = await Cluster.allocateHosts({ ...options, directory });
+  process.on("exit", () => cluster.nodes.forEach((node) => node.sendSignal("SIGKILL")));
+  printProgress(`Starting a cluster in ${directory} with seed=${options.seed}`);
+  await cluster.start();
+
+  const eventLoopDelay = monitorEventLoopDelay();
+  eventLoopDelay.enable();
+  const run = new Run(cluster, new Random(options.seed), options);
+  const violations = await run.findViolations();
+  await Promise.all(cluster.nodes.map((node) => node.stop()));
+
+  const { records } = run.workload;
+  const delayMillis = (eventLoopDelay.percentile(99) / 1e6).toFixed();
+  console.log(`  load average ${loadavg()[0]!.toFixed()}; p99 delay of this process's event loop ${delayMillis} ms`);
+  printViolations(violations);
+  const isPassed = violations.length === 0;
+  printProgress(
+    `${isPassed ? "PASSED" : "FAILED"} with seed=${options.seed}: ${run.faults.length} faults, ${describeRecords(records)}`,
+  );
+  if (isPassed) {
+    await rm(directory, { recursive: true });
+  } else {
+    const replaceMap = (_: string, value: unknown) => (value instanceof Map ? [...value.values()] : value);
+    await writeFile(
+      join(directory, "record.json"),
+      JSON.stringify({ violations, faults: run.faults, records }, replaceMap),
+    );
+    console.log(`The record and the nodes' logs and data are in ${directory}`);
+  }
+  return isPassed;
+}
+
+// Exiting, unlike the default action of these signals, kills the nodes.
+process.on("SIGINT", () => process.exit(130)).on("SIGTERM", () => process.exit(143));
+process.exit((await runConformanceTest()) ? 0 : 1);

@@ -1,0 +1,184 @@
+import { DocumentRecord } from "../check/record.js";
+import { HttpClient } from "../client/http-client.js";
+import type { Service } from "../client/service.js";
+import type { Random } from "../random.js";
+import { getNowMillis, sleep, waitUntil } from "../time.js";
+import {
+  exceedViewerPermissions,
+  sendRefusedRequests,
+  submitInvalidEditOverHttp,
+  submitInvalidEditOverStream,
+} from "./bad-input.js";
+import { generateContent } from "./edit-generator.js";
+import {
+  editOverHttp,
+  raceCreations,
+  readCurrentVersion,
+  readHistory,
+  type Scenario,
+  watchDocument,
+} from "./scenarios.js";
+import { Typist, type TypistKind } from "./typist.js";
+
+const TYPIST_KINDS: TypistKind[] = ["steady", "duplicating", "late", "roaming", "steady"];
+const SMALL_DOCUMENT_TYPIST_COUNT = 4;
+const MEAN_BURST_INTERVAL_MILLIS = 250;
+const SETTLE_TIMEOUT_MILLIS = 60_000;
+/** A hung request ends no scenario for a while, so this bounds the executions of one scenario that overlap. */
+const MAX_CONCURRENT_EXECUTIONS = 4;
+
+const SCENARIOS: [run: (scenario: Scenario) => Promise<void>, meanIntervalMillis: number][] = [
+  [readCurrentVersion, 50],
+  [editOverHttp, 500],
+  [readHistory, 400],
+  [watchDocument, 500],
+  [submitInvalidEditOverHttp, 700],
+  [submitInvalidEditOverStream, 700],
+  [sendRefusedRequests, 1500],
+  [exceedViewerPermissions, 1500],
+];
+
+export interface WorkloadSize {
+  hotTypistCount: number;
+  smallDocumentCount: number;
+}
+
+/** Every client of a run: typists in one hot and several small documents, and the scenarios. */
+export class Workload {
+  readonly hotRecord = new DocumentRecord("hot");
+  readonly records = [this.hotRecord];
+  readonly admin: HttpClient;
+  readonly #typists: Typist[] = [];
+  readonly #loops: Promise<void>[] = [];
+  #isRunning = true;
+  #failure: Error | undefined;
+  #executionCount = 0;
+
+  constructor(
+    private readonly service: Service,
+    private readonly random: Random,
+  ) {
+    this.admin = new HttpClient(service, { sub: "admin", role: "admin" });
+  }
+
+  async start({ hotTypistCount, smallDocumentCount }: WorkloadSize): Promise<void> {
+    const smallRecords = Array.from({ length: smallDocumentCount }, (_, index) => this.#addRecord(`small-${index}`));
+    const [idleRecord, largeRecord] = [this.#addRecord("idle"), this.#addRecord("large")];
+    await Promise.all(
+      this.records.map((record) => this.admin.createDocument(record, generateContent(this.random, record.id))),
+    );
+
+    this.#addTypists(this.hotRecord, hotTypistCount, MEAN_BURST_INTERVAL_MILLIS);
+    for (const record of smallRecords) {
+      this.#addTypists(record, SMALL_DOCUMENT_TYPIST_COUNT, MEAN_BURST_INTERVAL_MILLIS);
+    }
+    // Long pauses bring the slow heartbeats and their checksums.
+    this.#addTypists(idleRecord, 2, 12_000);
+    this.#addTypist(largeRecord, "pasting", 6000);
+    this.#addTypist(largeRecord, "roaming", 1000);
+    await waitUntil("every typist has opened its document", SETTLE_TIMEOUT_MILLIS, () =>
+      this.#typists.every(({ client }) => client.getSeq() > 0),
+    );
+
+    const targets = [...smallRecords, ...smallRecords.map(() => this.hotRecord)];
+    for (const [run, intervalMillis] of SCENARIOS) {
+      this.#repeatScenario(run, intervalMillis, (random) => random.pickElement(targets));
+    }
+    this.#repeatScenario(watchDocument, 5000, () => largeRecord);
+    this.#repeatScenario(raceCreations, 400, () => this.#addRecord(`new-${this.records.length}`));
+  }
+
+  /** Stops the deliberate delays, which would otherwise count against convergence. */
+  stopDisruptions(): void {
+    for (const typist of this.#typists) {
+      typist.isDisrupting = false;
+    }
+  }
+
+  /** Stops typing, and returns the milliseconds from the last edit until every copy had the last entry. */
+  async stopAndConverge(): Promise<number> {
+    this.#isRunning = false;
+    await Promise.all(this.#loops);
+    if (this.#failure) {
+      throw this.#failure;
+    }
+    const clients = this.#typists.map(({ client }) => client);
+    await waitUntil("every edit is acknowledged", SETTLE_TIMEOUT_MILLIS, () =>
+      clients.every((client) => client.isSaved()),
+    );
+    const records = [...new Set(clients.map(({ record }) => record))];
+    for (const record of records) {
+      const headSeq = (await this.admin.readDocument(record))?.seq ?? 0;
+      await waitUntil(`every copy of ${record.id} has seq=${headSeq}`, SETTLE_TIMEOUT_MILLIS, () =>
+        clients.every((client) => client.record !== record || client.getSeq() >= headSeq),
+      );
+    }
+    clients.forEach((client) => client.recordCopy());
+    return Math.max(...records.map(measureConvergenceMillis));
+  }
+
+  /** Disconnects the typists and reads every stored log. */
+  async finishRecords(): Promise<void> {
+    this.#isRunning = false;
+    await Promise.all(this.#loops);
+    this.#typists.forEach((typist) => typist.close());
+    for (const record of this.records) {
+      if (await this.admin.readDocument(record)) {
+        record.log = await this.admin.readLog(record);
+      }
+    }
+  }
+
+  #addRecord(id: string): DocumentRecord {
+    const record = new DocumentRecord(id);
+    this.records.push(record);
+    return record;
+  }
+
+  #addTypists(record: DocumentRecord, count: number, meanIntervalMillis: number): void {
+    for (let index = 0; index < count; index++) {
+      this.#addTypist(record, TYPIST_KINDS[index % TYPIST_KINDS.length]!, meanIntervalMillis);
+    }
+  }
+
+  #addTypist(record: DocumentRecord, kind: TypistKind, meanIntervalMillis: number): void {
+    const index = this.#typists.length;
+    const typist = new Typist(this.service, record, kind, index, this.random.fork(`typist-${index}`));
+    this.#typists.push(typist);
+    this.#startLoop(meanIntervalMillis, () => typist.typeBurst());
+  }
+
+  #repeatScenario(
+    run: (scenario: Scenario) => Promise<void>,
+    meanIntervalMillis: number,
+    chooseRecord: (random: Random) => DocumentRecord,
+  ): void {
+    for (let index = 0; index < MAX_CONCURRENT_EXECUTIONS; index++) {
+      this.#startLoop(meanIntervalMillis * MAX_CONCURRENT_EXECUTIONS, (random) => {
+        const clientId = `${run.name}-${this.#executionCount++}`;
+        return run({ service: this.service, record: chooseRecord(random), random, clientId });
+      });
+    }
+  }
+
+  #startLoop(meanIntervalMillis: number, runStep: (random: Random) => Promise<void> | void): void {
+    const random = this.random.fork(`loop-${this.#loops.length}`);
+    const runLoop = async () => {
+      let dueAt = getNowMillis() + random.nextInteger(2 * meanIntervalMillis);
+      while (this.#isRunning) {
+        if (getNowMillis() >= dueAt) {
+          await runStep(random);
+          dueAt = getNowMillis() + random.nextInteger(2 * meanIntervalMillis);
+        }
+        await sleep(Math.min(250, Math.max(1, dueAt - getNowMillis())));
+      }
+    };
+    this.#loops.push(runLoop().catch((error: unknown) => void (this.#failure ??= error as Error)));
+  }
+}
+
+/** The time from the last edit's typing to the last delivery at a client that was connected then. */
+function measureConvergenceMillis({ sentEdits, streams }: DocumentRecord): number {
+  const typedAt = sentEdits.reduce((latest, edit) => Math.max(latest, edit.isForbidden ? 0 : edit.typedAt), 0);
+  return streams.reduce((longest, { batches }) => Math.max(longest, (batches.at(-1)?.at ?? 0) - typedAt), 0);
+}

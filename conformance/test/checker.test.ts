@@ -1,0 +1,102 @@
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { DocumentRecord } from "../src/check/record.js";
+import { checkSafety } from "../src/check/safety.js";
+import { checkTiming } from "../src/check/timing.js";
+import { computeDigest, Delta } from "../src/protocol/delta.js";
+
+const START_MILLIS = 20_000;
+
+/** Alice pipelines "A" and "B" at the start of "x\n". Bob's concurrent "C" is logged between them, giving "ACBx\n". */
+function createCorrectRecord(): DocumentRecord {
+  const record = new DocumentRecord("deal");
+  const content = new Delta().insert("x\n");
+  record.creations.push({ user: "alice", content, status: 201, at: 0 });
+  record.log.push({ seq: 1, user: "alice", clientId: "", clientSeq: 0, time: 0, delta: content });
+  const edits = [
+    { user: "alice", clientSeq: 1, sent: new Delta().insert("A"), logged: new Delta().insert("A") },
+    { user: "bob", clientSeq: 1, sent: new Delta().insert("C"), logged: new Delta().retain(1).insert("C") },
+    { user: "alice", clientSeq: 2, sent: new Delta().retain(1).insert("B"), logged: new Delta().retain(2).insert("B") },
+  ];
+  for (const [index, { user, clientSeq, sent, logged }] of edits.entries()) {
+    const id = { user, clientId: `${user}-tab`, clientSeq };
+    const [seq, at] = [index + 2, START_MILLIS + 10 + index];
+    const entry = { ...id, time: 0, delta: logged };
+    record.sentEdits.push({ ...id, baseSeq: 1, delta: sent, typedAt: START_MILLIS, sentAt: START_MILLIS });
+    record.acknowledgements.push({ ...id, seq, at });
+    record.observations.set(String(seq), { seq, entry, at });
+    record.log.push({ ...entry, seq });
+  }
+  const batches = [{ firstSeq: 2, entryCount: 3, at: START_MILLIS + 20 }];
+  record.streams.push({ clientId: "reader", startSeq: 1, isTimed: true, openedAt: 0, batches });
+  const digest = computeDigest(new Delta().insert("ACBx\n"));
+  record.versions.push({ source: "GET", seq: 4, digest, linearizableAfter: START_MILLIS + 30, at: START_MILLIS + 40 });
+  return record;
+}
+
+/** Rebuilds the log from the entries with these numbers, as a faulty server would store it. */
+function rearrangeLog(record: DocumentRecord, seqs: number[]): void {
+  record.log = seqs.map((seq, index) => ({ ...record.log[seq - 1]!, seq: index + 1 }));
+}
+
+const DEFECTS: [name: string, expectedRule: string, injectDefect: (record: DocumentRecord) => unknown][] = [
+  ["a lost edit", "acknowledged edits are kept", (record) => rearrangeLog(record, [1, 2, 3])],
+  ["a duplicated edit", "each edit applies once", (record) => rearrangeLog(record, [1, 2, 3, 4, 4])],
+  [
+    "one client's edits in reverse",
+    "each client's edits keep their order",
+    (record) => rearrangeLog(record, [1, 4, 3, 2]),
+  ],
+  ["two clients' edits swapped", "one entry per number", (record) => rearrangeLog(record, [1, 3, 2, 4])],
+  ["a gap in the log", "log has no gaps", ({ log }) => log.splice(1, 1)],
+  ["a gap in a stream", "streams have no gaps or duplicates", ({ streams }) => streams[0]!.batches[0]!.firstSeq++],
+  [
+    "a rejected edit in the log",
+    "only valid, sent edits are logged",
+    ({ sentEdits }) => (sentEdits[1]!.isForbidden = true),
+  ],
+  [
+    "an untransformed edit",
+    "logged deltas equal the oracle's",
+    ({ log, sentEdits }) => (log[3]!.delta = sentEdits[2]!.delta),
+  ],
+  ["a diverged copy", "every copy is the fold of the log", ({ versions }) => (versions[0]!.seq = 3)],
+  ["a wrong checksum", "every copy is the fold of the log", ({ versions }) => (versions[0]!.checksum = 1)],
+  ["a stale read", "reads and edits are linearizable", ({ versions }) => (versions[0]!.seq = 3)],
+  [
+    "an edit numbered in the past",
+    "reads and edits are linearizable",
+    ({ sentEdits }) => (sentEdits[1]!.sentAt += 100),
+  ],
+  ["two successful creations", "a document is created once", ({ creations }) => creations.push(creations[0]!)],
+];
+
+await test("accepts a correct record", () => {
+  assert.deepEqual(checkSafety(createCorrectRecord()), []);
+  assert.deepEqual(checkTiming([createCorrectRecord()], [], 20).violations, []);
+});
+
+for (const [name, expectedRule, injectDefect] of DEFECTS) {
+  await test(`reports ${name}`, () => {
+    const record = createCorrectRecord();
+    injectDefect(record);
+    const actualRules = checkSafety(record).map(({ rule }) => rule);
+    assert.ok(actualRules.includes(expectedRule), `expected "${expectedRule}" among ${JSON.stringify(actualRules)}`);
+  });
+}
+
+await test("reports each missed time bound", () => {
+  const record = createCorrectRecord();
+  record.acknowledgements[0]!.at += 10_000;
+  record.streams[0]!.batches[0]!.at += 200;
+  const actualRules = checkTiming([record], [], 2001).violations.map(({ rule }) => rule);
+  assert.deepEqual(actualRules, ["edits wait at most 10 s", "copies match within 2 s", "p99 is under 200 ms"]);
+});
+
+await test("excuses a wait during an outage, but not during a single failure", () => {
+  const record = createCorrectRecord();
+  record.acknowledgements[0]!.at += 15_000;
+  const fault = { name: "kill", startedAt: START_MILLIS, endedAt: START_MILLIS + 14_000 };
+  assert.equal(checkTiming([record], [{ ...fault, isOutage: true }], 0).violations.length, 0);
+  assert.equal(checkTiming([record], [{ ...fault, isOutage: false }], 0).violations.length, 1);
+});
