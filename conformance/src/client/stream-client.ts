@@ -188,6 +188,9 @@ export class StreamClient {
     }
     const isWaiting = this.#resendCondition ?? this.#pendingEdits[0]?.sent;
     if (isWaiting && now - this.#progressAt > this.#timeoutMillis) {
+      if (this.#timeoutMillis === MAX_TIMEOUT_MILLIS) {
+        this.#scheduleConnect(0);
+      }
       this.#timeoutMillis = Math.min(2 * this.#timeoutMillis, MAX_TIMEOUT_MILLIS);
       this.#scheduleResend(0, 0);
     }
