@@ -42,10 +42,8 @@ paths:
       summary: Reads the current or a past version.
       x-required-role: viewer
       parameters:
-        - name: seq
-          in: query
-          description: A past version. Needs the history permission.
-          schema: { $ref: "#/components/schemas/Seq" }
+        - $ref: "#/components/parameters/VersionSeq"
+        - $ref: "#/components/parameters/VersionTime"
       responses:
         "200":
           description: The content.
@@ -58,6 +56,21 @@ paths:
                   id: { type: string }
                   seq: { $ref: "#/components/schemas/Seq" }
                   content: { $ref: "#/components/schemas/Delta" }
+        default: { $ref: "#/components/responses/Problem" }
+    delete:
+      operationId: deleteDocument
+      summary: Deletes the document and its history permanently. Safe to repeat.
+      x-required-role: admin
+      responses:
+        "200":
+          description: The deletion is saved.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [id]
+                properties:
+                  id: { type: string }
         default: { $ref: "#/components/responses/Problem" }
   /v1/documents/{id}/edits:
     parameters:
@@ -107,6 +120,171 @@ paths:
                 required: [edits]
                 properties:
                   edits: { type: array, items: { $ref: "#/components/schemas/Edit" } }
+        default: { $ref: "#/components/responses/Problem" }
+  /v1/documents/{id}/versions:
+    parameters:
+      - $ref: "#/components/parameters/DocumentId"
+    get:
+      operationId: listVersions
+      summary: Lists versions, latest first. Needs the history permission.
+      x-required-role: viewer
+      parameters:
+        - { name: before, in: query, schema: { $ref: "#/components/schemas/Seq" } }
+        - { name: limit, in: query, schema: { type: integer, minimum: 1, default: 50 } }
+        - { name: named, in: query, schema: { type: boolean, default: false } }
+      responses:
+        "200":
+          description: At most 500 versions.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [versions]
+                properties:
+                  versions: { type: array, items: { $ref: "#/components/schemas/Version" } }
+        default: { $ref: "#/components/responses/Problem" }
+  /v1/documents/{id}/versions/{seq}/name:
+    parameters:
+      - $ref: "#/components/parameters/DocumentId"
+      - { name: seq, in: path, required: true, schema: { $ref: "#/components/schemas/Seq" } }
+    put:
+      operationId: nameVersion
+      summary: Sets the name of a version. Needs the history permission.
+      x-required-role: editor
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [name]
+              additionalProperties: false
+              properties:
+                name: { type: string, minLength: 1, maxLength: 200 }
+      responses:
+        "200":
+          description: The name is saved.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [seq]
+                properties:
+                  seq: { $ref: "#/components/schemas/Seq" }
+        default: { $ref: "#/components/responses/Problem" }
+    delete:
+      operationId: removeVersionName
+      summary: Removes the name of a version. Needs the history permission.
+      x-required-role: editor
+      responses:
+        "200":
+          description: The version has no name.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [seq]
+                properties:
+                  seq: { $ref: "#/components/schemas/Seq" }
+        default: { $ref: "#/components/responses/Problem" }
+  /v1/documents/{id}/redline:
+    parameters:
+      - $ref: "#/components/parameters/DocumentId"
+    get:
+      operationId: readRedline
+      summary: Compares two versions. Needs the history permission.
+      x-required-role: viewer
+      parameters:
+        - { name: from, in: query, required: true, schema: { $ref: "#/components/schemas/Seq" } }
+        - { name: to, in: query, description: Defaults to the current version., schema: { $ref: "#/components/schemas/Seq" } }
+      responses:
+        "200":
+          description: The passages in document order.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [from, to, passages]
+                properties:
+                  from: { $ref: "#/components/schemas/Seq" }
+                  to: { $ref: "#/components/schemas/Seq" }
+                  passages: { type: array, items: { $ref: "#/components/schemas/Passage" } }
+        default: { $ref: "#/components/responses/Problem" }
+  /v1/documents/{id}/restore:
+    parameters:
+      - $ref: "#/components/parameters/DocumentId"
+    post:
+      operationId: restoreVersion
+      summary: Saves the edit that turns version baseSeq into version seq. Needs the history permission.
+      x-required-role: editor
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [seq, baseSeq]
+              additionalProperties: false
+              properties:
+                seq: { $ref: "#/components/schemas/Seq" }
+                baseSeq: { $ref: "#/components/schemas/Seq" }
+      responses:
+        "200":
+          description: The edit is saved. A repeated request returns the original seq.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [seq]
+                properties:
+                  seq: { $ref: "#/components/schemas/Seq" }
+        default: { $ref: "#/components/responses/Problem" }
+  /v1/documents/{id}/export:
+    parameters:
+      - $ref: "#/components/parameters/DocumentId"
+    get:
+      operationId: exportDocument
+      summary: Renders the current or a past version with clause numbers.
+      x-required-role: viewer
+      parameters:
+        - { name: format, in: query, schema: { type: string, enum: [text, html], default: text } }
+        - $ref: "#/components/parameters/VersionSeq"
+        - $ref: "#/components/parameters/VersionTime"
+      responses:
+        "200":
+          description: The file, as an attachment.
+          content:
+            text/plain: { schema: { type: string } }
+            text/html: { schema: { type: string } }
+        default: { $ref: "#/components/responses/Problem" }
+  /v1/documents/{id}/freeze:
+    parameters:
+      - $ref: "#/components/parameters/DocumentId"
+    post:
+      operationId: freezeDocument
+      summary: Freezes the document permanently if seq is its current version. Safe to repeat.
+      x-required-role: admin
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [seq]
+              additionalProperties: false
+              properties:
+                seq: { $ref: "#/components/schemas/Seq" }
+      responses:
+        "200":
+          $ref: "#/components/responses/Freeze"
+        default: { $ref: "#/components/responses/Problem" }
+    get:
+      operationId: readFreeze
+      summary: Reads the freeze; not_found if there is none.
+      x-required-role: viewer
+      responses:
+        "200":
+          $ref: "#/components/responses/Freeze"
         default: { $ref: "#/components/responses/Problem" }
   /v1/documents/{id}/placement:
     parameters:
@@ -161,7 +339,29 @@ components:
       in: path
       required: true
       schema: { type: string, pattern: "^[A-Za-z0-9][A-Za-z0-9_.:-]{0,127}$" }
+    VersionSeq:
+      name: seq
+      in: query
+      description: A past version. Needs the history permission.
+      schema: { $ref: "#/components/schemas/Seq" }
+    VersionTime:
+      name: time
+      in: query
+      description: Instead of seq, the version at this time, in Unix milliseconds or RFC 3339. Needs the history permission.
+      schema: { type: string }
   responses:
+    Freeze:
+      description: The document is frozen.
+      content:
+        application/json:
+          schema:
+            type: object
+            required: [seq, sha256, user, time]
+            properties:
+              seq: { $ref: "#/components/schemas/Seq" }
+              sha256: { type: string, description: Of the canonical form in history.md. }
+              user: { type: string }
+              time: { type: integer, format: int64, description: Unix milliseconds. }
     Problem:
       description: A 4xx changed no document. After a 5xx the outcome is unknown.
       content:
@@ -196,6 +396,21 @@ components:
         clientSeq: { type: integer, format: int64 }
         time: { type: integer, format: int64, description: Unix milliseconds. }
         delta: { $ref: "#/components/schemas/Delta" }
+    Version:
+      type: object
+      required: [seq, time, users]
+      properties:
+        seq: { $ref: "#/components/schemas/Seq" }
+        time: { type: integer, format: int64, description: Unix milliseconds. }
+        users: { type: array, maxItems: 8, items: { type: string } }
+        name: { type: string }
+    Passage:
+      type: object
+      required: [type, content]
+      properties:
+        type: { type: string, enum: [unchanged, inserted, deleted, formatted] }
+        user: { type: string }
+        content: { $ref: "#/components/schemas/Delta" }
     Problem:
       type: object
       required: [title, status, code, detail]

@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublishers;
+import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -41,8 +42,15 @@ public final class TestCluster implements AutoCloseable {
 
     /** Sends a request to {@code /v1/documents/PATH}, and repeats it after a 503, as the API prescribes. */
     public Response sendRequest(String method, String path, String body) throws IOException, InterruptedException {
+        HttpResponse<String> response = sendRequestAs(token, method, path, body);
+        return new Response(response.statusCode(), JSON.readTree(response.body()));
+    }
+
+    /** Like {@link #sendRequest}, with another token and a response of any type. */
+    public HttpResponse<String> sendRequestAs(String bearerToken, String method, String path, String body)
+            throws IOException, InterruptedException {
         var request = HttpRequest.newBuilder(cluster.getGatewayUrls().get(0).resolve("/v1/documents/" + path))
-                .header("Authorization", "Bearer " + token)
+                .header("Authorization", "Bearer " + bearerToken)
                 .header("Content-Type", "application/json")
                 .method(method, BodyPublishers.ofString(body))
                 .build();
@@ -50,7 +58,7 @@ public final class TestCluster implements AutoCloseable {
         while (true) {
             var response = client.send(request, BodyHandlers.ofString());
             if (response.statusCode() != 503 || System.nanoTime() - startNanos > RETRY_TIMEOUT.toNanos()) {
-                return new Response(response.statusCode(), JSON.readTree(response.body()));
+                return response;
             }
             Thread.sleep(100);
         }

@@ -20,7 +20,7 @@ public interface EntryApplier {
     /**
      * Adds the effects of {@code entries} to {@code batch}, which the log writes atomically with its applied position.
      * {@code store} reflects exactly the shard's earlier entries. A {@code StorageException} that reports corruption
-     * makes the log replace the replica.
+     * makes the log replace the replica. The log later compacts each deleted range, so that its values leave the disk.
      */
     void applyEntries(int shard, List<LogEntry> entries, KeyValueReader store, WriteBatch batch);
 }

@@ -19,6 +19,7 @@ final class SequencerFixture {
     final SimulatedNetwork network;
     final SimulatedCoordinator coordinator;
     final SimulatedDisk disk;
+    final SimulatedProcess process;
     final FakeLog log;
     final SequencerNode node;
     final FakeGateway gateway;
@@ -33,7 +34,7 @@ final class SequencerFixture {
         network = new SimulatedNetwork(simulation);
         coordinator = new SimulatedCoordinator(simulation, network);
         disk = new SimulatedDisk(simulation);
-        var process = new SimulatedProcess(simulation, NODE_ID);
+        process = new SimulatedProcess(simulation, NODE_ID);
         log = new FakeLog(process, disk.getStore());
         var environment = new LogEnvironment(
                 NODE_ID,

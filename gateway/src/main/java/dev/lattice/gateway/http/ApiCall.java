@@ -64,13 +64,14 @@ public final class ApiCall {
 
     public OptionalLong findQueryNumber(String name, long minValue) {
         Optional<String> text = findQueryParameter(name);
-        if (text.isEmpty()) {
-            return OptionalLong.empty();
-        }
-        if (!text.get().matches("[0-9]{1,18}") || Long.parseLong(text.get()) < minValue) {
+        return text.isEmpty() ? OptionalLong.empty() : OptionalLong.of(parseNumber(name, text.get(), minValue));
+    }
+
+    static long parseNumber(String name, String text, long minValue) {
+        if (!text.matches("[0-9]{1,18}") || Long.parseLong(text) < minValue) {
             throw Json.createMalformed("Parameter " + name + " must be an integer of at least " + minValue);
         }
-        return OptionalLong.of(Long.parseLong(text.get()));
+        return Long.parseLong(text);
     }
 
     public <T> CompletableFuture<T> parseBody(Function<byte[], T> parser) {

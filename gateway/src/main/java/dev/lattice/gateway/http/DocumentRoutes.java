@@ -10,7 +10,6 @@ import dev.lattice.protocol.link.DocumentRequest;
 import dev.lattice.protocol.link.DocumentResponse;
 import java.io.IOException;
 import java.util.List;
-import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 
 /** Creating, reading and editing a document. See docs/http-api.md. */
@@ -42,11 +41,7 @@ final class DocumentRoutes {
     }
 
     private static CompletableFuture<ApiResponse> readDocument(ApiCall call) {
-        OptionalLong seq = call.findQueryNumber("seq", 1);
-        if (seq.isPresent()) {
-            call.getGrant().requireHistory();
-        }
-        return call.requestOwner(new DocumentRequest.ReadContent(seq.orElse(0)), DocumentResponse.Content.class)
+        return HistoryRoutes.readSelectedVersion(call)
                 .thenCompose(content -> call.convert(
                         content.content().length,
                         () -> ApiResponse.createJson(200, json -> {

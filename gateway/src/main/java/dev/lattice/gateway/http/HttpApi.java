@@ -12,12 +12,16 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Routes, authenticates and limits the HTTP requests of one event loop. */
 public final class HttpApi {
     /** Every route. A test compares them with docs/openapi.yaml. */
-    public static final List<ApiRoute> ROUTES = DocumentRoutes.ROUTES;
+    public static final List<ApiRoute> ROUTES = Stream.of(
+                    DocumentRoutes.ROUTES, HistoryRoutes.ROUTES, LifecycleRoutes.ROUTES)
+            .flatMap(List::stream)
+            .toList();
 
     private static final int MAX_CONCURRENT_CALLS = 4_096;
     private static final String BEARER_PREFIX = "Bearer ";

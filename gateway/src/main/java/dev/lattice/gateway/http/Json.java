@@ -13,6 +13,9 @@ import dev.lattice.protocol.ErrorCode;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 
 /** Reads request bodies and writes response bodies as streams, so that no input is expanded into a tree. */
 public final class Json {
@@ -86,6 +89,21 @@ public final class Json {
             throw createMalformed("Field " + name + " must be a positive integer");
         }
         return parser.getLongValue();
+    }
+
+    /** Reads an object that has exactly the fields {@code names}, and returns their values in that order. */
+    public static List<Long> readPositiveLongs(byte[] body, List<String> names) {
+        Map<String, Long> values = new HashMap<>();
+        readObject(body, (name, parser) -> {
+            if (!names.contains(name)) {
+                throw createMalformed("Unknown field " + name);
+            }
+            values.put(name, readPositiveLong(name, parser));
+        });
+        if (values.size() < names.size()) {
+            throw createMalformed("The body needs the fields " + String.join(", ", names));
+        }
+        return names.stream().map(values::get).toList();
     }
 
     public static RefusalException createMalformed(String message) {

@@ -20,6 +20,9 @@ public interface SubscriptionListener {
 
     void onChecksum(long seq, int checksum);
 
+    /** The document is frozen at the last entry that was announced. */
+    void onFrozen();
+
     void onResend(OwnerMessage.Resend resend);
 
     void onRejected(OwnerMessage.Rejected rejected);

@@ -108,6 +108,8 @@ public final class Subscriptions {
             listener.onRejected(rejected);
         } else if (message instanceof OwnerMessage.Presence presence) {
             listener.onPresence(presence.participants());
+        } else if (message instanceof OwnerMessage.Frozen) {
+            listener.onFrozen();
         }
     }
 

@@ -184,6 +184,7 @@ final class ClientSession extends TimerWheel.Task implements ConnectionListener 
         reader = new StreamReader(context, liveStream, this, connection);
         liveStream.addReader(reader);
         reader.start(opened, seq, snapshot);
+        liveStream.announceFreeze(this);
     }
 
     @Override

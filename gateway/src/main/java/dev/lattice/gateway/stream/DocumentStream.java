@@ -40,6 +40,7 @@ final class DocumentStream extends TimerWheel.Task implements SubscriptionListen
     private long headSeq;
     private long outageStartNanos = NONE;
     private boolean cutOff;
+    private boolean frozen;
     private long unusedSinceNanos;
     private boolean closed;
 
@@ -103,6 +104,13 @@ final class DocumentStream extends TimerWheel.Task implements SubscriptionListen
 
     void addReader(StreamReader reader) {
         fanOut.addReader(reader);
+    }
+
+    /** Tells an open session if the document is frozen. */
+    void announceFreeze(ClientSession session) {
+        if (frozen) {
+            session.sendControl(new ServerMessage.Frozen(headSeq).toBytes());
+        }
     }
 
     void removeSession(ClientSession session, @Nullable StreamReader reader) {
@@ -196,6 +204,12 @@ final class DocumentStream extends TimerWheel.Task implements SubscriptionListen
     @Override
     public void onChecksum(long seq, int checksum) {
         fanOut.setChecksum(seq, checksum);
+    }
+
+    @Override
+    public void onFrozen() {
+        frozen = true;
+        fanOut.copyReaders().forEach(reader -> announceFreeze(reader.getSession()));
     }
 
     @Override

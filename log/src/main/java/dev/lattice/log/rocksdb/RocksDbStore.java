@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.util.Objects;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
+import org.rocksdb.CompactRangeOptions;
 import org.rocksdb.CompressionType;
 import org.rocksdb.InfoLogLevel;
 import org.rocksdb.LRUCache;
@@ -101,8 +102,11 @@ public final class RocksDbStore extends RocksDbReader implements KeyValueStore, 
 
     @Override
     public void compactRange(byte[] startKey, byte[] endKey) {
-        try {
-            database.compactRange(startKey, endKey);
+        // By default the last level is not rewritten, and may keep a value beside the tombstone that covers it.
+        try (var compaction = new CompactRangeOptions()) {
+            compaction.setBottommostLevelCompaction(CompactRangeOptions.BottommostLevelCompaction.kForceOptimized);
+            compaction.setExclusiveManualCompaction(false);
+            database.compactRange(database.getDefaultColumnFamily(), startKey, endKey, compaction);
         } catch (RocksDBException exception) {
             throw translateException("compaction", exception);
         }

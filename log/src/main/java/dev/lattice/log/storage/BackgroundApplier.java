@@ -126,6 +126,7 @@ final class BackgroundApplier {
             List<LogEntry> userEntries = entries.getUserEntries();
             if (!userEntries.isEmpty()) {
                 entryApplier.applyEntries(shard, userEntries, store, batch);
+                StorePurger.recordDeletedRanges(batch, shard, entries.getLastIndex());
             }
             StoreFormat.putAppliedPosition(batch, shard, entries.getLastPosition());
             store.write(batch, false);

@@ -23,6 +23,7 @@ public final class NodeStorage {
     private final BatchRetention retention;
     private final BackgroundApplier applier;
     private final JournalCompactor compactor;
+    private final StorePurger purger;
     private final List<Replica> replicas = new ArrayList<>();
     private @Nullable Listener listener;
     private @Nullable DiskIdentity identity;
@@ -37,6 +38,7 @@ public final class NodeStorage {
         applier = new BackgroundApplier(
                 context, shardCount, entryApplier, groupCommit, storeWriter, retention, this::reportApplied);
         compactor = new JournalCompactor(context, groupCommit, storeWriter, this::writeCheckpoint);
+        purger = new StorePurger(context, storeWriter);
         var observer = new ReplicaObserver();
         for (int shard = 0; shard < shardCount; shard++) {
             var replica = new Replica(shard, contents.replicas().get(shard), groupCommit, observer);
@@ -101,6 +103,7 @@ public final class NodeStorage {
         applier.startDueApplies(replicas, unappliedBytes > context.settings().maxNodeBacklogBytes() / 2);
         retention.deleteExpiredBatches(isBeingCopied);
         compactor.compactIfDue();
+        purger.purgeIfDue();
         storeWriter.probeFailedStore();
         groupCommit.probeIdleJournal();
     }

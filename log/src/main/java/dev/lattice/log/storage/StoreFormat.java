@@ -10,7 +10,9 @@ import dev.lattice.runtime.storage.KeyValueReader;
 import dev.lattice.runtime.storage.StorageException;
 import dev.lattice.runtime.storage.WriteBatch;
 import java.util.ArrayList;
+import java.util.List;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The log's own keys and values in the key-value store. Each value starts with a version byte. */
@@ -19,6 +21,7 @@ public final class StoreFormat {
     private static final int POSITION_TAG = 'p';
     private static final int BATCH_TAG = 'e';
     private static final int CURSOR_TAG = 'c';
+    private static final int PURGE_TAG = 'x';
 
     private StoreFormat() {}
 
@@ -90,10 +93,34 @@ public final class StoreFormat {
 
     /** Deletes everything that the store holds for {@code shard}. */
     public static void deleteShard(WriteBatch batch, int shard) {
-        batch.deleteRange(EntryApplier.createKeyPrefix(shard), createStateEndKey(shard));
-        batch.deleteRange(createKey(BATCH_TAG, shard), createKey(BATCH_TAG, shard + 1));
+        for (var range : List.of(
+                new WriteBatch.DeleteRange(EntryApplier.createKeyPrefix(shard), createStateEndKey(shard)),
+                new WriteBatch.DeleteRange(createKey(BATCH_TAG, shard), createKey(BATCH_TAG, shard + 1)))) {
+            batch.deleteRange(range.startKey(), range.endKey());
+            putPendingPurge(batch, new PendingPurge(shard, 0, range.startKey(), range.endKey()));
+        }
         batch.delete(createKey(POSITION_TAG, shard));
         deleteCopyCursor(batch, shard);
+    }
+
+    static void putPendingPurge(WriteBatch batch, PendingPurge purge) {
+        batch.put(createPurgeKey(purge), encodeValue(purge));
+    }
+
+    /** Visits the pending purges in order of shard and index, until {@code visitor} returns false. */
+    static void visitPendingPurges(KeyValueReader store, Predicate<PendingPurge> visitor) {
+        store.scanRange(
+                new byte[] {PURGE_TAG},
+                new byte[] {PURGE_TAG + 1},
+                stored -> visitor.test(decodeValue(stored.value(), PendingPurge::readFrom)));
+    }
+
+    static byte[] createPurgeKey(PendingPurge purge) {
+        return new ByteWriter()
+                .writeRaw(createKey(PURGE_TAG, purge.shard()))
+                .writeInt64(purge.lastIndex())
+                .writeRaw(purge.startKey())
+                .toByteArray();
     }
 
     private static byte[] createKey(int tag, int shard) {

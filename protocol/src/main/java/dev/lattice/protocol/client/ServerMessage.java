@@ -41,6 +41,7 @@ public sealed interface ServerMessage extends TypedMessage {
             case Move.TYPE -> new Move();
             case Presence.TYPE -> new Presence(fields.readList(ByteReader::readBytes));
             case TokenAccepted.TYPE -> new TokenAccepted(fields.readString(), fields.readVarint());
+            case Frozen.TYPE -> new Frozen(fields.readVarint());
             default -> null;
         };
     }
@@ -230,6 +231,21 @@ public sealed interface ServerMessage extends TypedMessage {
         @Override
         public void writeFields(ByteWriter writer) {
             writer.writeString(role).writeVarint(expiresInMillis);
+        }
+    }
+
+    /** The document is frozen at {@code seq}. It may precede the snapshot and the last entries. */
+    record Frozen(long seq) implements ServerMessage {
+        public static final int TYPE = 27;
+
+        @Override
+        public int getType() {
+            return TYPE;
+        }
+
+        @Override
+        public void writeFields(ByteWriter writer) {
+            writer.writeVarint(seq);
         }
     }
 }

@@ -23,6 +23,15 @@ public sealed interface DocumentRequest extends TypedMessage {
                         fields.readVarint(),
                         fields.readBytes());
             case ReadPlacement.TYPE -> new ReadPlacement();
+            case FindVersion.TYPE -> new FindVersion(fields.readVarint());
+            case ListVersions.TYPE ->
+                new ListVersions(fields.readVarint(), fields.readVarint32(), fields.readBoolean());
+            case NameVersion.TYPE -> new NameVersion(fields.readVarint(), fields.readString());
+            case ReadRedline.TYPE -> new ReadRedline(fields.readVarint(), fields.readVarint());
+            case ReadRestoringEdit.TYPE -> new ReadRestoringEdit(fields.readVarint(), fields.readVarint());
+            case Freeze.TYPE -> new Freeze(fields.readString(), fields.readVarint());
+            case ReadFreeze.TYPE -> new ReadFreeze();
+            case Delete.TYPE -> new Delete();
             default -> throw new MalformedDataException("Unknown message type=" + type);
         };
     }
@@ -95,6 +104,122 @@ public sealed interface DocumentRequest extends TypedMessage {
     /** Answered by {@code Placement}. */
     record ReadPlacement() implements DocumentRequest {
         public static final int TYPE = 5;
+
+        @Override
+        public int getType() {
+            return TYPE;
+        }
+
+        @Override
+        public void writeFields(ByteWriter writer) {}
+    }
+
+    /** Finds the version before the first entry that is stamped after {@code timeMillis}. Answered by {@code Committed}. */
+    record FindVersion(long timeMillis) implements DocumentRequest {
+        public static final int TYPE = 16;
+
+        @Override
+        public int getType() {
+            return TYPE;
+        }
+
+        @Override
+        public void writeFields(ByteWriter writer) {
+            writer.writeVarint(timeMillis);
+        }
+    }
+
+    /** Lists the latest versions below {@code beforeSeq}. Answered by {@code Versions}. */
+    record ListVersions(long beforeSeq, int maxCount, boolean namedOnly) implements DocumentRequest {
+        public static final int TYPE = 17;
+
+        @Override
+        public int getType() {
+            return TYPE;
+        }
+
+        @Override
+        public void writeFields(ByteWriter writer) {
+            writer.writeVarint(beforeSeq).writeVarint(maxCount).writeBoolean(namedOnly);
+        }
+    }
+
+    /** Names version {@code seq}; an empty name removes its name. Answered by {@code Committed}. */
+    record NameVersion(long seq, String name) implements DocumentRequest {
+        public static final int TYPE = 18;
+
+        @Override
+        public int getType() {
+            return TYPE;
+        }
+
+        @Override
+        public void writeFields(ByteWriter writer) {
+            writer.writeVarint(seq).writeString(name);
+        }
+    }
+
+    /** Compares two versions; {@code toSeq} 0 is the latest. Answered by {@code Redline}. */
+    record ReadRedline(long fromSeq, long toSeq) implements DocumentRequest {
+        public static final int TYPE = 19;
+
+        @Override
+        public int getType() {
+            return TYPE;
+        }
+
+        @Override
+        public void writeFields(ByteWriter writer) {
+            writer.writeVarint(fromSeq).writeVarint(toSeq);
+        }
+    }
+
+    /** Computes the edit that turns version {@code baseSeq} into version {@code seq}. Answered by {@code Edit}. */
+    record ReadRestoringEdit(long seq, long baseSeq) implements DocumentRequest {
+        public static final int TYPE = 20;
+
+        @Override
+        public int getType() {
+            return TYPE;
+        }
+
+        @Override
+        public void writeFields(ByteWriter writer) {
+            writer.writeVarint(seq).writeVarint(baseSeq);
+        }
+    }
+
+    /** Freezes the document if its latest version is {@code seq}. Answered by {@code Frozen}. */
+    record Freeze(String user, long seq) implements DocumentRequest {
+        public static final int TYPE = 21;
+
+        @Override
+        public int getType() {
+            return TYPE;
+        }
+
+        @Override
+        public void writeFields(ByteWriter writer) {
+            writer.writeString(user).writeVarint(seq);
+        }
+    }
+
+    /** Answered by {@code Frozen}, or by the failure {@code NOT_FOUND} if the document is not frozen. */
+    record ReadFreeze() implements DocumentRequest {
+        public static final int TYPE = 22;
+
+        @Override
+        public int getType() {
+            return TYPE;
+        }
+
+        @Override
+        public void writeFields(ByteWriter writer) {}
+    }
+
+    /** Deletes the document. Answered by {@code Committed} with {@code seq} 0, also if it was already deleted. */
+    record Delete() implements DocumentRequest {
+        public static final int TYPE = 23;
 
         @Override
         public int getType() {

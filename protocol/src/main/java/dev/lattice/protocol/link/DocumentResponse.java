@@ -5,6 +5,8 @@ import dev.lattice.protocol.codec.ByteReader;
 import dev.lattice.protocol.codec.ByteWriter;
 import dev.lattice.protocol.codec.MalformedDataException;
 import dev.lattice.protocol.codec.TypedMessage;
+import dev.lattice.protocol.history.Passage;
+import dev.lattice.protocol.history.Version;
 import java.util.List;
 
 /** The answer to a {@link DocumentRequest}. A frame holds {@code requestId: varint} and the message. Answers may come in any order. */
@@ -27,6 +29,10 @@ public sealed interface DocumentResponse extends TypedMessage {
                         fields.readVarint(),
                         fields.readString(),
                         fields.readList(ByteReader::readString));
+            case Versions.TYPE -> new Versions(fields.readList(Version::readFrom));
+            case Redline.TYPE -> new Redline(fields.readVarint(), fields.readBytes());
+            case Edit.TYPE -> new Edit(fields.readBytes());
+            case Frozen.TYPE -> new Frozen(fields.readVarint(), fields.readString(), fields.readVarint());
             default -> throw new MalformedDataException("Unknown message type=" + type);
         };
     }
@@ -106,6 +112,66 @@ public sealed interface DocumentResponse extends TypedMessage {
                     .writeVarint(epoch)
                     .writeString(owner)
                     .writeList(replicas, ByteWriter::writeString);
+        }
+    }
+
+    /** Versions in descending order. */
+    record Versions(List<Version> versions) implements DocumentResponse {
+        public static final int TYPE = 16;
+
+        @Override
+        public int getType() {
+            return TYPE;
+        }
+
+        @Override
+        public void writeFields(ByteWriter writer) {
+            writer.writeList(versions, (output, element) -> element.writeTo(output));
+        }
+    }
+
+    /** Consecutive encoded {@link Passage}s, in document order. */
+    record Redline(long toSeq, byte[] passages) implements DocumentResponse {
+        public static final int TYPE = 17;
+
+        @Override
+        public int getType() {
+            return TYPE;
+        }
+
+        @Override
+        public void writeFields(ByteWriter writer) {
+            writer.writeVarint(toSeq).writeBytes(passages);
+        }
+    }
+
+    /** An encoded edit that has not been submitted. */
+    record Edit(byte[] delta) implements DocumentResponse {
+        public static final int TYPE = 18;
+
+        @Override
+        public int getType() {
+            return TYPE;
+        }
+
+        @Override
+        public void writeFields(ByteWriter writer) {
+            writer.writeBytes(delta);
+        }
+    }
+
+    /** The freeze at version {@code seq} is durable. */
+    record Frozen(long seq, String user, long timeMillis) implements DocumentResponse {
+        public static final int TYPE = 19;
+
+        @Override
+        public int getType() {
+            return TYPE;
+        }
+
+        @Override
+        public void writeFields(ByteWriter writer) {
+            writer.writeVarint(seq).writeString(user).writeVarint(timeMillis);
         }
     }
 }

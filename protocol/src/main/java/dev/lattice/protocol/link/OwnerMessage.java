@@ -47,6 +47,7 @@ public sealed interface OwnerMessage extends TypedMessage {
                         fields.readVarint(),
                         fields.readVarint());
             case Presence.TYPE -> new Presence(fields.readVarint32(), fields.readList(ByteReader::readBytes));
+            case Frozen.TYPE -> new Frozen(fields.readVarint32());
             default -> null;
         };
     }
@@ -213,6 +214,21 @@ public sealed interface OwnerMessage extends TypedMessage {
         @Override
         public void writeFields(ByteWriter writer) {
             writer.writeVarint(subscriptionId).writeList(participants, ByteWriter::writeBytes);
+        }
+    }
+
+    /** The document is frozen. Sent once per subscription, after its last entry. */
+    record Frozen(int subscriptionId) implements SubscriptionMessage {
+        public static final int TYPE = 16;
+
+        @Override
+        public int getType() {
+            return TYPE;
+        }
+
+        @Override
+        public void writeFields(ByteWriter writer) {
+            writer.writeVarint(subscriptionId);
         }
     }
 }

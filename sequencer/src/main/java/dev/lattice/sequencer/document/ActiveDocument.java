@@ -1,10 +1,10 @@
 package dev.lattice.sequencer.document;
 
+import dev.lattice.ot.Document;
 import dev.lattice.protocol.link.DocumentResponse.Failure;
 import dev.lattice.runtime.EventLoop;
 import dev.lattice.sequencer.SequencerSettings;
 import dev.lattice.sequencer.shard.DocumentLog;
-import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -95,7 +95,11 @@ final class ActiveDocument implements DocumentLog.Listener {
     }
 
     private void announceChecksum() {
-        log.announceChecksum(Objects.requireNonNull(sequencer.copyContent()).getChecksum());
+        // A record that is not an edit can commit while the content loads.
+        Document content = sequencer.copyContent();
+        if (content != null) {
+            log.announceChecksum(content.getChecksum());
+        }
     }
 
     private void trimState() {

@@ -58,7 +58,7 @@ final class DocumentSequencer {
         this.recentEntries = new RecentEntries(log.getAssignedSeq(), settings.maxTransformEntries());
     }
 
-    /** Loads the content. The log must have no uncommitted record. After a failure the sequencer must be discarded. */
+    /** Loads the content. The log must have no uncommitted edit. After a failure the sequencer must be discarded. */
     void loadContent(Consumer<Failure> onFailure) {
         record Loaded(Document content, Map<ClientKey, ClientRecord> clients) {}
         long seq = log.getCommittedSeq();
@@ -200,6 +200,8 @@ final class DocumentSequencer {
             refuseEdit(submission, Submission.Refusal.CLIENT_SEQ_GAP);
         } else if (!canAppend()) {
             refuseForBacklog(submission);
+        } else if (log.isFreezeAppended()) {
+            closeClient(submission, client, createFrozenRejection());
         } else if (clientSeq < 1 || baseSeq < 1) {
             String message = "clientSeq=" + clientSeq + " and baseSeq=" + baseSeq + " must be positive";
             closeClient(submission, client, new ClientRecord.Rejection(ErrorCode.MALFORMED_REQUEST, message));
@@ -237,10 +239,12 @@ final class DocumentSequencer {
                 TaskClass.CONTENT,
                 () -> prepareCostlyEdit(backgroundPreparation),
                 backgroundResult -> {
-                    if (canAppend()) {
-                        finishEdit(submission, client, backgroundResult);
-                    } else {
+                    if (!canAppend()) {
                         refuseForBacklog(submission);
+                    } else if (log.isFreezeAppended()) {
+                        closeClient(submission, client, createFrozenRejection());
+                    } else {
+                        finishEdit(submission, client, backgroundResult);
                     }
                     resumeQueue();
                 },
@@ -274,6 +278,11 @@ final class DocumentSequencer {
         } else {
             refuseEdit(submission, Submission.Refusal.BASE_TOO_OLD);
         }
+    }
+
+    private ClientRecord.Rejection createFrozenRejection() {
+        return new ClientRecord.Rejection(
+                ErrorCode.DOCUMENT_FROZEN, "The document is frozen for signing at seq=" + log.getAssignedSeq());
     }
 
     private void closeClient(Submission submission, ClientState client, ClientRecord.Rejection rejection) {

@@ -99,7 +99,7 @@ final class EditRequest implements Submission.Listener {
     @Override
     public void onRejected(ClientRecord finalRecord, ClientRecord.Rejection rejection, boolean isCause) {
         onFailure(
-                isCause
+                isCause || rejection.code() == ErrorCode.DOCUMENT_FROZEN
                         ? Failures.createPermanent(rejection.code(), rejection.message())
                         : Failures.createPermanent(
                                 ErrorCode.CLIENT_CLOSED,

@@ -19,11 +19,7 @@ import java.util.function.Consumer;
 record ReadRequest(ServiceContext context, DocumentLog document, Consumer<DocumentResponse> respond) {
     private static final int MAX_PAGE_BYTES = 1 << 20;
 
-    void readContent(long seq) {
-        if (seq != 0) {
-            requireSeq(seq, () -> readStoredContent(seq));
-            return;
-        }
+    void readCurrentContent() {
         document.confirmEpoch(this::readLatestContent, respond::accept);
     }
 
@@ -48,28 +44,10 @@ record ReadRequest(ServiceContext context, DocumentLog document, Consumer<Docume
                 respond::accept);
     }
 
-    private void requireSeq(long seq, Runnable onCommitted) {
-        if (seq <= document.getCommittedSeq()) {
-            onCommitted.run();
-            return;
-        }
-        document.confirmEpoch(
-                () -> {
-                    if (seq <= document.getCommittedSeq()) {
-                        onCommitted.run();
-                    } else {
-                        respond.accept(Failures.createPermanent(
-                                ErrorCode.FUTURE_SEQ,
-                                "seq=" + seq + " exceeds the document's seq=" + document.getCommittedSeq()));
-                    }
-                },
-                respond::accept);
-    }
-
     private void readLatestContent() {
         Document content = context.activeDocuments().copyContent(document);
         if (content == null) {
-            readStoredContent(document.getCommittedSeq());
+            readStoredContent();
             return;
         }
         context.metrics().recordSnapshotRead();
@@ -81,16 +59,17 @@ record ReadRequest(ServiceContext context, DocumentLog document, Consumer<Docume
                 respond::accept);
     }
 
-    private void readStoredContent(long seq) {
+    private void readStoredContent() {
+        long seq = document.getCommittedSeq();
         long generation = document.getGeneration();
         document.readCommitted(
-                seq == document.getCommittedSeq() ? TaskClass.CONTENT : TaskClass.HISTORY,
+                TaskClass.CONTENT,
                 reader -> createContent(generation, seq, reader.readContent(seq)),
                 respond,
                 respond::accept);
     }
 
-    private static DocumentResponse createContent(long generation, long seq, Document content) {
+    static DocumentResponse createContent(long generation, long seq, Document content) {
         return new DocumentResponse.Content(
                 generation, seq, content.getChecksum(), DeltaCodec.encode(content.toDelta()));
     }

@@ -17,11 +17,14 @@ public final class RequestSession implements LinkListener {
     private static final int MAX_UNANSWERED_COUNT = 32_768;
     private static final int MAX_RUNNING_CONTENT_READS = 16;
     private static final int MAX_RUNNING_ENTRY_READS = 128;
+    private static final int MAX_RUNNING_HISTORY_READS = 2;
+    private static final int MAX_QUEUED_HISTORY_READS = 128;
 
     private final ServiceContext context;
     private final GatewayLink link;
     private final ReadQueue contentReads = new ReadQueue(MAX_RUNNING_CONTENT_READS);
     private final ReadQueue entryReads = new ReadQueue(MAX_RUNNING_ENTRY_READS);
+    private final ReadQueue historyReads = new ReadQueue(MAX_RUNNING_HISTORY_READS);
     private int unansweredCount;
 
     public RequestSession(ServiceContext context, Link link) {
@@ -45,11 +48,31 @@ public final class RequestSession implements LinkListener {
         } else if (request instanceof DocumentRequest.SubmitEdit submit) {
             EditRequest.handleRequest(context, documentId, submit, respond);
         } else if (request instanceof DocumentRequest.ReadContent read) {
-            contentReads.addRead(documentId, respond, reads -> reads.readContent(read.seq()));
+            if (read.seq() == 0) {
+                contentReads.addRead(documentId, respond, ReadRequest::readCurrentContent);
+            } else {
+                addHistoryRead(documentId, respond, history -> history.readVersion(read.seq()));
+            }
         } else if (request instanceof DocumentRequest.ReadEntries read) {
             entryReads.addRead(documentId, respond, reads -> reads.readEntries(read.afterSeq(), read.maxCount()));
         } else if (request instanceof DocumentRequest.ReadPlacement) {
             entryReads.addRead(documentId, respond, ReadRequest::readPlacement);
+        } else if (request instanceof DocumentRequest.FindVersion find) {
+            addHistoryRead(documentId, respond, history -> history.findVersion(find.timeMillis()));
+        } else if (request instanceof DocumentRequest.ListVersions list) {
+            addHistoryRead(documentId, respond, history -> history.listVersions(list));
+        } else if (request instanceof DocumentRequest.ReadRedline read) {
+            addHistoryRead(documentId, respond, history -> history.readRedline(read.fromSeq(), read.toSeq()));
+        } else if (request instanceof DocumentRequest.ReadRestoringEdit read) {
+            addHistoryRead(documentId, respond, history -> history.readRestoringEdit(read.seq(), read.baseSeq()));
+        } else if (request instanceof DocumentRequest.NameVersion name) {
+            LifecycleRequest.handleRequest(context, documentId, respond, lifecycle -> lifecycle.nameVersion(name));
+        } else if (request instanceof DocumentRequest.Freeze freeze) {
+            LifecycleRequest.handleRequest(context, documentId, respond, lifecycle -> lifecycle.freezeDocument(freeze));
+        } else if (request instanceof DocumentRequest.ReadFreeze) {
+            LifecycleRequest.handleRequest(context, documentId, respond, LifecycleRequest::readFreeze);
+        } else if (request instanceof DocumentRequest.Delete) {
+            LifecycleRequest.handleDeletion(context, documentId, respond);
         } else {
             throw new IllegalStateException("No handler for request type=" + request.getType());
         }
@@ -59,11 +82,21 @@ public final class RequestSession implements LinkListener {
     public void onWritable(Link writableLink) {
         entryReads.startReads();
         contentReads.startReads();
+        historyReads.startReads();
     }
 
     /** A closed link is never writable, so its queued reads never start and are collected with this session. */
     @Override
     public void onClose(Link closedLink) {}
+
+    private void addHistoryRead(String documentId, Consumer<DocumentResponse> respond, Consumer<HistoryRequest> read) {
+        if (historyReads.queuedReads.size() >= MAX_QUEUED_HISTORY_READS) {
+            respond.accept(Failures.createOverloaded("too many history requests are waiting"));
+        } else {
+            historyReads.addRead(
+                    documentId, respond, reads -> read.accept(new HistoryRequest(reads.document(), reads.respond())));
+        }
+    }
 
     private final class ReadQueue {
         private final ArrayDeque<Runnable> queuedReads = new ArrayDeque<>();

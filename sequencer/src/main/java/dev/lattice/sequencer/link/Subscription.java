@@ -15,6 +15,7 @@ final class Subscription {
     long sentSeq;
 
     long checksumSeq;
+    boolean freezeSent;
 
     Subscription(LiveSession session, int id) {
         this.session = session;

@@ -70,6 +70,10 @@ final class Topic implements DocumentLog.Listener {
             session.sendMessage(new OwnerMessage.Entries(subscription.id, committedSeq - entries.size() + 1, entries));
             subscription.sentSeq = committedSeq;
         }
+        if (!subscription.freezeSent && document.getCommittedFreeze() != null) {
+            session.sendMessage(new OwnerMessage.Frozen(subscription.id));
+            subscription.freezeSent = true;
+        }
         if (checksumSeq == committedSeq && subscription.checksumSeq < checksumSeq) {
             session.sendMessage(new OwnerMessage.Checksum(subscription.id, checksumSeq, checksum));
             subscription.checksumSeq = checksumSeq;

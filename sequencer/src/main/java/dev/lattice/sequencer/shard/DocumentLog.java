@@ -7,6 +7,7 @@ import dev.lattice.sequencer.store.ClientKey;
 import dev.lattice.sequencer.store.ClientRecord;
 import dev.lattice.sequencer.store.DocumentHead;
 import dev.lattice.sequencer.store.DocumentReader;
+import dev.lattice.sequencer.store.FreezeStamp;
 import dev.lattice.sequencer.store.LogRecord;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -25,7 +26,7 @@ import org.slf4j.LoggerFactory;
  * only the head and the committed records that the store may not reflect yet.
  *
  * <p>Each asynchronous method calls exactly one of its callbacks. The object leaves its shard once it has no listener, no
- * unapplied record and no unfinished operation.
+ * unapplied record and no unfinished operation. Once a deletion commits, every operation fails, including those in progress.
  */
 public final class DocumentLog {
     private static final Logger LOGGER = LoggerFactory.getLogger(DocumentLog.class);
@@ -39,7 +40,7 @@ public final class DocumentLog {
         /** The content at {@link #getCommittedSeq} has {@code checksum}. */
         default void onChecksum(int checksum) {}
 
-        /** This node no longer serves the document. */
+        /** This node no longer serves the document, or the document was deleted. */
         void onClosed(Failure failure);
     }
 
@@ -53,6 +54,8 @@ public final class DocumentLog {
     private @Nullable List<Waiter> openWaiters;
     private @Nullable DocumentHead committedHead;
     private long assignedSeq;
+    private boolean freezeAppended;
+    private boolean deletionAppended;
     private long lastAppendedIndex;
     private int uncommittedCount;
     private long uncommittedBytes;
@@ -91,6 +94,20 @@ public final class DocumentLog {
         return assignedSeq;
     }
 
+    /** Returns whether the log has a freeze record, committed or not. No edit may follow it. */
+    public boolean isFreezeAppended() {
+        return freezeAppended;
+    }
+
+    public @Nullable FreezeStamp getCommittedFreeze() {
+        return getCommittedHead().freeze();
+    }
+
+    /** Returns whether the log has a deletion record, committed or not. No record may follow it. */
+    public boolean isDeletionAppended() {
+        return deletionAppended;
+    }
+
     public int getUncommittedCount() {
         return uncommittedCount;
     }
@@ -123,10 +140,19 @@ public final class DocumentLog {
 
     /** Returns whether {@link #appendRecord} and {@link #awaitCommit} may be called. */
     public boolean canAppend() {
-        return !shard.isClosed() && commitWaiters.size() < MAX_WAITER_COUNT && shard.node.log.canAppend(shard.shard);
+        return !shard.isClosed()
+                && !deletionAppended
+                && commitWaiters.size() < MAX_WAITER_COUNT
+                && shard.node.log.canAppend(shard.shard);
     }
 
     public void appendRecord(LogRecord record) {
+        if (deletionAppended || (freezeAppended && record instanceof LogRecord.Numbered)) {
+            throw new IllegalStateException("Cannot append to document %s: freezeAppended=%s, deletionAppended=%s"
+                    .formatted(documentId, freezeAppended, deletionAppended));
+        }
+        freezeAppended |= record instanceof LogRecord.Freeze;
+        deletionAppended = record instanceof LogRecord.Deletion;
         if (record instanceof LogRecord.Numbered numbered) {
             if (numbered.seq() != assignedSeq + 1) {
                 throw new IllegalStateException("Cannot append to document %s: seq=%d must follow assignedSeq=%d"
@@ -236,7 +262,9 @@ public final class DocumentLog {
                     openWaiters = null;
                     committedHead = head;
                     assignedSeq = head.seq();
-                    waiters.forEach(each -> each.onSuccess().run());
+                    freezeAppended = head.freeze() != null;
+                    deletionAppended = head.deleted();
+                    waiters.forEach(each -> runUnlessDeleted(each.onSuccess(), each.onFailure()));
                 },
                 failure -> {
                     openWaiters = null;
@@ -271,6 +299,9 @@ public final class DocumentLog {
         while (!commitWaiters.isEmpty() && commitWaiters.element().index() <= shard.getCommitIndex()) {
             commitWaiters.remove().onSuccess().run();
         }
+        if (getCommittedHead().deleted()) {
+            closeListeners(Failures.createDeleted(documentId));
+        }
     }
 
     void dropAppliedRecord() {
@@ -280,10 +311,21 @@ public final class DocumentLog {
     }
 
     void close() {
-        Failure failure = Failures.createNotOwner(shard.shard);
-        List.copyOf(listeners).forEach(listener -> listener.onClosed(failure));
+        closeListeners(Failures.createNotOwner(shard.shard));
         while (!commitWaiters.isEmpty()) {
             commitWaiters.remove().onFailure().accept(Failures.createUnavailable(shard.shard));
+        }
+    }
+
+    private void closeListeners(Failure failure) {
+        List.copyOf(listeners).forEach(listener -> listener.onClosed(failure));
+    }
+
+    private void runUnlessDeleted(Runnable callback, Consumer<Failure> onFailure) {
+        if (committedHead != null && committedHead.deleted()) {
+            onFailure.accept(Failures.createDeleted(documentId));
+        } else {
+            callback.run();
         }
     }
 
@@ -337,7 +379,7 @@ public final class DocumentLog {
             return;
         }
         // The operation stays counted during its callback, which may start another one or add a listener.
-        callback.run();
+        runUnlessDeleted(callback, onFailure);
         operationCount--;
         releaseIfUnused();
     }

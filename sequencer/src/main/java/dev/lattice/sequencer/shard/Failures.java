@@ -26,6 +26,14 @@ public final class Failures {
         return createPermanent(ErrorCode.DOCUMENT_NOT_FOUND, "Document " + documentId + " does not exist");
     }
 
+    public static Failure createFutureSeq(long seq, long committedSeq) {
+        return createPermanent(ErrorCode.FUTURE_SEQ, "seq=" + seq + " exceeds the document's seq=" + committedSeq);
+    }
+
+    static Failure createDeleted(String documentId) {
+        return createPermanent(ErrorCode.DOCUMENT_DELETED, "Document " + documentId + " was deleted");
+    }
+
     static Failure createNotOwner(int shard) {
         return new Failure(ErrorCode.NOT_OWNER, "This node does not serve shard=" + shard, 0);
     }

@@ -10,7 +10,9 @@ public enum TaskClass {
     /** Work in proportion to the size of a document or an edit. */
     CONTENT(6, 65_536),
     /** Work in proportion to a span of history. */
-    HISTORY(1, 1024);
+    HISTORY(1, 1024),
+    /** A past version, a list of versions or a comparison. No edit waits for these. */
+    VERSIONS(1, 256);
 
     final int maxRunningCount;
     final int maxQueuedCount;

@@ -64,12 +64,20 @@ public final class DocumentApplier implements EntryApplier {
         }
 
         void applyRecords(List<LogRecord> records) {
+            if (records.get(records.size() - 1) instanceof LogRecord.Deletion) {
+                writeTombstone(records);
+                return;
+            }
             var clientChanges = new ClientChanges();
             for (LogRecord record : records) {
                 if (record instanceof LogRecord.Numbered numbered) {
                     addToHistory(numbered, clientChanges);
                 } else if (record instanceof LogRecord.ClientClosure closure) {
                     clientChanges.addClosure(closure);
+                } else if (record instanceof LogRecord.VersionName versionName) {
+                    writeName(versionName);
+                } else {
+                    head = head.applyRecord(record);
                 }
             }
             writeChunk();
@@ -81,6 +89,25 @@ public final class DocumentApplier implements EntryApplier {
                 writeSnapshot(records);
             }
             batch.put(keys.createMetadataKey(), StoredFormat.encodeValue(new DocumentMetadata(head, schedule)));
+        }
+
+        private void writeTombstone(List<LogRecord> records) {
+            for (LogRecord record : records) {
+                head = head.applyRecord(record);
+            }
+            keys.deleteAllKeys(batch);
+            batch.put(
+                    keys.createMetadataKey(),
+                    StoredFormat.encodeValue(new DocumentMetadata(head, SnapshotSchedule.INITIAL)));
+        }
+
+        private void writeName(LogRecord.VersionName record) {
+            byte[] key = keys.createNameKey(record.seq());
+            if (record.name().isEmpty()) {
+                batch.delete(key);
+            } else {
+                batch.put(key, StoredFormat.encodeValue(writer -> writer.writeString(record.name())));
+            }
         }
 
         private void addToHistory(LogRecord.Numbered record, ClientChanges clientChanges) {

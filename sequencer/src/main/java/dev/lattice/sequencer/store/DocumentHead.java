@@ -4,16 +4,26 @@ import dev.lattice.protocol.codec.ByteReader;
 import dev.lattice.protocol.codec.ByteWriter;
 import dev.lattice.protocol.codec.Encodable;
 import dev.lattice.protocol.codec.MalformedDataException;
+import org.jspecify.annotations.Nullable;
 
-/** The identity and last log number of a document: the state that every replica derives identically from its records. */
-public record DocumentHead(long nonce, long seq) implements Encodable {
+/**
+ * The identity, last log number and status of a document: the state that every replica derives identically from its records.
+ *
+ * @param freeze null unless the document is frozen at {@code seq}
+ * @param deleted whether this head is a tombstone, which is kept forever so that the ID cannot be created again
+ */
+public record DocumentHead(long nonce, long seq, @Nullable FreezeStamp freeze, boolean deleted) implements Encodable {
     /** The head of a document that was never created. */
-    public static final DocumentHead ABSENT = new DocumentHead(0, 0);
+    public static final DocumentHead ABSENT = new DocumentHead(0, 0, null, false);
 
     private static final long MAX_GENERATION = (1L << 53) - 1;
 
     static DocumentHead readFrom(ByteReader reader) {
-        return new DocumentHead(reader.readInt64(), reader.readVarint());
+        return new DocumentHead(
+                reader.readInt64(),
+                reader.readVarint(),
+                reader.readBoolean() ? FreezeStamp.readFrom(reader) : null,
+                reader.readBoolean());
     }
 
     public boolean exists() {
@@ -27,6 +37,12 @@ public record DocumentHead(long nonce, long seq) implements Encodable {
 
     /** Returns the head after {@code record}. A record that this head already reflects changes nothing. */
     public DocumentHead applyRecord(LogRecord record) {
+        if (record instanceof LogRecord.Deletion) {
+            return new DocumentHead(nonce, seq, null, true);
+        }
+        if (record instanceof LogRecord.Freeze freezeRecord && !deleted) {
+            return new DocumentHead(nonce, seq, freezeRecord.stamp(), false);
+        }
         if (!(record instanceof LogRecord.Numbered numbered) || numbered.seq() <= seq) {
             return this;
         }
@@ -35,11 +51,18 @@ public record DocumentHead(long nonce, long seq) implements Encodable {
                     .formatted(record.documentId(), numbered.seq(), seq));
         }
         return new DocumentHead(
-                record instanceof LogRecord.Creation creation ? creation.nonce() : nonce, numbered.seq());
+                record instanceof LogRecord.Creation creation ? creation.nonce() : nonce,
+                numbered.seq(),
+                freeze,
+                deleted);
     }
 
     @Override
     public void writeTo(ByteWriter writer) {
-        writer.writeInt64(nonce).writeVarint(seq);
+        writer.writeInt64(nonce).writeVarint(seq).writeBoolean(freeze != null);
+        if (freeze != null) {
+            freeze.writeTo(writer);
+        }
+        writer.writeBoolean(deleted);
     }
 }

@@ -3,6 +3,7 @@ package dev.lattice.sequencer.store;
 import dev.lattice.log.EntryApplier;
 import dev.lattice.protocol.codec.ByteReader;
 import dev.lattice.protocol.codec.ByteWriter;
+import dev.lattice.runtime.storage.WriteBatch;
 import java.nio.charset.StandardCharsets;
 
 /** The store keys of one document: the shard's prefix, the document ID, a zero byte, a kind, then fields of that kind. */
@@ -10,6 +11,7 @@ final class DocumentKeys {
     private static final int CLIENT = 'c';
     private static final int HISTORY = 'h';
     private static final int METADATA = 'm';
+    private static final int NAME = 'n';
     private static final int SNAPSHOT = 's';
 
     private final byte[] prefix;
@@ -23,7 +25,7 @@ final class DocumentKeys {
                 .toByteArray();
     }
 
-    /** Returns the number at the end of a history or snapshot key. */
+    /** Returns the number at the end of a history, name or snapshot key. */
     static long parseSeq(byte[] key) {
         return new ByteReader(key, key.length - Long.BYTES, Long.BYTES).readInt64();
     }
@@ -46,6 +48,15 @@ final class DocumentKeys {
 
     byte[] createSnapshotKey(long seq) {
         return startKey(SNAPSHOT).writeInt64(seq).toByteArray();
+    }
+
+    byte[] createNameKey(long seq) {
+        return startKey(NAME).writeInt64(seq).toByteArray();
+    }
+
+    /** Deletes every key of the document. */
+    void deleteAllKeys(WriteBatch batch) {
+        batch.deleteRange(prefix, startKey(0xFF).toByteArray());
     }
 
     private ByteWriter startKey(int kind) {

@@ -7,9 +7,12 @@ import dev.lattice.protocol.codec.ByteReader;
 import dev.lattice.protocol.codec.DeltaCodec;
 import dev.lattice.protocol.codec.MalformedDataException;
 import dev.lattice.runtime.storage.KeyValueReader;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -129,6 +132,32 @@ public final class DocumentReader {
             return foundSeq[0] == 0;
         });
         return foundSeq[0];
+    }
+
+    /** Returns the names of the latest {@code maxCount} named versions through {@code lastSeq}. */
+    public NavigableMap<Long, String> readVersionNames(long lastSeq, int maxCount) {
+        Map<Long, String> overlayNames = new HashMap<>();
+        for (LogRecord record : overlay) {
+            if (record instanceof LogRecord.VersionName versionName && versionName.seq() <= lastSeq) {
+                overlayNames.put(versionName.seq(), versionName.name());
+            }
+        }
+        NavigableMap<Long, String> names = new TreeMap<>();
+        store.scanRange(keys.createNameKey(0), keys.createNameKey(lastSeq + 1), stored -> {
+            names.put(
+                    DocumentKeys.parseSeq(stored.key()),
+                    StoredFormat.openValue(stored.value()).readString());
+            if (names.size() > maxCount + overlayNames.size()) {
+                names.pollFirstEntry();
+            }
+            return true;
+        });
+        names.putAll(overlayNames);
+        names.values().removeIf(String::isEmpty);
+        while (names.size() > maxCount) {
+            names.pollFirstEntry();
+        }
+        return names;
     }
 
     public int getSnapshotReadCount() {

@@ -22,6 +22,9 @@ public sealed interface LogRecord {
                         documentId,
                         new ClientKey(reader.readString(), reader.readString()),
                         ClientRecord.readFrom(reader));
+            case VersionName.KIND -> new VersionName(documentId, reader.readVarint(), reader.readString());
+            case Freeze.KIND -> new Freeze(documentId, FreezeStamp.readFrom(reader));
+            case Deletion.KIND -> new Deletion(documentId);
             default -> throw new MalformedDataException("Unknown log record kind=" + kind);
         };
     }
@@ -82,6 +85,41 @@ public sealed interface LogRecord {
                     .writeString(client.clientId());
             finalRecord.writeTo(writer);
             return writer.toByteArray();
+        }
+    }
+
+    /** Sets the name of version {@code seq}, or removes it if {@code name} is empty. */
+    record VersionName(String documentId, long seq, String name) implements LogRecord {
+        private static final int KIND = 4;
+
+        @Override
+        public byte[] encode() {
+            return startRecord(KIND, documentId, name.length())
+                    .writeVarint(seq)
+                    .writeString(name)
+                    .toByteArray();
+        }
+    }
+
+    /** No numbered record follows this one. */
+    record Freeze(String documentId, FreezeStamp stamp) implements LogRecord {
+        private static final int KIND = 5;
+
+        @Override
+        public byte[] encode() {
+            ByteWriter writer = startRecord(KIND, documentId, 64);
+            stamp.writeTo(writer);
+            return writer.toByteArray();
+        }
+    }
+
+    /** The last record of a document. It replaces all stored values by a tombstone. */
+    record Deletion(String documentId) implements LogRecord {
+        private static final int KIND = 6;
+
+        @Override
+        public byte[] encode() {
+            return startRecord(KIND, documentId, 0).toByteArray();
         }
     }
 }

@@ -17,7 +17,8 @@ class CommitTickTest {
 
         assertThat(delayNanos).isBetween(1L, 15 * MILLISECOND_NANOS);
         assertThat((nowNanos + delayNanos) % (15 * MILLISECOND_NANOS)).isZero();
-        assertThat(tick.recordEdit(nowNanos + 600 * MILLISECOND_NANOS, 300, TICK_NANOS)).isZero();
+        assertThat(tick.recordEdit(nowNanos + 600 * MILLISECOND_NANOS, 300, TICK_NANOS))
+                .isZero();
     }
 
     @Test

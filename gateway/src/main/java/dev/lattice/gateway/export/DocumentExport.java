@@ -1,0 +1,104 @@
+package dev.lattice.gateway.export;
+
+import dev.lattice.gateway.common.RefusalException;
+import dev.lattice.ot.Component;
+import dev.lattice.ot.Delta;
+import dev.lattice.protocol.ErrorCode;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Renders a document as plain text or as a standalone HTML page, with clause numbers. */
+public final class DocumentExport {
+    /** Markup can be many times larger than the content, as for millions of empty clauses. */
+    private static final int MAX_EXPORT_LENGTH = 32_000_000;
+
+    private static final String TEXT_INDENT = "    ";
+    private static final String PAGE_HEAD = """
+            <!doctype html>
+            <html>
+            <head>
+            <meta charset="utf-8">
+            <title>%s</title>
+            <style>
+            body { max-width: 46em; margin: 2em auto; font-family: Georgia, serif; line-height: 1.5; }
+            body > * { white-space: pre-wrap; overflow-wrap: break-word; }
+            .marker { display: inline-block; min-width: 2em; }
+            </style>
+            </head>
+            <body>
+            """;
+
+    private DocumentExport() {}
+
+    public static String renderText(Delta content) {
+        var text = new StringBuilder();
+        Line.visitLines(content, line -> {
+            text.append(TEXT_INDENT.repeat(line.indent()));
+            if (!line.marker().isEmpty()) {
+                text.append(line.marker()).append(' ');
+            }
+            line.runs().forEach(run -> text.append(run.text()));
+            finishLine(text);
+        });
+        return text.toString();
+    }
+
+    public static String renderHtml(String title, Delta content) {
+        var html = new StringBuilder(PAGE_HEAD.formatted(escapeHtml(title)));
+        Line.visitLines(content, line -> appendHtmlLine(html, line));
+        return html.append("</body>\n</html>\n").toString();
+    }
+
+    private static void appendHtmlLine(StringBuilder html, Line line) {
+        // The schema allows only fixed values for block, indent and align, so these need no escaping.
+        String tag = switch (line.block()) {
+            case "h1", "h2", "h3", "h4", "h5", "h6" -> line.block();
+            case "quote" -> "blockquote";
+            default -> "p";
+        };
+        String style = (line.indent() == 0 ? "" : "margin-inline-start:" + 2 * line.indent() + "em;")
+                + (line.align().isEmpty() ? "" : "text-align:" + line.align() + ";");
+        html.append('<').append(tag).append(style.isEmpty() ? ">" : " style=\"" + style + "\">");
+        if (!line.marker().isEmpty()) {
+            html.append("<span class=\"marker\">").append(line.marker()).append("</span> ");
+        }
+        line.runs().forEach(run -> html.append(renderRun(run)));
+        html.append(line.runs().isEmpty() ? "<br></" : "</").append(tag).append('>');
+        finishLine(html);
+    }
+
+    private static String renderRun(Component run) {
+        String html = escapeHtml(run.text());
+        for (Map.Entry<String, @Nullable Object> attribute :
+                run.attributes().toMap().entrySet()) {
+            String value = String.valueOf(attribute.getValue());
+            String tag = switch (attribute.getKey()) {
+                case "bold" -> "strong";
+                case "italic" -> "em";
+                case "underline" -> "u";
+                case "strike" -> "s";
+                case "script" -> value.equals("sub") ? "sub" : "sup";
+                case "link" -> "a";
+                default -> throw new IllegalStateException("No markup for inline attribute key=" + attribute.getKey());
+            };
+            // The schema restricts links to http:, https: and mailto:.
+            String tagAttributes = tag.equals("a") ? " href=\"" + escapeHtml(value) + "\"" : "";
+            html = "<" + tag + tagAttributes + ">" + html + "</" + tag + ">";
+        }
+        return html;
+    }
+
+    private static String escapeHtml(String text) {
+        return text.replace("&", "&amp;")
+                .replace("<", "&lt;")
+                .replace(">", "&gt;")
+                .replace("\"", "&quot;");
+    }
+
+    private static void finishLine(StringBuilder output) {
+        if (output.append('\n').length() > MAX_EXPORT_LENGTH) {
+            throw new RefusalException(
+                    ErrorCode.DOCUMENT_TOO_LARGE, "The export exceeds " + MAX_EXPORT_LENGTH + " characters");
+        }
+    }
+}

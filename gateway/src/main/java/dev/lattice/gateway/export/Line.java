@@ -1,0 +1,48 @@
+package dev.lattice.gateway.export;
+
+import dev.lattice.ot.Attributes;
+import dev.lattice.ot.Component;
+import dev.lattice.ot.Delta;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One line of a document, without its newline.
+ *
+ * @param block the value of that attribute, or empty; likewise {@code align}
+ * @param marker the clause number or the bullet, or empty
+ */
+record Line(List<Component> runs, String block, int indent, String align, String marker) {
+    static void visitLines(Delta content, Consumer<Line> visitor) {
+        var counter = new ClauseCounter();
+        List<Component> runs = new ArrayList<>();
+        for (Component component : content.getComponents()) {
+            String text = component.text();
+            int start = 0;
+            while (start < text.length()) {
+                int newlineIndex = text.indexOf('\n', start);
+                int end = newlineIndex < 0 ? text.length() : newlineIndex;
+                if (end > start) {
+                    runs.add(Component.insert(text.substring(start, end), component.attributes()));
+                }
+                if (newlineIndex >= 0) {
+                    visitor.accept(createLine(List.copyOf(runs), component.attributes(), counter));
+                    runs.clear();
+                }
+                start = end + 1;
+            }
+        }
+    }
+
+    private static Line createLine(List<Component> runs, Attributes attributes, ClauseCounter counter) {
+        Map<String, @Nullable Object> format = attributes.toMap();
+        String block = Objects.toString(format.get("block"), "");
+        int indent = format.get("indent") instanceof Integer level ? level : 0;
+        return new Line(
+                runs, block, indent, Objects.toString(format.get("align"), ""), counter.createMarker(block, indent));
+    }
+}

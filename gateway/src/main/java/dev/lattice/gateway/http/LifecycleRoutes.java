@@ -1,0 +1,96 @@
+package dev.lattice.gateway.http;
+
+import dev.lattice.gateway.auth.Role;
+import dev.lattice.gateway.export.ContentDigest;
+import dev.lattice.gateway.export.DocumentExport;
+import dev.lattice.ot.Delta;
+import dev.lattice.protocol.codec.DeltaCodec;
+import dev.lattice.protocol.link.DocumentRequest;
+import dev.lattice.protocol.link.DocumentResponse;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** What ends the drafting of a document: export, freeze and deletion. See docs/history.md. */
+final class LifecycleRoutes {
+    /** The page is made of users' text, so it gets no script and no origin even if it is opened from here. */
+    private static final String EXPORT_SECURITY_POLICY = "sandbox; default-src 'none'; style-src 'unsafe-inline'";
+
+    static final List<ApiRoute> ROUTES = List.of(
+            new ApiRoute("GET", "/v1/documents/{id}/export", Role.VIEWER, 0, LifecycleRoutes::exportDocument),
+            new ApiRoute(
+                    "POST",
+                    "/v1/documents/{id}/freeze",
+                    Role.ADMIN,
+                    HistoryRoutes.MAX_BODY_BYTES,
+                    LifecycleRoutes::freezeDocument),
+            new ApiRoute(
+                    "GET",
+                    "/v1/documents/{id}/freeze",
+                    Role.VIEWER,
+                    0,
+                    call -> requestFreeze(call, new DocumentRequest.ReadFreeze())),
+            new ApiRoute("DELETE", "/v1/documents/{id}", Role.ADMIN, 0, LifecycleRoutes::deleteDocument));
+
+    private LifecycleRoutes() {}
+
+    private static CompletableFuture<ApiResponse> exportDocument(ApiCall call) {
+        String format = call.findQueryParameter("format").orElse("text");
+        if (!format.matches("text|html")) {
+            throw Json.createMalformed("Parameter format must be text or html");
+        }
+        return HistoryRoutes.readSelectedVersion(call)
+                .thenCompose(version -> call.convert(
+                        version.content().length,
+                        () -> createExport(call.getDocumentId(), version, format.equals("html"))));
+    }
+
+    private static ApiResponse createExport(String documentId, DocumentResponse.Content version, boolean isHtml) {
+        Delta content = DeltaCodec.decode(version.content());
+        ApiResponse response = isHtml
+                ? new ApiResponse(
+                        200,
+                        "text/html; charset=utf-8",
+                        DocumentExport.renderHtml(documentId, content).getBytes(StandardCharsets.UTF_8))
+                : ApiResponse.createText(200, DocumentExport.renderText(content));
+        return response.withHeader("Content-Security-Policy", EXPORT_SECURITY_POLICY)
+                .withHeader(
+                        "Content-Disposition",
+                        "attachment; filename=\"%s-v%d.%s\""
+                                .formatted(documentId, version.seq(), isHtml ? "html" : "txt"));
+    }
+
+    private static CompletableFuture<ApiResponse> freezeDocument(ApiCall call) {
+        return call.parseBody(
+                        body -> Json.readPositiveLongs(body, List.of("seq")).get(0))
+                .thenCompose(seq -> requestFreeze(
+                        call, new DocumentRequest.Freeze(call.getGrant().user(), seq)));
+    }
+
+    private static CompletableFuture<ApiResponse> requestFreeze(ApiCall call, DocumentRequest request) {
+        // A frozen document never changes, so its current content is the frozen one.
+        return call.requestOwner(request, DocumentResponse.Frozen.class)
+                .thenCompose(freeze -> HistoryRoutes.readVersion(call, 0)
+                        .thenCompose(version ->
+                                call.convert(version.content().length, () -> createFreezeResponse(freeze, version))));
+    }
+
+    private static ApiResponse createFreezeResponse(DocumentResponse.Frozen freeze, DocumentResponse.Content version) {
+        if (version.seq() != freeze.seq()) {
+            throw new IllegalStateException(
+                    "The document is frozen at seq=" + freeze.seq() + " but has seq=" + version.seq());
+        }
+        return ApiResponse.createJson(200, json -> {
+            json.writeNumberField("seq", freeze.seq());
+            json.writeStringField("sha256", ContentDigest.computeSha256(DeltaCodec.decode(version.content())));
+            json.writeStringField("user", freeze.user());
+            json.writeNumberField("time", freeze.timeMillis());
+        });
+    }
+
+    private static CompletableFuture<ApiResponse> deleteDocument(ApiCall call) {
+        return call.requestOwner(new DocumentRequest.Delete(), DocumentResponse.Committed.class)
+                .thenApply(deleted ->
+                        ApiResponse.createJson(200, json -> json.writeStringField("id", call.getDocumentId())));
+    }
+}

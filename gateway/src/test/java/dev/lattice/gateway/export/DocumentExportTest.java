@@ -1,0 +1,73 @@
+package dev.lattice.gateway.export;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.lattice.ot.Attributes;
+import dev.lattice.ot.Delta;
+import dev.lattice.ot.DeltaBuilder;
+import org.junit.jupiter.api.Test;
+
+class DocumentExportTest {
+    private static final Attributes CLAUSE = Attributes.of("block", "ordered");
+
+    @Test
+    void numbersClausesAsEditorDoes() {
+        DeltaBuilder content = Delta.builder();
+        for (int indent : new int[] {0, 1, 1, 2, 2, 3, 4, 5, 6, 7, 8, 0, 2, 1}) {
+            content.insert("x").insert("\n", indent == 0 ? CLAUSE : CLAUSE.with("indent", indent));
+        }
+        content.insert("x").insert("\n", Attributes.of("block", "bullet"));
+        content.insert("x")
+                .insert("\n", Attributes.of("block", "h1"))
+                .insert("x")
+                .insert("\n", CLAUSE);
+
+        assertThat(DocumentExport.renderText(content.build())
+                        .lines()
+                        .map(line -> line.strip().replace(" x", "")))
+                .containsExactly(
+                        "1", "1.1", "1.2", "(a)", "(b)", "(i)", "(A)", "(I)", "(1)", "(a)", "(i)", "2", "(a)", "2.2",
+                        "•", "x", "1");
+    }
+
+    @Test
+    void numbersMergedNewlinesAndLongLists() {
+        Delta content = Delta.builder()
+                .insert("\n".repeat(28), CLAUSE.with("indent", 2))
+                .insert("\n".repeat(49), CLAUSE.with("indent", 3))
+                .build();
+
+        assertThat(DocumentExport.renderText(content))
+                .contains("        (z) \n        (aa) \n        (ab) \n")
+                .endsWith("(xlix) \n");
+    }
+
+    @Test
+    void escapesUserTextAndKeepsNoBreakSpaces() {
+        Delta content = Delta.builder()
+                .insert("<script>&amp;\u00A0$1", Attributes.of("bold", true))
+                .insert("link", Attributes.of("link", "https://example.com/?a=\"><b>&"))
+                .insert("\n", CLAUSE.with("indent", 1).with("align", "right"))
+                .insert("\n")
+                .build();
+
+        assertThat(DocumentExport.renderHtml("deal", content)).endsWith("""
+                <body>
+                <p style="margin-inline-start:2em;text-align:right;"><span class="marker">1.1</span> \
+                <strong>&lt;script&gt;&amp;amp;\u00A0$1</strong>\
+                <a href="https://example.com/?a=&quot;&gt;&lt;b&gt;&amp;">link</a></p>
+                <p><br></p>
+                </body>
+                </html>
+                """);
+        assertThat(DocumentExport.renderText(content)).isEqualTo("    1.1 <script>&amp;\u00A0$1link\n\n");
+    }
+
+    @Test
+    void refusesExportThatExceedsLimit() {
+        Delta content = Delta.insertAt(0, "\n".repeat(2_000_000), CLAUSE);
+
+        assertThatThrownBy(() -> DocumentExport.renderHtml("deal", content)).hasMessageContaining("exceeds");
+    }
+}

@@ -1,0 +1,89 @@
+package dev.lattice.sequencer.history;
+
+import dev.lattice.protocol.Entry;
+import dev.lattice.protocol.history.Version;
+import dev.lattice.protocol.link.DocumentRequest;
+import dev.lattice.sequencer.store.DocumentReader;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Relates versions to time by scanning a document's entries. Their times need not ascend, because an owner's clock may step
+ * and owners change, so no binary search is possible.
+ */
+public final class Timeline {
+    private static final long MAX_PAUSE_MILLIS = TimeUnit.MINUTES.toMillis(2);
+    private static final long MAX_RUN_MILLIS = TimeUnit.MINUTES.toMillis(15);
+    private static final int MAX_USER_COUNT = 8;
+
+    private final Map<Long, String> names;
+    private final DocumentRequest.ListVersions request;
+    private final ArrayDeque<Version> versions = new ArrayDeque<>();
+    private final List<String> runUsers = new ArrayList<>();
+    private long previousTimeMillis;
+
+    private Timeline(Map<Long, String> names, DocumentRequest.ListVersions request) {
+        this.names = names;
+        this.request = request;
+    }
+
+    /** Returns the last version that contains no entry stamped after {@code timeMillis}, or 0 if there is none. */
+    public static long findVersion(DocumentReader reader, long lastSeq, long timeMillis) {
+        long[] foundSeq = {0};
+        reader.visitEntries(0, lastSeq, (seq, entry) -> {
+            if (entry.timeMillis() <= timeMillis) {
+                foundSeq[0] = seq;
+            }
+            return foundSeq[0] == seq;
+        });
+        return foundSeq[0];
+    }
+
+    /** Lists, latest first, the creation, the named versions and the last version of each run of edits. */
+    public static List<Version> listVersions(
+            DocumentReader reader, long headSeq, DocumentRequest.ListVersions request) {
+        long lastSeq = Math.max(0, Math.min(headSeq, request.beforeSeq() - 1));
+        // One more than is listed, because a name also ends the run before the first listed version.
+        var names = new HashMap<>(reader.readVersionNames(lastSeq, request.maxCount() + 1));
+        var timeline = new Timeline(names, request);
+        // The entry after lastSeq tells whether a run ends there.
+        reader.visitEntries(0, Math.min(headSeq, lastSeq + 1), (seq, entry) -> {
+            timeline.addEntry(seq, entry);
+            return true;
+        });
+        if (lastSeq == headSeq) {
+            timeline.finishRun(lastSeq);
+        }
+        return List.copyOf(timeline.versions);
+    }
+
+    private void addEntry(long seq, Entry entry) {
+        long timeMillis = entry.timeMillis();
+        boolean startsRun = seq == 2
+                || Math.abs(timeMillis - previousTimeMillis) > MAX_PAUSE_MILLIS
+                || timeMillis / MAX_RUN_MILLIS != previousTimeMillis / MAX_RUN_MILLIS
+                || names.containsKey(seq - 1);
+        if (seq > 1 && startsRun) {
+            finishRun(seq - 1);
+        }
+        if (runUsers.size() < MAX_USER_COUNT && !runUsers.contains(entry.user())) {
+            runUsers.add(entry.user());
+        }
+        previousTimeMillis = timeMillis;
+    }
+
+    private void finishRun(long seq) {
+        String name = names.getOrDefault(seq, "");
+        if (!name.isEmpty() || !request.namedOnly()) {
+            versions.addFirst(new Version(seq, previousTimeMillis, name, List.copyOf(runUsers)));
+        }
+        if (versions.size() > request.maxCount()) {
+            versions.removeLast();
+        }
+        runUsers.clear();
+    }
+}

@@ -1,0 +1,104 @@
+package dev.lattice.sequencer.link;
+
+import dev.lattice.protocol.ErrorCode;
+import dev.lattice.protocol.link.DocumentRequest;
+import dev.lattice.protocol.link.DocumentResponse;
+import dev.lattice.sequencer.shard.DocumentLog;
+import dev.lattice.sequencer.shard.Failures;
+import dev.lattice.sequencer.store.FreezeStamp;
+import dev.lattice.sequencer.store.LogRecord;
+import java.util.function.Consumer;
+
+/** Names a version of a document, freezes it or deletes it. Each is one log record without a number, and safe to repeat. */
+record LifecycleRequest(ServiceContext context, DocumentLog document, Consumer<DocumentResponse> respond) {
+    private static final DocumentResponse DELETED = new DocumentResponse.Committed(0);
+
+    /** Confirms the epoch before {@code action}, so that a refusal never rests on a deposed owner's state. */
+    static void handleRequest(
+            ServiceContext context,
+            String documentId,
+            Consumer<DocumentResponse> respond,
+            Consumer<LifecycleRequest> action) {
+        context.shards()
+                .openExistingDocument(
+                        documentId,
+                        document -> document.confirmEpoch(
+                                () -> action.accept(new LifecycleRequest(context, document, respond)), respond::accept),
+                        respond::accept);
+    }
+
+    static void handleDeletion(ServiceContext context, String documentId, Consumer<DocumentResponse> respond) {
+        handleRequest(
+                context,
+                documentId,
+                response -> respond.accept(
+                        response instanceof DocumentResponse.Failure failure
+                                        && failure.code() == ErrorCode.DOCUMENT_DELETED
+                                ? DELETED
+                                : response),
+                LifecycleRequest::deleteDocument);
+    }
+
+    void nameVersion(DocumentRequest.NameVersion request) {
+        if (request.seq() > document.getCommittedSeq()) {
+            respond.accept(Failures.createFutureSeq(request.seq(), document.getCommittedSeq()));
+        } else {
+            appendRecord(
+                    new LogRecord.VersionName(document.getDocumentId(), request.seq(), request.name()),
+                    () -> respond.accept(new DocumentResponse.Committed(request.seq())));
+        }
+    }
+
+    void freezeDocument(DocumentRequest.Freeze request) {
+        long assignedSeq = document.getAssignedSeq();
+        if (request.seq() > document.getCommittedSeq()) {
+            refuseFreeze(request.seq(), document.getCommittedSeq());
+        } else if (request.seq() < assignedSeq) {
+            // The later edits may yet be lost in a failover, and their numbers must not be revealed before they commit.
+            awaitCommit(() -> refuseFreeze(request.seq(), assignedSeq));
+        } else if (document.isFreezeAppended()) {
+            awaitCommit(this::readFreeze);
+        } else {
+            var stamp =
+                    new FreezeStamp(request.user(), Math.max(0, context.loop().getWallClockMillis()));
+            appendRecord(new LogRecord.Freeze(document.getDocumentId(), stamp), this::readFreeze);
+        }
+    }
+
+    void readFreeze() {
+        FreezeStamp stamp = document.getCommittedFreeze();
+        respond.accept(
+                stamp == null
+                        ? Failures.createPermanent(
+                                ErrorCode.NOT_FOUND, "Document " + document.getDocumentId() + " is not frozen")
+                        : new DocumentResponse.Frozen(document.getCommittedSeq(), stamp.user(), stamp.timeMillis()));
+    }
+
+    private void deleteDocument() {
+        Runnable onDeleted = () -> respond.accept(DELETED);
+        if (document.isDeletionAppended()) {
+            awaitCommit(onDeleted);
+        } else {
+            appendRecord(new LogRecord.Deletion(document.getDocumentId()), onDeleted);
+        }
+    }
+
+    private void refuseFreeze(long reviewedSeq, long latestSeq) {
+        respond.accept(Failures.createPermanent(
+                ErrorCode.SEQ_MISMATCH,
+                "Cannot freeze at seq=" + reviewedSeq + ": the document is at seq=" + latestSeq));
+    }
+
+    private void appendRecord(LogRecord record, Runnable onCommitted) {
+        if (document.canAppend()) {
+            document.appendRecord(record);
+            awaitCommit(onCommitted);
+        } else {
+            respond.accept(Failures.createBacklogFull());
+        }
+    }
+
+    private void awaitCommit(Runnable onCommitted) {
+        document.awaitCommit(onCommitted, respond::accept);
+    }
+}

@@ -1,0 +1,157 @@
+package dev.lattice.sequencer;
+
+import static dev.lattice.sequencer.FakeGateway.getErrorCode;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.lattice.ot.Attributes;
+import dev.lattice.ot.Delta;
+import dev.lattice.protocol.ErrorCode;
+import dev.lattice.protocol.codec.DeltaCodec;
+import dev.lattice.protocol.history.Passage;
+import dev.lattice.protocol.link.DocumentRequest;
+import dev.lattice.protocol.link.DocumentResponse;
+import dev.lattice.protocol.link.DocumentResponse.Committed;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class HistoryTest {
+    private static final String DOCUMENT_ID = "contract";
+
+    private final SequencerFixture fixture = new SequencerFixture();
+    private final FakeGateway gateway = fixture.gateway;
+    private long headSeq = 1;
+
+    @BeforeEach
+    void createDocument() {
+        gateway.createDocument(DOCUMENT_ID, "Pay 100 now\n");
+    }
+
+    @Test
+    void findsVersionByTimeAlthoughClockStepsBack() {
+        long creationMillis = fixture.process.getWallClockMillis();
+        fixture.process.stepWallClock(100_000);
+        submitEdit("alice", Delta.insertAt(0, "a"));
+        fixture.process.stepWallClock(-50_000);
+        submitEdit("alice", Delta.insertAt(0, "b"));
+        fixture.process.stepWallClock(150_000);
+        submitEdit("alice", Delta.insertAt(0, "c"));
+
+        assertThat(call(new DocumentRequest.FindVersion(creationMillis + 75_000)))
+                .isEqualTo(new Committed(1));
+        assertThat(call(new DocumentRequest.FindVersion(creationMillis + 150_000)))
+                .isEqualTo(new Committed(3));
+        assertThat(call(new DocumentRequest.FindVersion(creationMillis + 999_000)))
+                .isEqualTo(new Committed(4));
+        assertThat(getErrorCode(call(new DocumentRequest.FindVersion(creationMillis - 5_000))))
+                .isEqualTo(ErrorCode.DOCUMENT_NOT_FOUND);
+    }
+
+    @Test
+    void listsRunsOfEditsInPages() {
+        long quarterHourMillis = 900_000;
+        fixture.process.stepWallClock(quarterHourMillis - fixture.process.getWallClockMillis() % quarterHourMillis);
+        submitEdit("alice", Delta.insertAt(0, "a"));
+        submitEdit("bob", Delta.insertAt(0, "b"));
+        fixture.process.stepWallClock(180_000);
+        submitEdit("carol", Delta.insertAt(0, "c"));
+        submitEdit("carol", Delta.insertAt(0, "d"));
+
+        assertThat(listVersions(Long.MAX_VALUE, 10, false))
+                .containsExactly("5  [carol]", "3  [alice, bob]", "1  [user]");
+        assertThat(listVersions(Long.MAX_VALUE, 1, false)).containsExactly("5  [carol]");
+        assertThat(listVersions(5, 1, false)).containsExactly("3  [alice, bob]");
+        assertThat(listVersions(1, 1, false)).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void keepsNamesAcrossFailover(boolean appliesLaterRecords) {
+        submitEdit("alice", Delta.insertAt(0, "a"));
+        submitEdit("bob", Delta.insertAt(0, "b"));
+        call(new DocumentRequest.NameVersion(1, "Template"));
+        call(new DocumentRequest.NameVersion(2, "Draft"));
+        call(new DocumentRequest.NameVersion(3, "Mistake"));
+        fixture.runForMillis(2000);
+        fixture.log.appliesEntries = appliesLaterRecords;
+        call(new DocumentRequest.NameVersion(2, "Sent to buyer"));
+        call(new DocumentRequest.NameVersion(3, ""));
+        fixture.runForMillis(2000);
+        fixture.log.failOver(0);
+
+        assertThat(listVersions(Long.MAX_VALUE, 10, true))
+                .containsExactly("2 Sent to buyer [alice]", "1 Template [user]");
+        assertThat(listVersions(Long.MAX_VALUE, 1, true)).containsExactly("2 Sent to buyer [alice]");
+        assertThat(getErrorCode(call(new DocumentRequest.NameVersion(4, "Future"))))
+                .isEqualTo(ErrorCode.FUTURE_SEQ);
+    }
+
+    @Test
+    void redlineNamesWhoInsertedDeletedAndFormatted() {
+        submitEdit("alice", Delta.builder().retain(4).insert("250").delete(3).build());
+        submitEdit("bob", Delta.builder().retain(5).insert("0").delete(1).build());
+        submitEdit(
+                "carol", Delta.builder().retain(3, Attributes.of("bold", true)).build());
+        submitEdit("bob", Delta.deleteAt(7, 4));
+
+        assertThat(readRedline(1, 0))
+                .containsExactly(
+                        "FORMATTED carol Pay",
+                        "UNCHANGED   ",
+                        "DELETED alice 100",
+                        "DELETED bob  now",
+                        "INSERTED alice 2",
+                        "INSERTED bob 0",
+                        "INSERTED alice 0",
+                        "UNCHANGED  \n");
+        assertThat(readRedline(2, 3))
+                .containsExactly("UNCHANGED  Pay 2", "DELETED bob 5", "INSERTED bob 0", "UNCHANGED  0 now\n");
+        assertThat(readRedline(1, 1)).containsExactly("UNCHANGED  Pay 100 now\n");
+        assertThat(getErrorCode(call(new DocumentRequest.ReadRedline(3, 2)))).isEqualTo(ErrorCode.MALFORMED_REQUEST);
+        assertThat(getErrorCode(call(new DocumentRequest.ReadRedline(6, 0)))).isEqualTo(ErrorCode.FUTURE_SEQ);
+    }
+
+    @Test
+    void refusesExcessHistoryRequestsAndStillServesEditsAndOpens() {
+        fixture.log.hasQuorum = false;
+        long lastRequestId = 0;
+        for (int count = 0; count < 200; count++) {
+            lastRequestId = gateway.sendRequest(DOCUMENT_ID, new DocumentRequest.ReadContent(1));
+        }
+        assertThat(getErrorCode(gateway.awaitResponse(lastRequestId))).isEqualTo(ErrorCode.OVERLOADED);
+        long lastAdmittedId = lastRequestId - 70;
+        fixture.log.hasQuorum = true;
+
+        submitEdit("alice", Delta.insertAt(0, "a"));
+        assertThat(gateway.readText(DOCUMENT_ID)).isEqualTo("aPay 100 now\n");
+
+        assertThat(gateway.hasResponse(lastAdmittedId)).isFalse();
+        assertThat(gateway.awaitResponse(lastAdmittedId)).isInstanceOf(DocumentResponse.Content.class);
+    }
+
+    private DocumentResponse call(DocumentRequest request) {
+        return gateway.call(DOCUMENT_ID, request);
+    }
+
+    private void submitEdit(String user, Delta edit) {
+        var request = new DocumentRequest.SubmitEdit(user, "client-" + headSeq, 1, headSeq, DeltaCodec.encode(edit));
+        assertThat(call(request)).isEqualTo(new Committed(++headSeq));
+    }
+
+    private List<String> listVersions(long beforeSeq, int maxCount, boolean namedOnly) {
+        var page = (DocumentResponse.Versions) call(new DocumentRequest.ListVersions(beforeSeq, maxCount, namedOnly));
+        return page.versions().stream()
+                .map(version -> version.seq() + " " + version.name() + " " + version.users())
+                .toList();
+    }
+
+    private List<String> readRedline(long fromSeq, long toSeq) {
+        var redline = (DocumentResponse.Redline) call(new DocumentRequest.ReadRedline(fromSeq, toSeq));
+        return Passage.decodeAll(redline.passages()).stream()
+                .map(passage -> passage.type() + " " + passage.user() + " "
+                        + passage.content().getInsertedText())
+                .toList();
+    }
+}
