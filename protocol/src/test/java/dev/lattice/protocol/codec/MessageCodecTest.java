@@ -88,7 +88,9 @@ class MessageCodecTest {
 
     private static Stream<Sample> createSamples(Class<?> messageType, Function<ByteReader, @Nullable Object> decoder) {
         return Arrays.stream(messageType.getPermittedSubclasses())
-                .map(type -> new Sample((Encodable) createValue(type, 1), decoder));
+                .flatMap(type -> type.isSealed()
+                        ? createSamples(type, decoder)
+                        : Stream.of(new Sample((Encodable) createValue(type, 1), decoder)));
     }
 
     private static Object createValue(java.lang.reflect.Type type, int fieldNumber) {
