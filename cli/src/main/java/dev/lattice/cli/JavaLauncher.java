@@ -19,6 +19,10 @@ public final class JavaLauncher {
         var command = new ArrayList<String>();
         command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
         command.add("@" + Path.of(homeDirectory, "conf", arguments.get(0) + ".jvm"));
+        if (System.getProperty("os.name").equals("Linux")
+                && List.of("gateway", "sequencer").contains(arguments.get(0))) {
+            command.add("@" + Path.of(homeDirectory, "conf", "linux.jvm"));
+        }
         Arrays.stream(System.getenv().getOrDefault("LATTICE_JAVA_OPTS", "").split("\\s+"))
                 .filter(option -> !option.isEmpty())
                 .forEach(command::add);

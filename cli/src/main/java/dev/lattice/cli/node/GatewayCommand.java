@@ -14,6 +14,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -81,6 +82,14 @@ public final class GatewayCommand implements Callable<Integer> {
             description = "Threads that serve connections; at most one per core.")
     private int eventLoopCount;
 
+    /** Off by default, because it adds latency. Turn it on where CPU costs more; see journal/wakeup-cost.md. */
+    @Option(
+            names = "--poll-interval",
+            paramLabel = "DURATION",
+            defaultValue = "0ms",
+            description = "Lets input collect this long between wakeups, which saves CPU on gateways and sequencers.")
+    private Duration pollInterval = Duration.ZERO;
+
     @Option(
             names = "--max-user-connections",
             defaultValue = "2000",
@@ -109,6 +118,7 @@ public final class GatewayCommand implements Callable<Integer> {
                         createVerifier(),
                         readResumeSecret(credentials))
                 .eventLoopCount(eventLoopCount)
+                .pollInterval(pollInterval)
                 .gatewayUrls(gatewayUrls)
                 .allowedOrigins(allowedOrigins)
                 .userLimits(new UserLimits(maxUserConnections, maxUserEditRate));

@@ -11,10 +11,12 @@ import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
 import org.rocksdb.CompactRangeOptions;
 import org.rocksdb.CompressionType;
+import org.rocksdb.Env;
 import org.rocksdb.InfoLogLevel;
 import org.rocksdb.LRUCache;
 import org.rocksdb.NativeLibraryLoader;
 import org.rocksdb.Options;
+import org.rocksdb.Priority;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
@@ -56,6 +58,8 @@ public final class RocksDbStore extends RocksDbReader implements KeyValueStore, 
     }
 
     private static Options createOptions() {
+        // Compaction can wait for idle cores; an edit cannot. A long backlog slows applies, and so admits fewer edits.
+        Env.getDefault().lowerThreadPoolCPUPriority(Priority.LOW);
         return new Options()
                 .setCreateIfMissing(true)
                 // The default mode silently drops everything after a damaged record, synced writes included.

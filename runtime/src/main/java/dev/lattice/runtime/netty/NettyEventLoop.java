@@ -5,6 +5,7 @@ import dev.lattice.runtime.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
@@ -29,8 +30,13 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
     private final List<ExecutorService> threadPools = new CopyOnWriteArrayList<>();
 
     public NettyEventLoop(String threadName) {
+        this(threadName, Duration.ZERO);
+    }
+
+    /** @param pollInterval the shortest time between two wakeups of an idle loop; input and timers wait that long at most */
+    public NettyEventLoop(String threadName, Duration pollInterval) {
         group = new MultiThreadIoEventLoopGroup(
-                1, new DefaultThreadFactory(threadName, true), NettyTransport.createIoHandlerFactory());
+                1, new DefaultThreadFactory(threadName, true), NettyTransport.createIoHandlerFactory(pollInterval));
         nettyLoop = group.next();
     }
 

@@ -1,6 +1,8 @@
 package dev.lattice.runtime.netty;
 
+import io.netty.channel.DefaultSelectStrategyFactory;
 import io.netty.channel.IoHandlerFactory;
+import io.netty.channel.SelectStrategyFactory;
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollServerSocketChannel;
@@ -10,6 +12,8 @@ import io.netty.channel.socket.ServerSocketChannel;
 import io.netty.channel.socket.SocketChannel;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
+import java.nio.channels.spi.SelectorProvider;
+import java.time.Duration;
 
 /** The socket implementation: epoll on Linux, NIO elsewhere. */
 public final class NettyTransport {
@@ -27,7 +31,12 @@ public final class NettyTransport {
         return isEpoll() ? EpollServerSocketChannel.class : NioServerSocketChannel.class;
     }
 
-    static IoHandlerFactory createIoHandlerFactory() {
-        return isEpoll() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();
+    static IoHandlerFactory createIoHandlerFactory(Duration pollInterval) {
+        SelectStrategyFactory strategies = pollInterval.isZero()
+                ? DefaultSelectStrategyFactory.INSTANCE
+                : () -> new PacedSelectStrategy(pollInterval.toNanos());
+        return isEpoll()
+                ? EpollIoHandler.newFactory(0, strategies)
+                : NioIoHandler.newFactory(SelectorProvider.provider(), strategies);
     }
 }
