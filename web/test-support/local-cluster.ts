@@ -1,19 +1,14 @@
 import { execFile } from "node:child_process";
-import { once } from "node:events";
 import { readFileSync } from "node:fs";
 import { mkdtemp, rm } from "node:fs/promises";
-import { createServer } from "node:net";
 import { tmpdir } from "node:os";
 import path from "node:path";
 import { setTimeout as sleep } from "node:timers/promises";
 import { fileURLToPath } from "node:url";
 import { promisify } from "node:util";
+import { reservePortRange } from "../../conformance/src/cluster/port-range.js";
 
 const LAUNCHER_PATH = fileURLToPath(new URL("../../lattice", import.meta.url));
-const CLUSTER_PORT_COUNT = 200;
-/** Base ports lie below Linux's ephemeral range, where an outgoing connection could take the port of a stopped node. */
-const MIN_BASE_PORT = 24_000;
-const BASE_PORT_CHOICE_COUNT = 40;
 const READINESS_TIMEOUT_MILLIS = 60_000;
 
 export interface ClusterNode {
@@ -39,7 +34,7 @@ export async function runLattice(...commandArguments: string[]): Promise<string>
 /** Starts a cluster with two gateways in a new directory, on free ports. */
 export async function startLocalCluster(): Promise<LocalCluster> {
   const dataDirectory = await mkdtemp(path.join(tmpdir(), "lattice-web-"));
-  const basePort = String(await findFreeBasePort());
+  const basePort = String(await reservePortRange());
   await runLattice("cluster", "start", "--data-dir", dataDirectory, "--base-port", basePort, "--detach");
   return new LocalCluster(dataDirectory);
 }
@@ -105,27 +100,4 @@ export class LocalCluster {
     const json = readFileSync(path.join(this.dataDirectory, "cluster.json"), "utf8");
     return JSON.parse(json) as { gateways: string[]; nodes: ClusterNode[] };
   }
-}
-
-async function findFreeBasePort(): Promise<number> {
-  const firstChoice = Math.floor(Math.random() * BASE_PORT_CHOICE_COUNT);
-  for (let choice = firstChoice; choice < firstChoice + BASE_PORT_CHOICE_COUNT; choice++) {
-    const basePort = MIN_BASE_PORT + (choice % BASE_PORT_CHOICE_COUNT) * CLUSTER_PORT_COUNT;
-    const results = await Promise.all(
-      Array.from({ length: CLUSTER_PORT_COUNT }, (_, offset) => canBindPort(basePort + offset)),
-    );
-    if (results.every(Boolean)) return basePort;
-  }
-  throw new Error(`Found no ${CLUSTER_PORT_COUNT} consecutive free ports from port ${MIN_BASE_PORT}`);
-}
-
-async function canBindPort(port: number): Promise<boolean> {
-  const server = createServer().listen(port, "127.0.0.1");
-  try {
-    await once(server, "listening");
-  } catch {
-    return false;
-  }
-  await once(server.close(), "close");
-  return true;
 }

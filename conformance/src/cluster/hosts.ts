@@ -1,9 +1,8 @@
 /** Where the nodes run: on loopback, or each in a network namespace of its own, which can be partitioned. */
 import { execFile, spawn } from "node:child_process";
-import { randomInt } from "node:crypto";
 import { once } from "node:events";
-import { createServer } from "node:net";
 import { promisify } from "node:util";
+import { PORT_COUNT, reservePortRange } from "./port-range.js";
 
 export const runProgram = promisify(execFile);
 
@@ -19,25 +18,15 @@ export interface Host {
 }
 
 export async function createLoopbackHosts(count: number): Promise<Host[]> {
-  for (;;) {
-    // Below the ephemeral range, so that no outgoing connection takes the port of a stopped node.
-    const basePort = randomInt(20_000, 32_000);
-    const ports = Array.from({ length: count * PORTS_PER_HOST }, (_, index) => basePort + index);
-    if ((await Promise.all(ports.map(isPortFree))).every(Boolean)) {
-      return Array.from({ length: count }, (_, index) => ({
-        address: "127.0.0.1",
-        firstPort: basePort + index * PORTS_PER_HOST,
-        commandPrefix: [],
-      }));
-    }
+  if (count * PORTS_PER_HOST >= PORT_COUNT) {
+    throw new Error(`count=${count} hosts do not fit in ${PORT_COUNT} loopback ports`);
   }
-}
-
-function isPortFree(port: number): Promise<boolean> {
-  return new Promise((resolve) => {
-    const server = createServer().on("error", () => resolve(false));
-    server.listen(port, "127.0.0.1", () => server.close(() => resolve(true)));
-  });
+  const basePort = await reservePortRange();
+  return Array.from({ length: count }, (_, index) => ({
+    address: "127.0.0.1",
+    firstPort: basePort + index * PORTS_PER_HOST,
+    commandPrefix: [],
+  }));
 }
 
 /** The clients' address on the bridge between the namespaces. */

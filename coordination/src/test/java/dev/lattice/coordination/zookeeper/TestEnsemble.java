@@ -5,10 +5,8 @@ import dev.lattice.protocol.cluster.MetadataTable;
 import dev.lattice.protocol.cluster.NodeRecord;
 import dev.lattice.runtime.netty.ClusterCredentials;
 import dev.lattice.runtime.netty.NettyEventLoop;
+import dev.lattice.runtime.netty.PortRange;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
-import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -17,7 +15,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -32,12 +29,14 @@ final class TestEnsemble implements AutoCloseable {
     private final List<ZooKeeperMetadataStore> stores = new ArrayList<>();
     private final List<MemberAddress> members = new ArrayList<>();
     private final @Nullable ClusterCredentials credentials;
+    private final PortRange ports = PortRange.reserveRange();
+    private int nextPort = ports.getBasePort();
 
     TestEnsemble(Path directory, int memberCount, @Nullable ClusterCredentials credentials) {
         this.directory = directory;
         this.credentials = credentials;
         while (members.size() < memberCount) {
-            members.add(findFreeAddress());
+            members.add(allocateAddress());
         }
     }
 
@@ -58,7 +57,7 @@ final class TestEnsemble implements AutoCloseable {
 
     /** Changes the member list that later starts and connections use. */
     void assignNewAddress(int index) {
-        members.set(index, findFreeAddress());
+        members.set(index, allocateAddress());
     }
 
     void startAllMembers() {
@@ -136,26 +135,12 @@ final class TestEnsemble implements AutoCloseable {
         stores.forEach(ZooKeeperMetadataStore::close);
         nodes.values().forEach(CoordinatorNode::close);
         loop.close();
+        ports.close();
     }
 
-    /** Looks below the ephemeral range, so that no outgoing connection takes a port while its member is stopped. */
-    private MemberAddress findFreeAddress() {
-        while (true) {
-            var address =
-                    new MemberAddress("127.0.0.1", ThreadLocalRandom.current().nextInt(20_000, 32_000));
-            if (members.stream().noneMatch(address::overlapsPortsOf)
-                    && IntStream.rangeClosed(address.clientPort(), address.getControlPort())
-                            .allMatch(TestEnsemble::isPortFree)) {
-                return address;
-            }
-        }
-    }
-
-    private static boolean isPortFree(int port) {
-        try (var socket = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
-            return socket.isBound();
-        } catch (IOException exception) {
-            return false;
-        }
+    private MemberAddress allocateAddress() {
+        var address = new MemberAddress("127.0.0.1", nextPort);
+        nextPort = address.getControlPort() + 1;
+        return address;
     }
 }
