@@ -11,5 +11,6 @@ trap 'rm -rf "$staging_directory"' EXIT
 mkdir "$staging_directory/$release_name"
 cp -R lattice conf lib deploy docs README.md CHANGELOG.md "$staging_directory/$release_name"
 tar -czf "$output_directory/$release_name.tar.gz" -C "$staging_directory" "$release_name"
-npm --prefix web pack --silent --workspace client --pack-destination "$output_directory" >/dev/null
+# ./lattice has built the SDK above.
+npm --prefix web pack --silent --ignore-scripts --workspace client --pack-destination "$output_directory" >/dev/null
 ls "$output_directory"/*gz

@@ -26,14 +26,22 @@ final class SequencerDisk {
     private SequencerDisk(Path replicaDirectory) throws IOException {
         store = RocksDbStore.open(replicaDirectory.resolve("store"));
         journal = new SegmentJournal(replicaDirectory.resolve("journal"));
-        String markerName = "lattice-"
-                + UUID.nameUUIDFromBytes(
-                        replicaDirectory.toRealPath().toString().getBytes(StandardCharsets.UTF_8));
-        boolean hasSharedMemory = Files.isDirectory(SHARED_MEMORY_DIRECTORY);
-        // Without shared memory the marker lasts for one start only, so every crash is treated as a power loss.
-        Path markerFile =
-                hasSharedMemory ? SHARED_MEMORY_DIRECTORY.resolve(markerName) : Files.createTempFile("lattice-", null);
-        crashMarker = new MappedCrashMarker(markerFile);
+        crashMarker = new MappedCrashMarker(prepareMarkerFile(replicaDirectory.toRealPath()));
+    }
+
+    private static Path prepareMarkerFile(Path replicaDirectory) throws IOException {
+        if (!Files.isDirectory(SHARED_MEMORY_DIRECTORY)) {
+            // Without shared memory the marker lasts for one start only, so every crash is treated as a power loss.
+            return Files.createTempFile("lattice-", null);
+        }
+        String markerName =
+                "lattice-" + UUID.nameUUIDFromBytes(replicaDirectory.toString().getBytes(StandardCharsets.UTF_8));
+        // A marker outlives its directory. The link tells whoever deletes the directory which marker to remove.
+        Path link = SHARED_MEMORY_DIRECTORY.resolve(markerName + ".directory");
+        if (!Files.isSymbolicLink(link)) {
+            Files.createSymbolicLink(link, replicaDirectory);
+        }
+        return SHARED_MEMORY_DIRECTORY.resolve(markerName);
     }
 
     /** Opens the files. If they are too damaged to open, it moves them aside, and the node starts as an empty replica. */
