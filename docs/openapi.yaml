@@ -307,6 +307,41 @@ paths:
                   owner: { type: string }
                   replicas: { type: array, items: { type: string } }
         default: { $ref: "#/components/responses/Problem" }
+  /v1/documents/{id}/revocations:
+    parameters:
+      - $ref: "#/components/parameters/DocumentId"
+    post:
+      operationId: revokeDocumentTokens
+      summary: Refuses, for this document, every token that a user has been issued so far.
+      x-required-role: admin
+      requestBody: &revocationBody
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [user]
+              additionalProperties: false
+              properties:
+                user: { type: string, minLength: 1, maxLength: 256 }
+      responses: &revocationResponses
+        "200":
+          description: The revocation is stored.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [issuedBefore]
+                properties:
+                  issuedBefore: { type: integer, format: int64, description: Milliseconds since the Unix epoch. }
+        default: { $ref: "#/components/responses/Problem" }
+  /v1/revocations:
+    post:
+      operationId: revokeTokens
+      summary: Refuses every token that a user has been issued so far. Needs a token for all documents.
+      x-required-role: admin
+      requestBody: *revocationBody
+      responses: *revocationResponses
   /v1/documents/{id}/stream:
     parameters:
       - $ref: "#/components/parameters/DocumentId"

@@ -15,6 +15,8 @@ import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
+import java.util.stream.Stream;
 
 /** A local cluster on free ports, with an HTTP client that holds an admin token. */
 public final class TestCluster implements AutoCloseable {
@@ -30,8 +32,14 @@ public final class TestCluster implements AutoCloseable {
     private final String token;
 
     public TestCluster(Path dataDirectory) throws IOException, InterruptedException {
-        cluster =
-                LocalCluster.create(dataDirectory, new LocalClusterSpec(2, 3, 3, LocalClusterSpec.findFreeBasePort()));
+        this(dataDirectory, 3, LocalClusterSpec.DEFAULT_SHARD_COUNT);
+    }
+
+    public TestCluster(Path dataDirectory, int coordinatorCount, int shardCount)
+            throws IOException, InterruptedException {
+        cluster = LocalCluster.create(
+                dataDirectory,
+                new LocalClusterSpec(2, 3, coordinatorCount, LocalClusterSpec.findFreeBasePort(), shardCount));
         cluster.start();
         token = cluster.createTokenIssuer().issueToken("tester", "Tester", "*", Role.ADMIN, true, Duration.ofHours(1));
     }
@@ -46,10 +54,11 @@ public final class TestCluster implements AutoCloseable {
         return new Response(response.statusCode(), JSON.readTree(response.body()));
     }
 
-    /** Like {@link #sendRequest}, with another token and a response of any type. */
+    /** Like {@link #sendRequest}, with another token and a response of any type. A {@code path} that starts with a slash is absolute. */
     public HttpResponse<String> sendRequestAs(String bearerToken, String method, String path, String body)
             throws IOException, InterruptedException {
-        var request = HttpRequest.newBuilder(cluster.getGatewayUrls().get(0).resolve("/v1/documents/" + path))
+        var request = HttpRequest.newBuilder(
+                        cluster.getGatewayUrls().get(0).resolve(path.startsWith("/") ? path : "/v1/documents/" + path))
                 .header("Authorization", "Bearer " + bearerToken)
                 .header("Content-Type", "application/json")
                 .method(method, BodyPublishers.ofString(body))
@@ -77,6 +86,26 @@ public final class TestCluster implements AutoCloseable {
         Response response = sendRequest("GET", documentId, "");
         assertThat(response.status()).as("%s", response.body()).isEqualTo(200);
         return String.join("", response.body().at("/content/ops").findValuesAsText("insert"));
+    }
+
+    public String createEditorToken(String user) {
+        return cluster.createTokenIssuer().issueToken(user, user, "*", Role.EDITOR, false, Duration.ofHours(1));
+    }
+
+    /** Runs {@code lattice admin ARGUMENTS} on this cluster. */
+    public CommandResult runAdmin(String... arguments) {
+        return CommandResult.runCommand(Stream.of(
+                        List.of("admin"),
+                        List.of(arguments),
+                        List.of("--data-dir", cluster.getDataDirectory().toString()))
+                .flatMap(List::stream)
+                .toArray(String[]::new));
+    }
+
+    /** Starts stopped nodes and waits until they are ready. */
+    public void startNodes(String... nodeIds) throws InterruptedException {
+        Stream.of(nodeIds).forEach(cluster::startNode);
+        cluster.waitUntilReady(Stream.of(nodeIds).map(cluster::getNode).toList());
     }
 
     @Override

@@ -2,6 +2,7 @@ package dev.lattice.gateway;
 
 import dev.lattice.gateway.auth.Authenticator;
 import dev.lattice.gateway.auth.ResumeTokens;
+import dev.lattice.gateway.auth.RevocationList;
 import dev.lattice.gateway.auth.UserQuotas;
 import dev.lattice.gateway.common.TimerWheel;
 import dev.lattice.gateway.routing.RequestClient;
@@ -15,15 +16,17 @@ import dev.lattice.runtime.EventLoop;
 
 /** The I/O-free gateway of one event loop. Every method must be called on that loop. */
 public final class GatewayCore {
+    private final EventLoop loop;
     private final TimerWheel wheel;
     private final ShardRouter router;
     private final RequestClient requests;
     private final Authenticator authenticator;
     private final UserQuotas quotas;
+    private final RevocationList revocations = new RevocationList();
     private final StreamHub hub;
 
     public GatewayCore(GatewayEnvironment environment, GatewaySettings settings) {
-        EventLoop loop = environment.loop();
+        loop = environment.loop();
         wheel = new TimerWheel(loop);
         router = new ShardRouter(loop, environment.network(), settings.gatewayId(), settings.sequencerAddresses());
         requests = new RequestClient(loop, environment.network(), router);
@@ -35,6 +38,7 @@ public final class GatewayCore {
                 new Subscriptions(router),
                 requests,
                 authenticator,
+                revocations,
                 quotas,
                 new ResumeTokens(settings.resumeSecret()),
                 environment.metrics()));
@@ -42,6 +46,11 @@ public final class GatewayCore {
 
     public void start() {
         wheel.start();
+        router.setRevocationListener(update -> {
+            if (revocations.addRevocations(update)) {
+                hub.closeRevokedSessions();
+            }
+        });
         router.start();
     }
 
@@ -52,7 +61,7 @@ public final class GatewayCore {
 
     /** Returns whether a load balancer should send clients here. */
     public boolean isReady() {
-        return !hub.isDraining() && router.isReady();
+        return !hub.isDraining() && router.isReady() && revocations.isLoaded();
     }
 
     /** Asks every client to move, spread over at most {@code spreadNanos}, and runs {@code onDone} once all have left. */
@@ -62,6 +71,10 @@ public final class GatewayCore {
 
     public boolean isDraining() {
         return hub.isDraining();
+    }
+
+    public long getWallClockMillis() {
+        return loop.getWallClockMillis();
     }
 
     public TimerWheel getWheel() {
@@ -74,6 +87,10 @@ public final class GatewayCore {
 
     public Authenticator getAuthenticator() {
         return authenticator;
+    }
+
+    public RevocationList getRevocations() {
+        return revocations;
     }
 
     public UserQuotas getQuotas() {

@@ -160,6 +160,7 @@ public final class FakeSequencer {
         @Override
         public void onOpen(Link link) {
             liveLinks.add(link);
+            link.send(new OwnerMessage.Revocations(List.of()));
             sendShardMap(link);
         }
 

@@ -12,8 +12,10 @@ public interface Network {
         REPLICATION_BULK,
         /** Gateway to sequencer: subscriptions and live edits. */
         LIVE,
-        /** Gateway or operator to sequencer: requests with one response each. */
-        REQUEST
+        /** Gateway to sequencer: requests with one response each. */
+        REQUEST,
+        /** Operator to sequencer: backup, restore and verification. */
+        ADMIN
     }
 
     /** Starts connecting to {@code host:port}. A failure is reported as {@link LinkListener#onClose}. */

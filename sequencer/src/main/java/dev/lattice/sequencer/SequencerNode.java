@@ -6,9 +6,11 @@ import dev.lattice.log.OwnershipListener;
 import dev.lattice.log.ReplicatedLog;
 import dev.lattice.protocol.cluster.ClusterConfig;
 import dev.lattice.runtime.Network;
+import dev.lattice.sequencer.admin.AdminSession;
 import dev.lattice.sequencer.document.ActiveDocuments;
 import dev.lattice.sequencer.link.LiveService;
 import dev.lattice.sequencer.link.RequestSession;
+import dev.lattice.sequencer.link.RevocationRelay;
 import dev.lattice.sequencer.link.ServiceContext;
 import dev.lattice.sequencer.link.ShardDirectory;
 import dev.lattice.sequencer.shard.SequencerMetrics;
@@ -68,11 +70,21 @@ public final class SequencerNode {
             var activeDocuments = new ActiveDocuments(environment.loop(), settings, environment.metrics());
             var directory = new ShardDirectory(environment, log, config, shards);
             var context = new ServiceContext(
-                    environment.nodeId(), environment.loop(), settings, shards, activeDocuments, directory, metrics);
+                    environment.nodeId(),
+                    environment.loop(),
+                    settings,
+                    shards,
+                    activeDocuments,
+                    directory,
+                    new RevocationRelay(environment.loop(), environment.metadata()),
+                    metrics);
             var statusReporter = new StatusReporter(environment, log, shards, activeDocuments);
             member = new ClusterMember(shards, directory, statusReporter);
             new LiveService(context, log).start(environment.network());
             environment.network().listen(Network.Service.REQUEST, link -> new RequestSession(context, link));
+            environment
+                    .network()
+                    .listen(Network.Service.ADMIN, link -> new AdminSession(environment, log, shards, link));
             statusReporter.start();
         }
 

@@ -1,5 +1,8 @@
 package dev.lattice.cli.admin;
 
+import dev.lattice.cli.backup.BackupCommand;
+import dev.lattice.cli.backup.RestoreCommand;
+import dev.lattice.cli.backup.VerifyCommand;
 import picocli.CommandLine.Command;
 
 @Command(
@@ -11,6 +14,10 @@ import picocli.CommandLine.Command;
             DrainCommand.class,
             RemoveNodeCommand.class,
             ActivateCommand.class,
-            ForceRecoverCommand.class
+            ForceRecoverCommand.class,
+            RevokeCommand.class,
+            BackupCommand.class,
+            RestoreCommand.class,
+            VerifyCommand.class
         })
 public final class AdminCommand {}

@@ -50,6 +50,9 @@ public final class ClusterCommand {
         @Option(names = "--detach", description = "Returns once the cluster is ready, and leaves it running.")
         private boolean detach;
 
+        @Option(names = "--no-sample", description = "Creates no sample contract, so that a backup can be restored.")
+        private boolean withoutSample;
+
         @Override
         public Integer call() throws IOException, InterruptedException {
             LocalCluster cluster = LocalCluster.create(directory.dataDirectory, createSpec());
@@ -57,9 +60,8 @@ public final class ClusterCommand {
             Runtime.getRuntime().addShutdownHook(stopHook);
             System.out.printf("Starting %d nodes in %s%n", cluster.getNodes().size(), cluster.getDataDirectory());
             cluster.start();
-            System.out.printf(
-                    "Lattice is ready. Gateways: %s%nEditor: %s%n",
-                    cluster.getGatewayUrls(), SampleContract.createEditorLink(cluster));
+            String editorLine = withoutSample ? "" : "\nEditor: " + SampleContract.createEditorLink(cluster);
+            System.out.println("Lattice is ready. Gateways: " + cluster.getGatewayUrls() + editorLine);
             if (!detach) {
                 System.out.println("Press Ctrl-C to stop.");
                 while (cluster.getNodes().stream()

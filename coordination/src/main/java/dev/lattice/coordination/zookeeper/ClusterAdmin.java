@@ -9,9 +9,11 @@ import dev.lattice.protocol.cluster.NodeIntent;
 import dev.lattice.protocol.cluster.NodeIntent.Action;
 import dev.lattice.protocol.cluster.NodeRecord;
 import dev.lattice.protocol.cluster.NodeStatus;
+import dev.lattice.protocol.cluster.Revocation;
 import dev.lattice.runtime.MetadataStore;
 import dev.lattice.runtime.MetadataStore.Outcome;
 import dev.lattice.runtime.MetadataStore.Versioned;
+import dev.lattice.runtime.RevocationWriter;
 import dev.lattice.runtime.netty.NettyEventLoop;
 import java.time.Duration;
 import java.util.List;
@@ -66,12 +68,18 @@ public final class ClusterAdmin implements AutoCloseable {
         }
     }
 
-    /** Returns the cluster's state. It waits for each sequencer's next status, which shows that the node is alive. */
-    public ClusterView observeCluster() {
+    /** Returns the cluster's configuration, and fails if the cluster does not exist. */
+    public ClusterConfig readConfig() {
         Versioned<ClusterConfig> config = readTable(MetadataTable.CLUSTER).get(ClusterConfig.KEY);
         if (config == null) {
             throw new AdminException("The cluster does not exist; run 'lattice admin init'");
         }
+        return config.value();
+    }
+
+    /** Returns the cluster's state. It waits for each sequencer's next status, which shows that the node is alive. */
+    public ClusterView observeCluster() {
+        readConfig();
         Map<String, Versioned<NodeIntent>> intents = readTable(MetadataTable.INTENTS);
         Map<String, Versioned<NodeStatus>> initialStatuses = readTable(MetadataTable.STATUSES);
         Map<String, Versioned<NodeRecord>> nodes = readTable(MetadataTable.NODES);
@@ -107,6 +115,25 @@ public final class ClusterAdmin implements AutoCloseable {
             }
             deadline.pauseOrFail("cannot write key=" + key + " of table=" + table.name());
         }
+    }
+
+    /** Writes a record unless {@code key} has one, and returns the record that it then has. */
+    public <T> T putRecordIfAbsent(MetadataTable<T> table, String key, T value) {
+        blockingStore.compareAndSet(table, key, MetadataStore.ABSENT, value);
+        Versioned<T> stored = readTable(table).get(key);
+        if (stored == null) {
+            throw new AdminException("Cannot write key=" + key + " of table=" + table.name());
+        }
+        return stored.value();
+    }
+
+    /** Stores {@code revocation}, from where the sequencers relay it to every gateway. */
+    public void storeRevocation(Revocation revocation) {
+        Optional<String> failure = blockingStore.awaitCallback(
+                callback -> new RevocationWriter(loop, store).storeRevocation(revocation, callback));
+        failure.ifPresent(cause -> {
+            throw new AdminException(cause);
+        });
     }
 
     @Override

@@ -2,15 +2,29 @@ package dev.lattice.gateway.auth;
 
 import dev.lattice.gateway.common.RefusalException;
 import dev.lattice.protocol.ErrorCode;
+import dev.lattice.protocol.cluster.Revocation;
 
 /**
  * The verified claims of a token.
  *
  * @param name the display name
  * @param documentId one document, or {@link #ALL_DOCUMENTS}
+ * @param issuedAtMillis 0 if the token does not say, so that every revocation of the user covers it
  */
-public record Grant(String user, String name, String documentId, Role role, boolean history, long expiresAtMillis) {
-    public static final String ALL_DOCUMENTS = "*";
+public record Grant(
+        String user,
+        String name,
+        String documentId,
+        Role role,
+        boolean history,
+        long expiresAtMillis,
+        long issuedAtMillis) {
+    public static final String ALL_DOCUMENTS = Revocation.ALL_DOCUMENTS;
+
+    /** Creates the grant of a token without an issue time. */
+    public Grant(String user, String name, String documentId, Role role, boolean history, long expiresAtMillis) {
+        this(user, name, documentId, role, history, expiresAtMillis, 0);
+    }
 
     public boolean canReadHistory() {
         return history || role == Role.ADMIN;

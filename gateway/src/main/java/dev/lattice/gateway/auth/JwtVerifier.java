@@ -131,7 +131,10 @@ public final class JwtVerifier implements TokenVerifier {
                 requireText(TokenClaims.DOCUMENT, claims.getStringClaim(TokenClaims.DOCUMENT)),
                 role,
                 Boolean.TRUE.equals(claims.getBooleanClaim(TokenClaims.HISTORY)),
-                claims.getExpirationTime().toInstant().toEpochMilli());
+                claims.getExpirationTime().toInstant().toEpochMilli(),
+                claims.getIssueTime() == null
+                        ? 0
+                        : claims.getIssueTime().toInstant().toEpochMilli());
     }
 
     private static String requireText(String claim, @Nullable String value) throws BadJWTException {

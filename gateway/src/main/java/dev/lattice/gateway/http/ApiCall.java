@@ -21,6 +21,7 @@ public final class ApiCall {
     private static final int MAX_INLINE_BYTES = 4 << 10;
 
     private final RequestClient requests;
+    private final long startMillis;
     private final BackgroundExecutor executor;
     private final Grant grant;
     private final Map<String, String> pathParameters;
@@ -29,12 +30,14 @@ public final class ApiCall {
 
     ApiCall(
             RequestClient requests,
+            long startMillis,
             BackgroundExecutor executor,
             Grant grant,
             Map<String, String> pathParameters,
             Map<String, List<String>> query,
             byte[] body) {
         this.requests = requests;
+        this.startMillis = startMillis;
         this.executor = executor;
         this.grant = grant;
         this.pathParameters = pathParameters;
@@ -46,8 +49,18 @@ public final class ApiCall {
         return grant;
     }
 
+    /** Returns the wall clock time at which the body had arrived. */
+    public long getStartMillis() {
+        return startMillis;
+    }
+
     public String getDocumentId() {
-        return getPathParameter("id");
+        return getDocumentId(pathParameters);
+    }
+
+    /** A route without a document applies to all of them. */
+    static String getDocumentId(Map<String, String> pathParameters) {
+        return pathParameters.getOrDefault("id", Grant.ALL_DOCUMENTS);
     }
 
     public String getPathParameter(String name) {

@@ -7,7 +7,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * One operation on a document.
+ * One operation on a document, or on all documents if its path names none.
  *
  * @param path as in docs/openapi.yaml: {@code {id}} is the document, and any other {@code {name}} is a path parameter
  * @param requiredRole checked, with the token's document, before the body is read

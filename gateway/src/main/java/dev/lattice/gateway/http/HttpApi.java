@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 public final class HttpApi {
     /** Every route. A test compares them with docs/openapi.yaml. */
     public static final List<ApiRoute> ROUTES = Stream.of(
-                    DocumentRoutes.ROUTES, HistoryRoutes.ROUTES, LifecycleRoutes.ROUTES)
+                    DocumentRoutes.ROUTES, HistoryRoutes.ROUTES, LifecycleRoutes.ROUTES, RevocationRoutes.ROUTES)
             .flatMap(List::stream)
             .toList();
 
@@ -69,13 +69,21 @@ public final class HttpApi {
             if (callCount > MAX_CONCURRENT_CALLS) {
                 throw new RefusalException(ErrorCode.OVERLOADED, "The gateway is processing too many HTTP requests");
             }
+            // The token may have been revoked while the body was arriving.
+            core.getRevocations().requireNotRevoked(grant, ApiCall.getDocumentId(pathParameters));
             int retryAfterMillis = core.getQuotas().getQuota(grant.user()).chargeEdit(body.length);
             if (retryAfterMillis > 0) {
                 throw new RefusalException(ErrorCode.RATE_LIMITED, "The user exceeds the rate limit", retryAfterMillis);
             }
             return route.handler()
                     .handleCall(new ApiCall(
-                            core.getRequests(), conversionExecutor, grant, pathParameters, request.query(), body));
+                            core.getRequests(),
+                            core.getWallClockMillis(),
+                            conversionExecutor,
+                            grant,
+                            pathParameters,
+                            request.query(),
+                            body));
         }
     }
 
@@ -104,13 +112,16 @@ public final class HttpApi {
     public void admitRequest(ApiRequest request, Consumer<Admission> onAdmitted, Consumer<RefusalException> onRefused) {
         ApiRoute route = findRoute(request);
         Map<String, String> parameters = route.matchPath(request.path()).orElseThrow();
-        String documentId = Objects.requireNonNull(parameters.get("id"));
-        requireValidDocumentId(documentId);
+        String documentId = ApiCall.getDocumentId(parameters);
+        if (parameters.containsKey("id")) {
+            requireValidDocumentId(documentId);
+        }
         core.getAuthenticator()
                 .authenticate(
                         readBearerToken(request.authorization()),
                         grant -> {
                             grant.requireRole(documentId, route.requiredRole());
+                            core.getRevocations().requireNotRevoked(grant, documentId);
                             onAdmitted.accept(new Admission(route, parameters, request, grant));
                         },
                         onRefused);

@@ -1,6 +1,7 @@
 package dev.lattice.gateway.routing;
 
 import dev.lattice.protocol.cluster.ClusterConfig;
+import dev.lattice.protocol.cluster.Revocation;
 import dev.lattice.protocol.codec.MalformedDataException;
 import dev.lattice.protocol.link.GatewayMessage;
 import dev.lattice.protocol.link.NodeAddress;
@@ -12,6 +13,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -54,6 +56,7 @@ public final class ShardRouter {
     private final Map<String, SequencerLink> linksByAddress = new LinkedHashMap<>();
     private final Map<String, String> addressesByNodeId = new LinkedHashMap<>();
     private final LinkEvents linkEvents = new LinkEvents();
+    private Consumer<List<Revocation>> revocationListener = revocations -> {};
     private @Nullable RouteTable routes;
     private long tickCount;
     private int startupTicksLeft = STARTUP_TICKS;
@@ -76,6 +79,10 @@ public final class ShardRouter {
      */
     public boolean isReady() {
         return startupTicksLeft == 0 && routes != null && routes.countReachableShards() > 0;
+    }
+
+    public void setRevocationListener(Consumer<List<Revocation>> listener) {
+        revocationListener = listener;
     }
 
     void addListener(Listener listener) {
@@ -183,6 +190,8 @@ public final class ShardRouter {
         public void onMessage(SequencerLink link, OwnerMessage message) {
             if (message instanceof OwnerMessage.ShardMap map) {
                 applyShardMap(link, map);
+            } else if (message instanceof OwnerMessage.Revocations update) {
+                revocationListener.accept(update.revocations());
             } else {
                 for (Listener listener : listeners) {
                     listener.onMessage(link, message);

@@ -81,6 +81,10 @@ final class ClientSession extends TimerWheel.Task implements ConnectionListener 
         return state == State.OPEN;
     }
 
+    boolean isRevoked() {
+        return grant != null && context.revocations().isRevoked(grant, documentId);
+    }
+
     @Override
     public boolean isAuthenticated() {
         return grant != null;
@@ -312,6 +316,7 @@ final class ClientSession extends TimerWheel.Task implements ConnectionListener 
     /** Converts the expiry to monotonic time, so that a step of the wall clock does not affect open connections. */
     private void adoptGrant(Grant newGrant) {
         newGrant.requireRole(documentId, Role.VIEWER);
+        context.revocations().requireNotRevoked(newGrant, documentId);
         grant = newGrant;
         long lifetimeMillis =
                 Math.min(newGrant.expiresAtMillis() - context.loop().getWallClockMillis(), MAX_TOKEN_LIFETIME_MILLIS);

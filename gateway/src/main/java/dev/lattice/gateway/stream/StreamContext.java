@@ -2,6 +2,7 @@ package dev.lattice.gateway.stream;
 
 import dev.lattice.gateway.auth.Authenticator;
 import dev.lattice.gateway.auth.ResumeTokens;
+import dev.lattice.gateway.auth.RevocationList;
 import dev.lattice.gateway.auth.UserQuotas;
 import dev.lattice.gateway.common.GatewayMetrics;
 import dev.lattice.gateway.common.TimerWheel;
@@ -16,6 +17,7 @@ public record StreamContext(
         Subscriptions subscriptions,
         RequestClient requests,
         Authenticator authenticator,
+        RevocationList revocations,
         UserQuotas quotas,
         ResumeTokens resumeTokens,
         GatewayMetrics metrics) {}

@@ -1,5 +1,6 @@
 package dev.lattice.gateway.stream;
 
+import dev.lattice.gateway.auth.RevocationList;
 import dev.lattice.gateway.common.RefusalException;
 import dev.lattice.protocol.ErrorCode;
 import java.util.HashMap;
@@ -50,6 +51,13 @@ public final class StreamHub {
             context.loop().execute(() -> refuseWhileStopping(session));
         }
         return session;
+    }
+
+    public void closeRevokedSessions() {
+        sessions.stream()
+                .filter(ClientSession::isRevoked)
+                .toList()
+                .forEach(session -> session.fail(RevocationList.createRefusal()));
     }
 
     public boolean isDraining() {

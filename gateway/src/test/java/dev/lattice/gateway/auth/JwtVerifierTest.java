@@ -44,7 +44,15 @@ class JwtVerifierTest {
 
         Grant grant = verifier.verifyToken(token);
 
-        assertThat(grant).isEqualTo(new Grant("alice", "Ålice", "deal-42", Role.EDITOR, true, grant.expiresAtMillis()));
+        assertThat(grant)
+                .isEqualTo(new Grant(
+                        "alice",
+                        "Ålice",
+                        "deal-42",
+                        Role.EDITOR,
+                        true,
+                        grant.expiresAtMillis(),
+                        grant.expiresAtMillis() - 3_600_000));
         assertThat(grant.expiresAtMillis() - System.currentTimeMillis()).isBetween(3_500_000L, 3_600_000L);
     }
 

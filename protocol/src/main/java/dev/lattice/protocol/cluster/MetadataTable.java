@@ -1,6 +1,6 @@
 package dev.lattice.protocol.cluster;
 
-/** A set of records of one type in the coordinators. Keys are node IDs, or shard numbers in decimal. */
+/** A set of records of one type in the coordinators. Keys are node IDs, or shard numbers in decimal, unless the record type defines them. */
 public record MetadataTable<T>(String name, Class<T> recordType) {
     public static final MetadataTable<ClusterConfig> CLUSTER = new MetadataTable<>("cluster", ClusterConfig.class);
     public static final MetadataTable<ShardRecord> SHARDS = new MetadataTable<>("shards", ShardRecord.class);
@@ -10,4 +10,7 @@ public record MetadataTable<T>(String name, Class<T> recordType) {
     public static final MetadataTable<NodeIntent> INTENTS = new MetadataTable<>("intents", NodeIntent.class);
     public static final MetadataTable<ForcedRecovery> RECOVERIES =
             new MetadataTable<>("recoveries", ForcedRecovery.class);
+    public static final MetadataTable<RevocationBucket> REVOCATIONS =
+            new MetadataTable<>("revocations", RevocationBucket.class);
+    public static final MetadataTable<RestoreRecord> RESTORES = new MetadataTable<>("restores", RestoreRecord.class);
 }

@@ -1,5 +1,6 @@
 package dev.lattice.protocol.link;
 
+import dev.lattice.protocol.cluster.Revocation;
 import dev.lattice.protocol.codec.ByteReader;
 import dev.lattice.protocol.codec.ByteWriter;
 import dev.lattice.protocol.codec.MalformedDataException;
@@ -32,6 +33,7 @@ public sealed interface DocumentRequest extends TypedMessage {
             case Freeze.TYPE -> new Freeze(fields.readString(), fields.readVarint());
             case ReadFreeze.TYPE -> new ReadFreeze();
             case Delete.TYPE -> new Delete();
+            case Revoke.TYPE -> new Revoke(Revocation.readFrom(fields));
             default -> throw new MalformedDataException("Unknown message type=" + type);
         };
     }
@@ -228,5 +230,20 @@ public sealed interface DocumentRequest extends TypedMessage {
 
         @Override
         public void writeFields(ByteWriter writer) {}
+    }
+
+    /** Stores a revocation in the coordinators. The frame's document only selects a sequencer. Answered by {@code Committed}. */
+    record Revoke(Revocation revocation) implements DocumentRequest {
+        public static final int TYPE = 6;
+
+        @Override
+        public int getType() {
+            return TYPE;
+        }
+
+        @Override
+        public void writeFields(ByteWriter writer) {
+            revocation.writeTo(writer);
+        }
     }
 }

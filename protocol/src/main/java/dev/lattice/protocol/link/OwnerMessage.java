@@ -1,6 +1,7 @@
 package dev.lattice.protocol.link;
 
 import dev.lattice.protocol.ErrorCode;
+import dev.lattice.protocol.cluster.Revocation;
 import dev.lattice.protocol.codec.ByteReader;
 import dev.lattice.protocol.codec.ByteWriter;
 import dev.lattice.protocol.codec.TypedMessage;
@@ -48,6 +49,7 @@ public sealed interface OwnerMessage extends TypedMessage {
                         fields.readVarint());
             case Presence.TYPE -> new Presence(fields.readVarint32(), fields.readList(ByteReader::readBytes));
             case Frozen.TYPE -> new Frozen(fields.readVarint32());
+            case Revocations.TYPE -> new Revocations(fields.readList(Revocation::readFrom));
             default -> null;
         };
     }
@@ -57,7 +59,7 @@ public sealed interface OwnerMessage extends TypedMessage {
         int subscriptionId();
     }
 
-    /** The first message, with every node and shard; later ones list only changes. {@code nodeId} is the sender. */
+    /** The first map has every node and shard; later ones list only changes. {@code nodeId} is the sender. */
     record ShardMap(String nodeId, long clusterId, int shardCount, List<NodeAddress> nodes, List<ShardRoute> routes)
             implements OwnerMessage {
         public static final int TYPE = 1;
@@ -229,6 +231,21 @@ public sealed interface OwnerMessage extends TypedMessage {
         @Override
         public void writeFields(ByteWriter writer) {
             writer.writeVarint(subscriptionId);
+        }
+    }
+
+    /** The first lists every revocation, and precedes the shard map once the sender has read them. Later ones add to it. */
+    record Revocations(List<Revocation> revocations) implements OwnerMessage {
+        public static final int TYPE = 20;
+
+        @Override
+        public int getType() {
+            return TYPE;
+        }
+
+        @Override
+        public void writeFields(ByteWriter writer) {
+            writer.writeList(revocations, (output, revocation) -> revocation.writeTo(output));
         }
     }
 }

@@ -27,6 +27,7 @@ public final class LiveService {
 
     public void start(Network network) {
         context.directory().startWatching(change -> sessions.forEach(session -> session.sendMessage(change)));
+        context.revocations().startWatching(change -> sessions.forEach(session -> session.sendMessage(change)));
         network.listen(Network.Service.LIVE, link -> new LiveSession(this, link));
         scheduleTick();
     }

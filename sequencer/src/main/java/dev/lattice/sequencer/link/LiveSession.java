@@ -45,6 +45,7 @@ final class LiveSession implements LinkListener {
     @Override
     public void onOpen(Link openedLink) {
         service.addSession(this);
+        context.revocations().createFullList().ifPresent(this::sendMessage);
         sendMessage(context.directory().createFullMap());
     }
 

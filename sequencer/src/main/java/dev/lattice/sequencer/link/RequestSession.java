@@ -73,6 +73,8 @@ public final class RequestSession implements LinkListener {
             LifecycleRequest.handleRequest(context, documentId, respond, LifecycleRequest::readFreeze);
         } else if (request instanceof DocumentRequest.Delete) {
             LifecycleRequest.handleDeletion(context, documentId, respond);
+        } else if (request instanceof DocumentRequest.Revoke revoke) {
+            context.revocations().storeRevocation(revoke.revocation(), respond);
         } else {
             throw new IllegalStateException("No handler for request type=" + request.getType());
         }

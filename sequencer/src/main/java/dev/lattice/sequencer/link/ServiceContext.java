@@ -14,4 +14,5 @@ public record ServiceContext(
         ServedShards shards,
         ActiveDocuments activeDocuments,
         ShardDirectory directory,
+        RevocationRelay revocations,
         SequencerMetrics metrics) {}

@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -62,6 +63,7 @@ public final class DocumentLog {
     private long appliedRecordCount;
     private boolean hasUnannouncedCommit;
     private int operationCount;
+    private boolean restoring;
 
     DocumentLog(ServedShard shard, String documentId) {
         this.shard = shard;
@@ -140,10 +142,17 @@ public final class DocumentLog {
 
     /** Returns whether {@link #appendRecord} and {@link #awaitCommit} may be called. */
     public boolean canAppend() {
-        return !shard.isClosed()
-                && !deletionAppended
-                && commitWaiters.size() < MAX_WAITER_COUNT
-                && shard.node.log.canAppend(shard.shard);
+        return !restoring && !deletionAppended && canAppendRestoration();
+    }
+
+    /** Returns whether a restore has begun. The head is then absent, until this object is released and opened again. */
+    public boolean isRestoring() {
+        return restoring;
+    }
+
+    /** Like {@link #canAppend}, for a {@link LogRecord.Restoration}. */
+    public boolean canAppendRestoration() {
+        return !shard.isClosed() && commitWaiters.size() < MAX_WAITER_COUNT && shard.node.log.canAppend(shard.shard);
     }
 
     public void appendRecord(LogRecord record) {
@@ -161,6 +170,7 @@ public final class DocumentLog {
             assignedSeq++;
             uncommittedBytes += numbered.entry().length;
         }
+        restoring |= record instanceof LogRecord.Restoration;
         uncommittedCount++;
         lastAppendedIndex = shard.appendRecord(this, record);
     }
@@ -257,8 +267,10 @@ public final class DocumentLog {
         openWaiters = waiters;
         readCommitted(
                 TaskClass.LOOKUP,
-                DocumentReader::readHead,
-                head -> {
+                reader -> reader.isRestoring() ? Optional.<DocumentHead>empty() : Optional.of(reader.readHead()),
+                storedHead -> {
+                    DocumentHead head = storedHead.orElse(DocumentHead.ABSENT);
+                    restoring = storedHead.isEmpty();
                     openWaiters = null;
                     committedHead = head;
                     assignedSeq = head.seq();
@@ -329,7 +341,7 @@ public final class DocumentLog {
         }
     }
 
-    private DocumentHead getCommittedHead() {
+    public DocumentHead getCommittedHead() {
         return Objects.requireNonNull(committedHead, "The document is not open");
     }
 

@@ -34,6 +34,10 @@ public final class Failures {
         return createPermanent(ErrorCode.DOCUMENT_DELETED, "Document " + documentId + " was deleted");
     }
 
+    static Failure createRestoring(String documentId) {
+        return new Failure(ErrorCode.UNAVAILABLE, "Document " + documentId + " is being restored", ERROR_RETRY_MILLIS);
+    }
+
     static Failure createNotOwner(int shard) {
         return new Failure(ErrorCode.NOT_OWNER, "This node does not serve shard=" + shard, 0);
     }

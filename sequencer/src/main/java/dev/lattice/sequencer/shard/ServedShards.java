@@ -79,6 +79,20 @@ public final class ServedShards {
      * {@code onOpened} only while it has a listener or an unfinished operation.
      */
     public void openDocument(String documentId, Consumer<DocumentLog> onOpened, Consumer<Failure> onFailure) {
+        openForRestore(
+                documentId,
+                document -> {
+                    if (document.isRestoring()) {
+                        onFailure.accept(Failures.createRestoring(documentId));
+                    } else {
+                        onOpened.accept(document);
+                    }
+                },
+                onFailure);
+    }
+
+    /** Like {@link #openDocument}, but also opens a document whose restore is incomplete. */
+    public void openForRestore(String documentId, Consumer<DocumentLog> onOpened, Consumer<Failure> onFailure) {
         if (!Limits.isValidDocumentId(documentId)) {
             onFailure.accept(
                     Failures.createPermanent(ErrorCode.MALFORMED_REQUEST, "documentId is not a valid document ID"));

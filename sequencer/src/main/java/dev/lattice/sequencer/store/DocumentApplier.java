@@ -28,15 +28,29 @@ public final class DocumentApplier implements EntryApplier {
             Map<String, List<LogRecord>> recordsByDocument = new LinkedHashMap<>();
             for (LogEntry entry : entries) {
                 LogRecord record = LogRecord.decode(entry.payload());
-                recordsByDocument
-                        .computeIfAbsent(record.documentId(), documentId -> new ArrayList<>())
-                        .add(record);
+                if (record instanceof LogRecord.Restoration part) {
+                    // The owner appends nothing else to the document until this is applied.
+                    applyRestoration(new DocumentKeys(shard, part.documentId()), part, batch);
+                } else {
+                    recordsByDocument
+                            .computeIfAbsent(record.documentId(), documentId -> new ArrayList<>())
+                            .add(record);
+                }
             }
             recordsByDocument.forEach(
                     (documentId, records) -> new DocumentUpdate(shard, documentId, store, batch).applyRecords(records));
         } catch (MalformedDataException | InvalidDeltaException exception) {
             throw new StorageException(
                     "Cannot apply entries to shard=" + shard + ": " + exception.getMessage(), true, exception);
+        }
+    }
+
+    private static void applyRestoration(DocumentKeys keys, LogRecord.Restoration part, WriteBatch batch) {
+        part.values().forEach(value -> batch.put(keys.addPrefix(value.key()), value.value()));
+        if (part.last()) {
+            batch.delete(keys.createRestoringKey());
+        } else {
+            batch.put(keys.createRestoringKey(), StoredFormat.encodeValue(writer -> {}));
         }
     }
 

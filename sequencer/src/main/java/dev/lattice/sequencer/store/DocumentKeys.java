@@ -3,8 +3,10 @@ package dev.lattice.sequencer.store;
 import dev.lattice.log.EntryApplier;
 import dev.lattice.protocol.codec.ByteReader;
 import dev.lattice.protocol.codec.ByteWriter;
+import dev.lattice.protocol.codec.MalformedDataException;
 import dev.lattice.runtime.storage.WriteBatch;
 import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
 
 /** The store keys of one document: the shard's prefix, the document ID, a zero byte, a kind, then fields of that kind. */
 final class DocumentKeys {
@@ -12,6 +14,7 @@ final class DocumentKeys {
     private static final int HISTORY = 'h';
     private static final int METADATA = 'm';
     private static final int NAME = 'n';
+    private static final int RESTORING = 'r';
     private static final int SNAPSHOT = 's';
 
     private final byte[] prefix;
@@ -28,6 +31,40 @@ final class DocumentKeys {
     /** Returns the number at the end of a history, name or snapshot key. */
     static long parseSeq(byte[] key) {
         return new ByteReader(key, key.length - Long.BYTES, Long.BYTES).readInt64();
+    }
+
+    /** Returns the ID of the document that a key of any shard belongs to. */
+    static String parseDocumentId(byte[] key) {
+        int start = EntryApplier.createKeyPrefix(0).length;
+        int end = start;
+        while (end < key.length && key[end] != 0) {
+            end++;
+        }
+        return new ByteReader(key, start, end - start).readUtf8(end - start);
+    }
+
+    /** Returns whether the keys or values of {@code suffix}'s kind depend on where a replica split its log into batches. */
+    static boolean isReplicaSpecific(byte[] suffix) {
+        return suffix[0] == HISTORY || suffix[0] == SNAPSHOT || suffix[0] == METADATA;
+    }
+
+    byte[] addPrefix(byte[] suffix) {
+        return new ByteWriter(prefix.length + suffix.length)
+                .writeRaw(prefix)
+                .writeRaw(suffix)
+                .toByteArray();
+    }
+
+    byte[] removePrefix(byte[] key) {
+        if (key.length <= prefix.length) {
+            throw new MalformedDataException("Stored key of length=" + key.length + " has no kind");
+        }
+        return Arrays.copyOfRange(key, prefix.length, key.length);
+    }
+
+    /** This key exists while only some parts of a restored document are stored. */
+    byte[] createRestoringKey() {
+        return startKey(RESTORING).toByteArray();
     }
 
     byte[] createMetadataKey() {

@@ -46,6 +46,12 @@ public final class DocumentReader {
         this.overlay = overlay;
     }
 
+    /** Returns whether a restore has begun to write the document, and the store may lack some of it. */
+    public boolean isRestoring() {
+        return overlay.stream().anyMatch(LogRecord.Restoration.class::isInstance)
+                || store.get(keys.createRestoringKey()) != null;
+    }
+
     public DocumentHead readHead() {
         DocumentHead head = DocumentMetadata.load(store, keys).head();
         for (LogRecord record : overlay) {

@@ -3,6 +3,8 @@ package dev.lattice.sequencer.store;
 import dev.lattice.protocol.codec.ByteReader;
 import dev.lattice.protocol.codec.ByteWriter;
 import dev.lattice.protocol.codec.MalformedDataException;
+import dev.lattice.runtime.storage.KeyValueReader.KeyValue;
+import java.util.List;
 
 /** The payload of a shard log entry: a format version, a kind, the document ID, then the fields of that kind. */
 public sealed interface LogRecord {
@@ -25,6 +27,8 @@ public sealed interface LogRecord {
             case VersionName.KIND -> new VersionName(documentId, reader.readVarint(), reader.readString());
             case Freeze.KIND -> new Freeze(documentId, FreezeStamp.readFrom(reader));
             case Deletion.KIND -> new Deletion(documentId);
+            case Restoration.KIND ->
+                new Restoration(documentId, reader.readBoolean(), reader.readList(StoredDocument::readValue));
             default -> throw new MalformedDataException("Unknown log record kind=" + kind);
         };
     }
@@ -120,6 +124,19 @@ public sealed interface LogRecord {
         @Override
         public byte[] encode() {
             return startRecord(KIND, documentId, 0).toByteArray();
+        }
+    }
+
+    /** Stored values from a backup, keyed without the document's prefix. The document is unusable until its last part. */
+    record Restoration(String documentId, boolean last, List<KeyValue> values) implements LogRecord {
+        private static final int KIND = 7;
+
+        @Override
+        public byte[] encode() {
+            return startRecord(KIND, documentId, 1024)
+                    .writeBoolean(last)
+                    .writeList(values, StoredDocument::writeValue)
+                    .toByteArray();
         }
     }
 }

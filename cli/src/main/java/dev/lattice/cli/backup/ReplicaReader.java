@@ -1,0 +1,75 @@
+package dev.lattice.cli.backup;
+
+import dev.lattice.log.LogEntry;
+import dev.lattice.log.storage.EntryBatch;
+import dev.lattice.runtime.storage.KeyValueReader.KeyValue;
+import dev.lattice.sequencer.admin.AdminRequest;
+import dev.lattice.sequencer.store.LogRecord;
+import dev.lattice.sequencer.store.StoredDocument;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** Reads the documents of one replica, in ID order, as they were at one log position. */
+final class ReplicaReader {
+    private final SequencerConnection connection;
+    private final long appliedIndex;
+    private final ArrayDeque<KeyValue> values = new ArrayDeque<>();
+    private boolean exhausted;
+
+    /** Throws a {@link RetryableException} unless the replica has applied {@code minIndex}, which takes a few seconds. */
+    ReplicaReader(SequencerConnection connection, int shard, long minIndex) throws InterruptedException {
+        this.connection = connection;
+        this.appliedIndex = connection
+                .sendRequest(new AdminRequest.OpenSnapshot(shard, minIndex))
+                .readVarint();
+    }
+
+    String getNodeId() {
+        return connection.getNodeId();
+    }
+
+    long getAppliedIndex() {
+        return appliedIndex;
+    }
+
+    /** Returns the ID of the next document, or null at the end. */
+    @Nullable
+    String peekDocumentId() throws InterruptedException {
+        if (values.isEmpty() && !exhausted) {
+            values.addAll(connection.sendRequest(new AdminRequest.ReadValues()).readList(StoredDocument::readValue));
+            exhausted = values.isEmpty();
+        }
+        return exhausted
+                ? null
+                : StoredDocument.parseDocumentId(values.element().key());
+    }
+
+    /** Returns an empty document unless {@code documentId} is the next one. */
+    StoredDocument readDocument(String documentId) throws InterruptedException {
+        var document = new StoredDocument(documentId);
+        while (documentId.equals(peekDocumentId())) {
+            document.addStoredValue(values.remove());
+        }
+        return document;
+    }
+
+    /** Returns the entries between {@code afterIndex} and this replica's position, by document. */
+    NavigableMap<String, List<LogEntry>> readLog(long afterIndex) throws InterruptedException {
+        NavigableMap<String, List<LogEntry>> entriesByDocument = new TreeMap<>();
+        for (long index = afterIndex; index < appliedIndex; ) {
+            EntryBatch batch = EntryBatch.readFrom(connection.sendRequest(new AdminRequest.ReadLog(index)));
+            for (LogEntry entry : batch.getUserEntries()) {
+                entriesByDocument
+                        .computeIfAbsent(
+                                LogRecord.decode(entry.payload()).documentId(), documentId -> new ArrayList<>())
+                        .add(entry);
+            }
+            index = batch.getLastIndex();
+        }
+        return entriesByDocument;
+    }
+}

@@ -1,0 +1,83 @@
+package dev.lattice.cli.backup;
+
+import dev.lattice.protocol.cluster.ClusterConfig;
+import dev.lattice.protocol.cluster.MetadataTable;
+import dev.lattice.protocol.cluster.RestoreRecord;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Parameters;
+
+@Command(
+        name = "restore",
+        description = "Writes a backup into a new cluster that has no documents. Repeat it if it was interrupted.")
+public final class RestoreCommand implements Callable<Integer> {
+    @Mixin
+    private TransferOptions options;
+
+    @Parameters(paramLabel = "DIRECTORY", description = "The output of `lattice admin backup`.")
+    private Path directory;
+
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+        BackupManifest manifest = BackupManifest.readManifest(directory);
+        try (var cluster = new ClusterAccess(options)) {
+            ClusterConfig config = cluster.getAdmin().readConfig();
+            cluster.processShards("Checking files", manifest.shards().size(), shard -> {
+                new ShardFile(directory, shard).verifyChecksum(manifest.shards().get(shard));
+                return true;
+            });
+            reserveCluster(cluster, config, manifest);
+            manifest.revocations().forEach(cluster.getAdmin()::storeRevocation);
+            cluster.processShards("Restoring", manifest.shards().size(), shard -> {
+                try (var writer = new DocumentRestorer(cluster, config.shardCount())) {
+                    new ShardFile(directory, shard).readDocuments(writer::restoreDocument);
+                }
+                return true;
+            });
+            // A restored document can be opened once its owner has applied it.
+            readFirstDocumentIds(cluster, config, "Waiting for the owners");
+        }
+        System.out.printf("Restored %d documents as of %s.%n", manifest.countDocuments(), manifest.startedAt());
+        return 0;
+    }
+
+    /** Records that this backup is being restored, unless the cluster holds anything else. */
+    private static void reserveCluster(ClusterAccess cluster, ClusterConfig config, BackupManifest manifest)
+            throws InterruptedException {
+        if (config.clusterId() == manifest.clusterId()) {
+            throw new IllegalArgumentException("The backup was taken from this cluster. Restore it into a new one.");
+        }
+        var record = new RestoreRecord(manifest.backupId());
+        if (!cluster.getAdmin().readTable(MetadataTable.RESTORES).containsKey(RestoreRecord.KEY)) {
+            List<String> documentIds = readFirstDocumentIds(cluster, config, "Checking the cluster");
+            if (!documentIds.isEmpty()) {
+                throw new IllegalArgumentException(
+                        "The cluster has documents, such as " + documentIds.get(0) + ". Restore into a new one.");
+            }
+        }
+        RestoreRecord stored = cluster.getAdmin().putRecordIfAbsent(MetadataTable.RESTORES, RestoreRecord.KEY, record);
+        if (!stored.equals(record)) {
+            throw new IllegalArgumentException("The cluster holds another backup, with backupId=" + stored.backupId()
+                    + ". Restore into a new one.");
+        }
+    }
+
+    /** Waits until the owners have applied what is committed, and returns one document of each shard that has any. */
+    private static List<String> readFirstDocumentIds(ClusterAccess cluster, ClusterConfig config, String activity)
+            throws InterruptedException {
+        List<Long> commitIndexes = cluster.readCommitIndexes(config.shardCount());
+        List<Optional<String>> documentIds =
+                cluster.processShards(activity, config.shardCount(), cluster.retryTask(shard -> {
+                    try (SequencerConnection owner = cluster.connectToOwner(shard)) {
+                        return Optional.ofNullable(
+                                new ReplicaReader(owner, shard, commitIndexes.get(shard)).peekDocumentId());
+                    }
+                }));
+        return documentIds.stream().flatMap(Optional::stream).toList();
+    }
+}

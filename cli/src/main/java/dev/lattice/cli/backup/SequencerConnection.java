@@ -1,0 +1,78 @@
+package dev.lattice.cli.backup;
+
+import dev.lattice.protocol.ErrorCode;
+import dev.lattice.protocol.cluster.NodeRecord;
+import dev.lattice.protocol.codec.ByteReader;
+import dev.lattice.protocol.link.DocumentResponse;
+import dev.lattice.runtime.EventLoop;
+import dev.lattice.runtime.Link;
+import dev.lattice.runtime.LinkListener;
+import dev.lattice.runtime.Network;
+import dev.lattice.sequencer.admin.AdminRequest;
+import java.time.Duration;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+
+/** A blocking admin link to one sequencer, for one thread. */
+final class SequencerConnection implements AutoCloseable {
+    private static final Duration RESPONSE_TIMEOUT = Duration.ofSeconds(15);
+    private static final byte[] CLOSED = {};
+
+    private final EventLoop loop;
+    private final String nodeId;
+    private final Throttle throttle;
+    private final Link link;
+    /** Holds one response, and the closure after it. */
+    private final BlockingQueue<byte[]> responses = new ArrayBlockingQueue<>(2);
+
+    SequencerConnection(EventLoop loop, Network network, NodeRecord node, Throttle throttle) {
+        this.loop = loop;
+        this.nodeId = node.nodeId();
+        this.throttle = throttle;
+        var listener = new LinkListener() {
+            @Override
+            public void onFrame(Link source, ByteReader frame) {
+                responses.add(frame.readRaw(frame.getRemainingBytes()));
+            }
+
+            @Override
+            public void onClose(Link source) {
+                responses.add(CLOSED);
+            }
+        };
+        link = CompletableFuture.supplyAsync(
+                        () -> network.connect(node.address(), Network.Service.ADMIN, listener), loop::execute)
+                .join();
+    }
+
+    String getNodeId() {
+        return nodeId;
+    }
+
+    /** Returns the result of {@code request}. After a {@link RetryableException}, use a new connection. */
+    ByteReader sendRequest(AdminRequest request) throws InterruptedException {
+        byte[] frame = request.toBytes();
+        loop.execute(() -> link.send(writer -> writer.writeRaw(frame)));
+        byte[] response = responses.poll(RESPONSE_TIMEOUT.toNanos(), TimeUnit.NANOSECONDS);
+        if (response == null || response.length == 0) {
+            throw new RetryableException("Sequencer " + nodeId + " does not answer");
+        }
+        throttle.waitForBytes((long) frame.length + response.length);
+        var reader = new ByteReader(response);
+        if (reader.readBoolean()) {
+            return reader;
+        }
+        var failure = (DocumentResponse.Failure) DocumentResponse.readFrom(reader);
+        String message = "Sequencer " + nodeId + ": " + failure.message();
+        throw failure.code().isRetryable() && failure.code() != ErrorCode.INTERNAL_ERROR
+                ? new RetryableException(message)
+                : new IllegalStateException(message);
+    }
+
+    @Override
+    public void close() {
+        loop.execute(link::close);
+    }
+}

@@ -1,0 +1,115 @@
+package dev.lattice.cli.backup;
+
+import dev.lattice.log.LogEntry;
+import dev.lattice.ot.InvalidDeltaException;
+import dev.lattice.protocol.codec.MalformedDataException;
+import dev.lattice.runtime.storage.StorageException;
+import dev.lattice.sequencer.store.DocumentAudit;
+import dev.lattice.sequencer.store.StoredDocument;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Compares the replicas of one shard. Each has applied a different prefix of the log, so the entries that separate them
+ * are applied here, to this process's copy of each document, which makes the comparison exact under load.
+ */
+final class ShardVerifier {
+    private static final int MAX_PROBLEM_COUNT = 100;
+
+    /** The first problems of a shard, each of which names its document. */
+    record Result(long documentCount, List<String> problems) {}
+
+    private final ClusterAccess cluster;
+    private final List<ReplicaReader> replicas = new ArrayList<>();
+    private final List<String> problems = new ArrayList<>();
+
+    private ShardVerifier(ClusterAccess cluster) {
+        this.cluster = cluster;
+    }
+
+    static Result verifyShard(ClusterAccess cluster, int shard, long minIndex) throws InterruptedException {
+        List<SequencerConnection> connections = cluster.getRecord(shard).replicas().stream()
+                .map(cluster::connectToNode)
+                .toList();
+        try {
+            var verifier = new ShardVerifier(cluster);
+            for (SequencerConnection connection : connections) {
+                verifier.replicas.add(new ReplicaReader(connection, shard, minIndex));
+            }
+            return verifier.compareReplicas();
+        } finally {
+            connections.forEach(SequencerConnection::close);
+        }
+    }
+
+    private Result compareReplicas() throws InterruptedException {
+        Comparator<ReplicaReader> byPosition = Comparator.comparingLong(ReplicaReader::getAppliedIndex);
+        NavigableMap<String, List<LogEntry>> recentEntries = Collections.max(replicas, byPosition)
+                .readLog(Collections.min(replicas, byPosition).getAppliedIndex());
+        long documentCount = 0;
+        for (String documentId = findNextDocumentId(); documentId != null; documentId = findNextDocumentId()) {
+            compareDocument(documentId, recentEntries.getOrDefault(documentId, List.of()));
+            cluster.countDocument();
+            documentCount++;
+        }
+        return new Result(documentCount, problems);
+    }
+
+    private @Nullable String findNextDocumentId() throws InterruptedException {
+        String first = null;
+        for (ReplicaReader replica : replicas) {
+            String documentId = replica.peekDocumentId();
+            if (documentId != null && (first == null || documentId.compareTo(first) < 0)) {
+                first = documentId;
+            }
+        }
+        return first;
+    }
+
+    private void compareDocument(String documentId, List<LogEntry> recentEntries) throws InterruptedException {
+        Map<DocumentAudit, List<String>> nodesByAudit = new LinkedHashMap<>();
+        for (ReplicaReader replica : replicas) {
+            StoredDocument document = replica.readDocument(documentId);
+            try {
+                document.applyEntries(recentEntries.stream()
+                        .filter(entry -> entry.index() > replica.getAppliedIndex())
+                        .toList());
+                if (document.isRestoring()) {
+                    addProblem(documentId, "its restore is incomplete on " + replica.getNodeId());
+                } else {
+                    nodesByAudit
+                            .computeIfAbsent(DocumentAudit.auditDocument(document), audit -> new ArrayList<>())
+                            .add(replica.getNodeId());
+                }
+            } catch (MalformedDataException | InvalidDeltaException | StorageException exception) {
+                addProblem(documentId, "damaged on " + replica.getNodeId() + ": " + exception.getMessage());
+            }
+        }
+        if (nodesByAudit.size() > 1) {
+            addProblem(
+                    documentId,
+                    "replicas differ: "
+                            + nodesByAudit.entrySet().stream()
+                                    .map(group -> "%s seq=%d history=%.8s values=%.8s"
+                                            .formatted(
+                                                    group.getValue(),
+                                                    group.getKey().head().seq(),
+                                                    group.getKey().historyDigest(),
+                                                    group.getKey().valuesDigest()))
+                                    .collect(Collectors.joining(", ")));
+        }
+    }
+
+    private void addProblem(String documentId, String description) {
+        if (problems.size() < MAX_PROBLEM_COUNT) {
+            problems.add("Document " + documentId + ": " + description);
+        }
+    }
+}

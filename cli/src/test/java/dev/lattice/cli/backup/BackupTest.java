@@ -1,0 +1,307 @@
+package dev.lattice.cli.backup;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.lattice.cli.CommandResult;
+import dev.lattice.cli.JavaLauncher;
+import dev.lattice.cli.TestCluster;
+import dev.lattice.cli.TestEditor;
+import dev.lattice.coordination.zookeeper.ClusterAdmin;
+import dev.lattice.coordination.zookeeper.Ensemble;
+import dev.lattice.log.EntryApplier;
+import dev.lattice.log.rocksdb.RocksDbStore;
+import dev.lattice.protocol.cluster.ClusterConfig;
+import dev.lattice.protocol.cluster.MetadataTable;
+import dev.lattice.protocol.codec.ByteWriter;
+import dev.lattice.runtime.storage.KeyValueReader;
+import dev.lattice.runtime.storage.KeyValueReader.KeyValue;
+import dev.lattice.runtime.storage.WriteBatch;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Backup, restore and verification on real processes. */
+class BackupTest {
+    private static final int TYPED_DOCUMENT_COUNT = 4;
+    private static final int LARGE_EDIT_COUNT = 4;
+
+    private final AtomicLongArray acknowledgedSeqs = new AtomicLongArray(TYPED_DOCUMENT_COUNT);
+    private final AtomicBoolean typing = new AtomicBoolean(true);
+
+    @TempDir
+    Path directory;
+
+    @Test
+    void restoresEveryAcknowledgedEditOfBackupUnderLoad() throws Exception {
+        String backup = directory.resolve("backup").toString();
+        try (var source = new TestCluster(directory.resolve("source"), 1, 8)) {
+            createLargeDocument(source);
+            createSignedAndDeletedDocuments(source);
+            source.runAdmin("revoke", "ann").assertSuccess("Revoked");
+            long[] seqsBeforeBackup = backUpUnderLoad(source, backup);
+            source.runAdmin("restore", backup).assertFailure("Restore it into a new one");
+            source.runAdmin("backup", backup).assertFailure("is not empty");
+
+            Files.copy(
+                    directory.resolve("source/jwt-secret"),
+                    Files.createDirectory(directory.resolve("target")).resolve("jwt-secret"));
+            try (var target = new TestCluster(directory.resolve("target"), 1, 3)) {
+                assertDamagedBackupIsRefused(target, backup);
+                interruptRestore(target, backup);
+                target.runAdmin("restore", backup).assertSuccess("Restored 7 documents");
+
+                assertThat(target.readText("large").equals(source.readText("large")))
+                        .isTrue();
+                for (int index = 0; index < TYPED_DOCUMENT_COUNT; index++) {
+                    assertRestoredPrefix(source, target, "typed-" + index, seqsBeforeBackup[index]);
+                }
+                assertThat(target.submitEdit("large", "a", LARGE_EDIT_COUNT, 1, "[]")
+                                .body()
+                                .path("seq")
+                                .asLong())
+                        .as("the number of a duplicate")
+                        .isEqualTo(1 + LARGE_EDIT_COUNT);
+                try (var admin = new ClusterAdmin(Ensemble.parse(
+                        "127.0.0.1:" + (target.getCluster().getSpec().basePort() + 80), null))) {
+                    assertThat(admin.readTable(MetadataTable.REVOCATIONS)).hasSize(1);
+                }
+                for (String path : List.of("signed/freeze", "signed/versions", "deleted")) {
+                    assertThat(target.sendRequest("GET", path, "")).isEqualTo(source.sendRequest("GET", path, ""));
+                }
+                assertEarlierClientIsRefused(source, target);
+
+                String editedText = target.readText("large");
+                target.runAdmin("restore", backup).assertSuccess("Restored 7 documents");
+                assertThat(target.readText("large").equals(editedText)).isTrue();
+                target.runAdmin("verify").assertSuccess("VERIFIED: 7 documents");
+
+                target.runAdmin("backup", backup + "-2").assertSuccess("Backed up 7 documents");
+                source.runAdmin("restore", backup + "-2").assertFailure("The cluster has documents");
+            }
+        }
+    }
+
+    @Test
+    void verificationNamesTheDocumentsThatDiffer() throws Exception {
+        try (var cluster = new TestCluster(directory, 1, 1)) {
+            for (String documentId : List.of("intact", "other-history", "other-snapshot", "no-client")) {
+                cluster.sendRequest("PUT", documentId, "{\"text\":\"" + documentId + "\"}");
+                cluster.submitEdit(documentId, "a", 1, 1, "[{\"insert\":\"" + "x".repeat(20_000) + "\"}]");
+            }
+            cluster.runAdmin("verify").assertSuccess("VERIFIED: 4 documents, 0 problems");
+
+            cluster.getCluster().stopNode("sequencer-2");
+            try (var store = RocksDbStore.open(directory.resolve("sequencer-2/replicas/store"))) {
+                KeyValue history = findValue(store, "other-history", 'h');
+                byte[] otherAuthor = new String(history.value(), StandardCharsets.ISO_8859_1)
+                        .replace("tester", "forger")
+                        .getBytes(StandardCharsets.ISO_8859_1);
+                store.write(
+                        new WriteBatch()
+                                .put(history.key(), otherAuthor)
+                                .put(
+                                        findValue(store, "other-snapshot", 's').key(),
+                                        findValue(store, "intact", 's').value())
+                                .delete(findValue(store, "no-client", 'c').key()),
+                        true);
+            }
+            cluster.startNodes("sequencer-2");
+            CommandResult result = cluster.runAdmin("verify");
+
+            result.assertFailure("FAILED: 4 documents, 3 problems");
+            assertThat(result.output())
+                    .contains(
+                            "Document other-history: replicas differ",
+                            "Document no-client: replicas differ",
+                            "Document other-snapshot: damaged on sequencer-2: The snapshot at seq=2 differs");
+        }
+    }
+
+    private static KeyValue findValue(KeyValueReader store, String documentId, char kind) {
+        byte[] prefix = new ByteWriter()
+                .writeRaw(EntryApplier.createKeyPrefix(0))
+                .writeRaw((documentId + '\0' + kind).getBytes(StandardCharsets.UTF_8))
+                .toByteArray();
+        byte[] endKey = prefix.clone();
+        endKey[endKey.length - 1]++;
+        return Objects.requireNonNull(store.findLast(prefix, endKey));
+    }
+
+    private static void createSignedAndDeletedDocuments(TestCluster cluster) throws Exception {
+        for (String request : List.of(
+                "PUT signed {}",
+                "PUT signed/versions/1/name {\"name\":\"Final\"}",
+                "POST signed/freeze {\"seq\":1}",
+                "PUT deleted {}",
+                "DELETE deleted ")) {
+            String[] parts = request.split(" ", 3);
+            assertThat(cluster.sendRequest(parts[0], parts[1], parts[2]).status())
+                    .as(request)
+                    .isBetween(200, 204);
+        }
+    }
+
+    /** Its history takes several log records to restore. */
+    private static void createLargeDocument(TestCluster cluster) throws Exception {
+        cluster.sendRequest("PUT", "large", "");
+        for (int edit = 1; edit <= LARGE_EDIT_COUNT; edit++) {
+            assertThat(cluster.submitEdit(
+                                    "large",
+                                    "a",
+                                    edit,
+                                    edit,
+                                    "[{\"insert\":\"" + Integer.toString(edit).repeat(600_000) + "\"}]")
+                            .status())
+                    .isEqualTo(200);
+        }
+    }
+
+    /** Verifies and backs up while editors type and a sequencer is killed. Returns what was acknowledged beforehand. */
+    private long[] backUpUnderLoad(TestCluster cluster, String backup) throws Exception {
+        ExecutorService executor = Executors.newCachedThreadPool();
+        try {
+            List<Future<Boolean>> typists = IntStream.range(0, TYPED_DOCUMENT_COUNT)
+                    .mapToObj(index -> executor.submit(() -> typeText(cluster, index)))
+                    .toList();
+            while (IntStream.range(0, TYPED_DOCUMENT_COUNT)
+                    .anyMatch(index -> acknowledgedSeqs.get(index) < 20
+                            && !typists.get(index).isDone())) {
+                Thread.sleep(10);
+            }
+            cluster.runAdmin("verify").assertSuccess("VERIFIED: 7 documents");
+
+            long[] seqs = IntStream.range(0, TYPED_DOCUMENT_COUNT)
+                    .mapToLong(acknowledgedSeqs::get)
+                    .toArray();
+            String owner = cluster.sendRequest("GET", "large/placement", "")
+                    .body()
+                    .path("owner")
+                    .asText();
+            Future<CommandResult> result = executor.submit(() -> cluster.runAdmin("backup", backup, "--max-rate", "2"));
+            while (!result.isDone()
+                    && !Files.exists(Path.of(backup, "shard-%04d.gz".formatted(ClusterConfig.getShard("large", 8))))) {
+                Thread.sleep(10);
+            }
+            cluster.getCluster().killNode(owner);
+            result.get().assertSuccess("Backed up 7 documents");
+            typing.set(false);
+            for (Future<Boolean> typist : typists) {
+                typist.get();
+            }
+            return seqs;
+        } finally {
+            executor.shutdownNow();
+        }
+    }
+
+    private boolean typeText(TestCluster cluster, int index) throws Exception {
+        cluster.sendRequest("PUT", "typed-" + index, "");
+        try (var editor = new TestEditor(
+                cluster.getCluster().getGatewayUrls(), cluster.createEditorToken("typist"), "typed-" + index)) {
+            while (typing.get()) {
+                acknowledgedSeqs.set(index, editor.prependText(Long.toString(acknowledgedSeqs.get(index) % 10)));
+            }
+        }
+        return true;
+    }
+
+    private static void assertDamagedBackupIsRefused(TestCluster target, String backup) throws IOException {
+        Path file = Path.of(backup, "shard-0007.gz");
+        byte[] original = Files.readAllBytes(file);
+        byte[] damaged = original.clone();
+        damaged[damaged.length / 2] ^= 1;
+        Files.write(file, damaged);
+        target.runAdmin("restore", backup).assertFailure("shard-0007.gz is missing or damaged");
+        Files.write(file, original);
+    }
+
+    /** Kills a slow restore between two parts of the large document. */
+    private static void interruptRestore(TestCluster target, String backup) throws Exception {
+        List<String> command = new ArrayList<>(JavaLauncher.createCommand(List.of("tool")));
+        command.remove(command.size() - 1);
+        command.addAll(List.of(
+                "admin",
+                "restore",
+                backup,
+                "--max-rate",
+                "0.2",
+                "--data-dir",
+                target.getCluster().getDataDirectory().toString()));
+        Process restore = new ProcessBuilder(command)
+                .redirectErrorStream(true)
+                .redirectOutput(ProcessBuilder.Redirect.DISCARD)
+                .start();
+        var options = new TransferOptions();
+        new picocli.CommandLine(options)
+                .registerConverter(Duration.class, text -> Duration.ofMinutes(1))
+                .parseArgs("--data-dir", target.getCluster().getDataDirectory().toString());
+        try (var access = new ClusterAccess(options)) {
+            while (restore.isAlive()
+                    && !access.retryTask(shard -> isRestoring(access, shard))
+                            .processShard(ClusterConfig.getShard("large", 3))) {
+                Thread.sleep(100);
+            }
+            assertThat(restore.isAlive()).isTrue();
+        } finally {
+            restore.destroyForcibly().waitFor();
+        }
+        target.runAdmin("verify").assertFailure("Document large: its restore is incomplete");
+    }
+
+    private static boolean isRestoring(ClusterAccess access, int shard) throws InterruptedException {
+        try (SequencerConnection owner = access.connectToOwner(shard)) {
+            var replica = new ReplicaReader(owner, shard, 0);
+            return replica.readDocument("large").isRestoring();
+        }
+    }
+
+    private static void assertRestoredPrefix(TestCluster source, TestCluster target, String documentId, long minSeq)
+            throws Exception {
+        var restored = target.sendRequest("GET", documentId, "").body();
+        long seq = restored.path("seq").asLong();
+        assertThat(seq).isGreaterThanOrEqualTo(minSeq);
+        assertThat(restored.path("content"))
+                .isEqualTo(source.sendRequest("GET", documentId + "?seq=" + seq, "")
+                        .body()
+                        .path("content"));
+        String history = documentId + "/edits?limit=" + minSeq;
+        assertThat(target.sendRequest("GET", history, "").body())
+                .isEqualTo(source.sendRequest("GET", history, "").body());
+    }
+
+    /** The client reaches the new cluster only after its log has passed the client's seq. */
+    private static void assertEarlierClientIsRefused(TestCluster source, TestCluster target) throws Exception {
+        target.getCluster().killNode("gateway-2");
+        List<URI> gatewayUrls = List.of(
+                source.getCluster().getGatewayUrls().get(1),
+                target.getCluster().getGatewayUrls().get(1));
+        try (var editor = new TestEditor(gatewayUrls, source.createEditorToken("bob"), "large")) {
+            long seq = editor.prependText("old ");
+            source.getCluster().killNode("gateway-2");
+            target.submitEdit("large", "b", 1, seq - 1, "[{\"insert\":\"new \"}]");
+            assertThat(target.submitEdit("large", "b", 2, seq, "[{\"insert\":\"!\"}]")
+                            .body()
+                            .path("seq")
+                            .asLong())
+                    .isGreaterThan(seq);
+            target.startNodes("gateway-2");
+
+            assertThat(editor.waitForErrorCode()).isEqualTo("generation_mismatch");
+            assertThat(editor.getText().substring(0, 5)).isEqualTo("old 4");
+        }
+    }
+}

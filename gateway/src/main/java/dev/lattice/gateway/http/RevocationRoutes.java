@@ -1,0 +1,49 @@
+package dev.lattice.gateway.http;
+
+import dev.lattice.gateway.auth.Role;
+import dev.lattice.protocol.Limits;
+import dev.lattice.protocol.cluster.Revocation;
+import dev.lattice.protocol.link.DocumentRequest;
+import dev.lattice.protocol.link.DocumentResponse;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** Revoking a user's tokens, for one document or for all. See docs/security.md. */
+final class RevocationRoutes {
+    private static final int MAX_BODY_BYTES = 4 << 10;
+
+    static final List<ApiRoute> ROUTES = List.of(
+            new ApiRoute("POST", "/v1/revocations", Role.ADMIN, MAX_BODY_BYTES, RevocationRoutes::revokeTokens),
+            new ApiRoute(
+                    "POST",
+                    "/v1/documents/{id}/revocations",
+                    Role.ADMIN,
+                    MAX_BODY_BYTES,
+                    RevocationRoutes::revokeTokens));
+
+    private RevocationRoutes() {}
+
+    private static CompletableFuture<ApiResponse> revokeTokens(ApiCall call) {
+        return call.parseBody(RevocationRoutes::parseUser)
+                .thenCompose(user -> call.requestOwner(
+                        new DocumentRequest.Revoke(new Revocation(user, call.getDocumentId(), call.getStartMillis())),
+                        DocumentResponse.Committed.class))
+                .thenApply(committed -> ApiResponse.createJson(
+                        200, json -> json.writeNumberField("issuedBefore", call.getStartMillis())));
+    }
+
+    private static String parseUser(byte[] body) {
+        String[] user = {""};
+        Json.readObject(body, (name, parser) -> {
+            if (!name.equals("user")) {
+                throw Json.createMalformed("Unknown field " + name);
+            }
+            user[0] = Json.readString(name, parser);
+        });
+        if (!Revocation.isValidUser(user[0])) {
+            throw Json.createMalformed(
+                    "Field user must be 1 to " + Limits.MAX_USER_LENGTH + " characters without control characters");
+        }
+        return user[0];
+    }
+}

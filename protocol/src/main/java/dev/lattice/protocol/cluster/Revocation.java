@@ -1,0 +1,37 @@
+package dev.lattice.protocol.cluster;
+
+import dev.lattice.protocol.Limits;
+import dev.lattice.protocol.codec.ByteReader;
+import dev.lattice.protocol.codec.ByteWriter;
+import dev.lattice.protocol.codec.Encodable;
+
+/**
+ * Refuses the tokens of {@code user} whose {@code iat} claim is before {@code issuedBeforeMillis}.
+ *
+ * @param documentId the document for which they are refused, or {@link #ALL_DOCUMENTS}
+ */
+public record Revocation(String user, String documentId, long issuedBeforeMillis) implements Encodable {
+    public static final String ALL_DOCUMENTS = "*";
+
+    public static Revocation readFrom(ByteReader reader) {
+        return new Revocation(reader.readString(), reader.readString(), reader.readVarint());
+    }
+
+    public static boolean isValidUser(String user) {
+        return !user.isEmpty()
+                && user.length() <= Limits.MAX_USER_LENGTH
+                && user.chars().noneMatch(Character::isISOControl);
+    }
+
+    /** Returns whether this revocation refuses everything that {@code other} refuses. */
+    public boolean covers(Revocation other) {
+        return user.equals(other.user)
+                && (documentId.equals(ALL_DOCUMENTS) || documentId.equals(other.documentId))
+                && issuedBeforeMillis >= other.issuedBeforeMillis;
+    }
+
+    @Override
+    public void writeTo(ByteWriter writer) {
+        writer.writeString(user).writeString(documentId).writeVarint(issuedBeforeMillis);
+    }
+}

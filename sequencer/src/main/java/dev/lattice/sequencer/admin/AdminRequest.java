@@ -1,0 +1,101 @@
+package dev.lattice.sequencer.admin;
+
+import dev.lattice.protocol.codec.ByteReader;
+import dev.lattice.protocol.codec.ByteWriter;
+import dev.lattice.protocol.codec.MalformedDataException;
+import dev.lattice.protocol.codec.TypedMessage;
+
+/**
+ * What an operator's command sends to a sequencer, one at a time per link. Each is answered by a frame that holds {@code
+ * true} and the stated result, or {@code false} and a {@code DocumentResponse.Failure}.
+ */
+public sealed interface AdminRequest extends TypedMessage {
+    static AdminRequest readFrom(ByteReader reader) {
+        int type = reader.readByte();
+        ByteReader fields = reader.readDelimited();
+        return switch (type) {
+            case ReadCommitIndex.TYPE -> new ReadCommitIndex(fields.readVarint32());
+            case OpenSnapshot.TYPE -> new OpenSnapshot(fields.readVarint32(), fields.readVarint());
+            case ReadValues.TYPE -> new ReadValues();
+            case ReadLog.TYPE -> new ReadLog(fields.readVarint());
+            case RestorePart.TYPE -> new RestorePart(fields.readInt64(), fields.readBytes());
+            default -> throw new MalformedDataException("Unknown message type=" + type);
+        };
+    }
+
+    /** Asks the owner for an index that covers every acknowledged entry. Result: a varint. */
+    record ReadCommitIndex(int shard) implements AdminRequest {
+        static final int TYPE = 1;
+
+        @Override
+        public int getType() {
+            return TYPE;
+        }
+
+        @Override
+        public void writeFields(ByteWriter writer) {
+            writer.writeVarint(shard);
+        }
+    }
+
+    /** Replaces the link's snapshot, or fails retryably until the replica has applied {@code minIndex}. Result: its applied index. */
+    record OpenSnapshot(int shard, long minIndex) implements AdminRequest {
+        static final int TYPE = 2;
+
+        @Override
+        public int getType() {
+            return TYPE;
+        }
+
+        @Override
+        public void writeFields(ByteWriter writer) {
+            writer.writeVarint(shard).writeVarint(minIndex);
+        }
+    }
+
+    /** Result: a list of the snapshot's next keys and values, which is empty at its end. */
+    record ReadValues() implements AdminRequest {
+        static final int TYPE = 3;
+
+        @Override
+        public int getType() {
+            return TYPE;
+        }
+
+        @Override
+        public void writeFields(ByteWriter writer) {}
+    }
+
+    /** Result: an {@code EntryBatch} of the log entries after {@code afterIndex} that the snapshot retains. */
+    record ReadLog(long afterIndex) implements AdminRequest {
+        static final int TYPE = 4;
+
+        @Override
+        public int getType() {
+            return TYPE;
+        }
+
+        @Override
+        public void writeFields(ByteWriter writer) {
+            writer.writeVarint(afterIndex);
+        }
+    }
+
+    /**
+     * Commits an encoded {@code LogRecord.Restoration} at the owner, unless the document with {@code nonce} is already
+     * restored. Result: whether it was appended.
+     */
+    record RestorePart(long nonce, byte[] part) implements AdminRequest {
+        static final int TYPE = 5;
+
+        @Override
+        public int getType() {
+            return TYPE;
+        }
+
+        @Override
+        public void writeFields(ByteWriter writer) {
+            writer.writeInt64(nonce).writeBytes(part);
+        }
+    }
+}

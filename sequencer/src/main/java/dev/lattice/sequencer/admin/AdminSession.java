@@ -1,0 +1,202 @@
+package dev.lattice.sequencer.admin;
+
+import dev.lattice.log.LogEnvironment;
+import dev.lattice.log.ReplicatedLog;
+import dev.lattice.log.storage.EntryBatch;
+import dev.lattice.protocol.ErrorCode;
+import dev.lattice.protocol.codec.ByteReader;
+import dev.lattice.protocol.codec.ByteWriter;
+import dev.lattice.protocol.codec.Encodable;
+import dev.lattice.protocol.codec.MalformedDataException;
+import dev.lattice.protocol.link.DocumentResponse.Failure;
+import dev.lattice.runtime.EventLoop;
+import dev.lattice.runtime.Link;
+import dev.lattice.runtime.LinkListener;
+import dev.lattice.sequencer.shard.DocumentLog;
+import dev.lattice.sequencer.shard.Failures;
+import dev.lattice.sequencer.shard.ServedShards;
+import dev.lattice.sequencer.store.DocumentHead;
+import dev.lattice.sequencer.store.LogRecord;
+import dev.lattice.sequencer.store.StoredDocument;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One link of a backup, restore or verification. It holds at most one request and one snapshot. */
+public final class AdminSession implements LinkListener {
+    private static final Logger LOGGER = LoggerFactory.getLogger(AdminSession.class);
+
+    /** A snapshot keeps overwritten values on disk, so a suspended command must not hold one forever. */
+    private static final long IDLE_TIMEOUT_NANOS = TimeUnit.MINUTES.toNanos(10);
+
+    private final LogEnvironment environment;
+    private final ReplicatedLog log;
+    private final ServedShards shards;
+    private final Link link;
+    private EventLoop.Timer idleTimer;
+    /** Belongs to the background task while {@code busy}. */
+    private @Nullable ShardSnapshot snapshot;
+
+    private boolean busy;
+    private boolean closed;
+
+    public AdminSession(LogEnvironment environment, ReplicatedLog log, ServedShards shards, Link link) {
+        this.environment = environment;
+        this.log = log;
+        this.shards = shards;
+        this.link = link;
+        this.idleTimer = scheduleIdleTimeout();
+    }
+
+    @Override
+    public void onFrame(Link sourceLink, ByteReader frame) {
+        AdminRequest request = AdminRequest.readFrom(frame);
+        if (busy) {
+            throw new MalformedDataException("Request type=" + request.getType() + " precedes the previous response");
+        }
+        idleTimer.cancel();
+        idleTimer = scheduleIdleTimeout();
+        if (request instanceof AdminRequest.ReadCommitIndex read) {
+            readCommitIndex(read.shard());
+        } else if (request instanceof AdminRequest.OpenSnapshot open) {
+            runInBackground(() -> openSnapshot(open));
+        } else if (request instanceof AdminRequest.ReadValues) {
+            ShardSnapshot source = requireSnapshot();
+            runInBackground(() ->
+                    encodeResult(writer -> writer.writeList(source.readNextValues(), StoredDocument::writeValue)));
+        } else if (request instanceof AdminRequest.ReadLog read) {
+            ShardSnapshot source = requireSnapshot();
+            runInBackground(() -> readLog(source, read.afterIndex()));
+        } else if (request instanceof AdminRequest.RestorePart restore) {
+            if (!(LogRecord.decode(restore.part()) instanceof LogRecord.Restoration part)) {
+                throw new MalformedDataException("RestorePart must hold a Restoration record");
+            }
+            busy = true;
+            shards.openForRestore(
+                    part.documentId(),
+                    document -> restorePart(document, restore.nonce(), part),
+                    this::handleOpenFailure);
+        }
+    }
+
+    @Override
+    public void onClose(Link closedLink) {
+        closed = true;
+        idleTimer.cancel();
+        if (!busy) {
+            closeSnapshot();
+        }
+    }
+
+    private void readCommitIndex(int shard) {
+        var notOwner = new Failure(ErrorCode.NOT_OWNER, "This node does not serve shard=" + shard, 0);
+        if (!shards.listShards().contains(shard)) {
+            sendFailure(notOwner);
+            return;
+        }
+        busy = true;
+        long commitIndex = log.getCommitIndex(shard);
+        log.confirmEpoch(
+                shard,
+                confirmed -> sendResponse(
+                        confirmed ? encodeResult(writer -> writer.writeVarint(commitIndex)) : encodeFailure(notOwner)));
+    }
+
+    private byte[] openSnapshot(AdminRequest.OpenSnapshot request) {
+        closeSnapshot();
+        snapshot = new ShardSnapshot(environment.store(), request.shard());
+        long appliedIndex = snapshot.readAppliedIndex();
+        return appliedIndex >= request.minIndex()
+                ? encodeResult(writer -> writer.writeVarint(appliedIndex))
+                : encodeFailure(new Failure(
+                        ErrorCode.UNAVAILABLE,
+                        "shard=%d has appliedIndex=%d, below minIndex=%d"
+                                .formatted(request.shard(), appliedIndex, request.minIndex()),
+                        0));
+    }
+
+    private static byte[] readLog(ShardSnapshot source, long afterIndex) {
+        EntryBatch entries = source.readLog(afterIndex);
+        return entries != null
+                ? encodeResult(entries)
+                : encodeFailure(new Failure(
+                        ErrorCode.UNAVAILABLE, "The log after index=" + afterIndex + " is not retained", 0));
+    }
+
+    private void handleOpenFailure(Failure failure) {
+        // A repeated restore meets the tombstones that it wrote, and must not undo a later deletion.
+        sendResponse(
+                failure.code() == ErrorCode.DOCUMENT_DELETED
+                        ? encodeResult(writer -> writer.writeBoolean(false))
+                        : encodeFailure(failure));
+    }
+
+    private void restorePart(DocumentLog document, long nonce, LogRecord.Restoration part) {
+        DocumentHead head = document.getCommittedHead();
+        if (!head.equals(DocumentHead.ABSENT) && head.nonce() == nonce) {
+            sendResponse(encodeResult(writer -> writer.writeBoolean(false)));
+        } else if (!head.equals(DocumentHead.ABSENT) || document.getAssignedSeq() > 0) {
+            sendFailure(Failures.createPermanent(
+                    ErrorCode.DOCUMENT_EXISTS, "Document " + part.documentId() + " was created during the restore"));
+        } else if (!document.canAppendRestoration()) {
+            sendFailure(Failures.createBacklogFull());
+        } else {
+            document.appendRecord(part);
+            document.awaitCommit(
+                    () -> sendResponse(encodeResult(writer -> writer.writeBoolean(true))), this::sendFailure);
+        }
+    }
+
+    private void runInBackground(Supplier<byte[]> createResponse) {
+        busy = true;
+        environment.readExecutor().submit(createResponse, this::sendResponse, exception -> {
+            LOGGER.error("Cannot read the store for an admin command", exception);
+            sendFailure(new Failure(ErrorCode.INTERNAL_ERROR, "Cannot read the store: " + exception.getMessage(), 0));
+        });
+    }
+
+    private static byte[] encodeResult(Encodable result) {
+        var writer = new ByteWriter().writeBoolean(true);
+        result.writeTo(writer);
+        return writer.toByteArray();
+    }
+
+    private static byte[] encodeFailure(Failure failure) {
+        return new ByteWriter().writeBoolean(false).writeRaw(failure.toBytes()).toByteArray();
+    }
+
+    private void sendFailure(Failure failure) {
+        sendResponse(encodeFailure(failure));
+    }
+
+    private void sendResponse(byte[] response) {
+        busy = false;
+        link.send(writer -> writer.writeRaw(response));
+        if (closed) {
+            closeSnapshot();
+        }
+    }
+
+    private ShardSnapshot requireSnapshot() {
+        if (snapshot == null) {
+            throw new MalformedDataException("A read must follow OpenSnapshot");
+        }
+        return snapshot;
+    }
+
+    private void closeSnapshot() {
+        if (snapshot != null) {
+            snapshot.close();
+            snapshot = null;
+        }
+    }
+
+    private EventLoop.Timer scheduleIdleTimeout() {
+        return environment.loop().schedule(IDLE_TIMEOUT_NANOS, () -> {
+            link.close();
+            onClose(link);
+        });
+    }
+}
