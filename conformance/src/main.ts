@@ -22,7 +22,7 @@ Starts a cluster, injects faults under load, and checks what clients saw. Exits 
                        Needs Linux, root, iproute2 and nftables
   --faults NAME,...    Default: all in the long form, otherwise ${SHORT_FORM_FAULTS.join(",")}
   --typists COUNT      Typists in the hot document. Default: 20 in the long form, otherwise 5
-  --sequencers COUNT   Default: 3
+  --sequencers COUNT   Default: 3. A fourth adds replica moves
 
 Faults: ${Object.keys(FAULTS).join(", ")}`;
 
@@ -46,11 +46,17 @@ function parseOptions() {
     },
   });
   const isLongForm = values.duration !== undefined;
-  const availableNames = Object.keys(FAULTS).filter((name) => values.namespaces || !FAULTS[name]!.needsNamespaces);
+  const sequencerCount = parseCount("sequencers", values.sequencers, 3);
+  const availableNames = Object.entries(FAULTS)
+    .filter(
+      ([, fault]) =>
+        (values.namespaces || !fault.needsNamespaces) && (sequencerCount > 3 || !fault.needsFourthSequencer),
+    )
+    .map(([name]) => name);
   const faultNames = values.faults?.split(",") ?? (isLongForm ? availableNames : SHORT_FORM_FAULTS);
   const unavailableName = faultNames.find((name) => !availableNames.includes(name));
   if (unavailableName !== undefined) {
-    throw new Error(`The fault "${unavailableName}" is unknown, or needs --namespaces`);
+    throw new Error(`The fault "${unavailableName}" is unknown, or needs --namespaces or --sequencers 4`);
   }
   return {
     seed: values.seed,
@@ -60,7 +66,7 @@ function parseOptions() {
     durationMillis: values.duration === undefined ? undefined : 1000 * parseCount("duration", values.duration, 0),
     hotTypistCount: parseCount("typists", values.typists ?? (isLongForm ? "20" : "5"), 1),
     smallDocumentCount: isLongForm ? 6 : 2,
-    sequencerCount: parseCount("sequencers", values.sequencers, 3),
+    sequencerCount,
     shardCount: isLongForm ? 256 : 16,
   };
 }

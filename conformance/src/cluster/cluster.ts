@@ -59,7 +59,7 @@ export class Cluster {
       await runProgram(LATTICE_COMMAND, ["credentials", join(directory, "credentials")]);
     }
     this.nodes.forEach((node) => node.start());
-    await this.#runAdminCommand("init", "--sequencers", String(sequencerCount), "--shards", String(shardCount));
+    await this.runAdminCommand("init", "--sequencers", String(sequencerCount), "--shards", String(shardCount));
     await this.waitUntilReady();
   }
 
@@ -71,7 +71,7 @@ export class Cluster {
   async waitUntilHealthy(): Promise<void> {
     let report = "";
     const isHealthy = () =>
-      this.#runAdminCommand("status").then(
+      this.runAdminCommand("status").then(
         () => true,
         (error: unknown) => {
           report = (error as { stdout: string }).stdout;
@@ -95,7 +95,7 @@ export class Cluster {
     return leader!;
   }
 
-  async #runAdminCommand(...adminArguments: string[]): Promise<void> {
+  async runAdminCommand(...adminArguments: string[]): Promise<void> {
     const coordinators = ["--coordinators", joinAddresses(this.coordinators)];
     await runProgram(LATTICE_COMMAND, ["admin", ...adminArguments, ...coordinators, ...this.#getCredentialArguments()]);
   }

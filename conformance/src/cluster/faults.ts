@@ -1,6 +1,6 @@
 /** The faults. Each begins on a healthy cluster, and returns with every node started and every link restored. */
 import type { Random } from "../random.js";
-import { sleep } from "../time.js";
+import { getNowMillis, sleep } from "../time.js";
 import type { ClusterNode } from "./cluster-node.js";
 import type { Cluster } from "./cluster.js";
 import { clearSharedMemory, CLIENT_ADDRESS, dropPacketsFrom } from "./hosts.js";
@@ -19,10 +19,12 @@ export interface Fault {
   /** More than a minority is down at some point, so edits may wait until the nodes are back. */
   isOutage?: boolean;
   needsNamespaces?: boolean;
+  needsFourthSequencer?: boolean;
   inject(context: FaultContext): Promise<void>;
 }
 
 const PAUSE_MILLIS = 8000;
+const OVERLAP_MILLIS = 20_000;
 /** Longer than the promised recovery, so that a cluster that only waits for the fault to end misses the bound. */
 const LONG_FAULT_MILLIS = 13_000;
 
@@ -104,6 +106,27 @@ async function formStaleMajority(context: FaultContext, disk: "old" | "empty"): 
   owner.start();
 }
 
+/** Each node is killed, stopped or paused on a schedule of its own, so that faults hit recoveries in progress. */
+async function overlapFaults(context: FaultContext, nodes: ClusterNode[]): Promise<void> {
+  const deadline = getNowMillis() + OVERLAP_MILLIS;
+  await Promise.all(
+    nodes.map(async (node) => {
+      const random = context.random.fork(node.id);
+      await sleep(random.nextInteger(8000));
+      while (getNowMillis() < deadline) {
+        const injectFault = random.pickElement([
+          () => crashNodes({ ...context, random }, [node]),
+          () => restartNode(node),
+          () => pauseNodes([node], () => sleep(random.nextInteger(4000))),
+          () => pauseNodes([node], () => sleep(random.nextInteger(2000))),
+        ]);
+        await injectFault();
+        await sleep(random.nextInteger(10_000));
+      }
+    }),
+  );
+}
+
 export const FAULTS: Record<string, Fault> = {
   "kill-owner": { inject: (context) => crashNodes(context, [context.owner]) },
   "lose-owner": { inject: (context) => crashNodes(context, [context.owner], LONG_FAULT_MILLIS) },
@@ -162,6 +185,24 @@ export const FAULTS: Record<string, Fault> = {
   },
   "stale-majority-with-old-disk": { isOutage: true, inject: (context) => formStaleMajority(context, "old") },
   "stale-majority-with-empty-disk": { isOutage: true, inject: (context) => formStaleMajority(context, "empty") },
+
+  "overlap-faults": { isOutage: true, inject: (context) => overlapFaults(context, context.cluster.nodes) },
+  "overlap-faults-during-repair": {
+    isOutage: true,
+    async inject(context) {
+      await replaceDisk(context, context.random.pickElement(["old", "empty"] as const), context.owner);
+      await overlapFaults(context, context.cluster.sequencers);
+    },
+  },
+  "kill-during-drain": {
+    needsFourthSequencer: true,
+    async inject(context) {
+      const { cluster, owner, random } = context;
+      const crash = sleep(2000 + random.nextInteger(3000)).then(() => crashNodes(context, [context.followers[0]]));
+      await Promise.all([cluster.runAdminCommand("drain", owner.id), crash]);
+      await cluster.runAdminCommand("activate", owner.id);
+    },
+  },
 
   "isolate-owner": {
     needsNamespaces: true,
