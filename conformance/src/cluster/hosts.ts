@@ -29,8 +29,8 @@ export async function createLoopbackHosts(count: number): Promise<Host[]> {
   }));
 }
 
-/** The clients' address on the bridge between the namespaces. */
-export const CLIENT_ADDRESS = "10.77.0.1";
+/** The clients' address on the bridge between the namespaces, from a range that RFC 5737 keeps unrouted. */
+export const CLIENT_ADDRESS = "192.0.2.1";
 
 /** Needs root. The namespaces end with this process and its nodes. */
 export async function createNamespaceHosts(count: number): Promise<Host[]> {
@@ -47,7 +47,7 @@ export async function createNamespaceHosts(count: number): Promise<Host[]> {
     await once(holder.stdout, "data");
     const pid = String(holder.pid);
     const host = {
-      address: `10.77.0.${10 + index}`,
+      address: `192.0.2.${10 + index}`,
       firstPort: 7000,
       commandPrefix: ["nsenter", "--target", pid, "--net", "--mount"],
     };
