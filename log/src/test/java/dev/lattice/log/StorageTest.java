@@ -131,6 +131,34 @@ class StorageTest {
     }
 
     @Test
+    void takesOverFromIntactReplicasWhenHighestLogIsDamaged() {
+        TestNode intact = cluster.getNode(0);
+        TestNode damaged = cluster.getNode(1);
+        TestNode lagging = cluster.getNode(2);
+        lagging.kill();
+        cluster.commitEntries(0, 5);
+        cluster.runFor(Duration.ofMillis(110));
+        // The owner dies before it has applied, with an uncommitted suffix, so it can resume only from its old store.
+        cluster.isolateNode(intact);
+        intact.getUser().tryAppend(0, 100);
+        cluster.runFor(Duration.ofMillis(10));
+        intact.cutPower();
+        cluster.getNetwork().resetConnections(damaged.getNodeId(), 1);
+        cluster.getNetwork().healPartitions();
+        cluster.runFor(Duration.ofNanos(2 * LogCluster.COMPACTING.retentionNanos()));
+        // The follower writes the only entry of a higher epoch, and fails before its peer has copied the shard.
+        lagging.start();
+        assertThat(cluster.getSimulation().runUntil(() -> damaged.getCount("takeovers") > 0, Duration.ofSeconds(5)))
+                .isTrue();
+        damaged.getLog().reportCorruption(0);
+
+        intact.start();
+
+        cluster.assertReplicasConverge();
+        assertThat(cluster.getHistory(0).getEntryCount()).isGreaterThan(5);
+    }
+
+    @Test
     void repairsDamagedFollowerOfIdleShard() {
         cluster.commitEntries(0, 5);
         cluster.runFor(Duration.ofSeconds(1));

@@ -31,6 +31,11 @@ final class ReplicaAnswers {
         return answers.keySet().containsAll(nodeIds);
     }
 
+    boolean needsCopy(String nodeId) {
+        ReplicaSummary summary = answers.get(nodeId);
+        return summary != null && summary.state().needsCopy();
+    }
+
     void clear() {
         answers.clear();
     }

@@ -25,6 +25,10 @@ final class Takeover {
     private long nextFenceNanos;
     private boolean promiseSynced;
     private @Nullable Peer fetchSource;
+
+    /** A replica with a damaged store from which a fetch has failed. It then counts like an empty disk. */
+    private String unreadableNodeId = "";
+
     private boolean cancelled;
 
     Takeover(ShardServices services, Replica replica, Runnable onLogAdopted) {
@@ -68,7 +72,7 @@ final class Takeover {
     }
 
     void handleFenceReply(String nodeId, ReplicaSummary summary) {
-        answers.addAnswer(nodeId, summary);
+        answers.addAnswer(nodeId, nodeId.equals(unreadableNodeId) ? summary.withoutLog() : summary);
         adoptLogIfSufficient();
     }
 
@@ -96,13 +100,16 @@ final class Takeover {
             return;
         }
         fetchSource = services.network().getPeer(highest.nodeId());
+        boolean sourceDamaged = answers.needsCopy(highest.nodeId());
         services.transfers().startLogFetch(replica, highest.nodeId(), highest.last(), outcome -> {
             if (isAdopted(highest)) {
                 onLogAdopted.run();
                 return;
             }
             restart();
-            if (outcome == TransferOutcome.COPY_REQUIRED) {
+            if (sourceDamaged && !forced) {
+                unreadableNodeId = highest.nodeId();
+            } else if (outcome == TransferOutcome.COPY_REQUIRED) {
                 handOverShard(highest.nodeId());
             }
         });

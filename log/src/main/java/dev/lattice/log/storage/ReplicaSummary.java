@@ -11,6 +11,11 @@ public record ReplicaSummary(ReplicaState state, LogPosition committed, LogPosit
                 ReplicaState.readFrom(reader), LogPosition.readFrom(reader), LogPosition.readFrom(reader));
     }
 
+    /** Returns what the replica would report if it had lost its log, and kept only its promise. */
+    public ReplicaSummary withoutLog() {
+        return new ReplicaSummary(state.withVerification(Verification.STALE), LogPosition.START, LogPosition.START);
+    }
+
     @Override
     public void writeTo(ByteWriter writer) {
         state.writeTo(writer);
