@@ -39,6 +39,10 @@ final class GatewayConnector implements GatewayConnection.Handler {
 
     private static final long INITIAL_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
     private static final int MAX_BACKOFF_EXPONENT = 5;
+
+    /** A reconnect that the client itself requests must leave time for copies to converge within 2 s. */
+    private static final int MAX_REQUESTED_BACKOFF_EXPONENT = 3;
+
     private static final long MIN_UPGRADE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
     private static final long MAX_UPGRADE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(24);
 
@@ -86,6 +90,7 @@ final class GatewayConnector implements GatewayConnection.Handler {
     /** Replaces all connections, because their {@code OPEN} no longer holds or their stream is unusable. */
     void reconnect() {
         resetBackoffIfStable();
+        failureCount = Math.min(failureCount, MAX_REQUESTED_BACKOFF_EXPONENT);
         closeConnections();
         scheduleConnect(0);
         handler.onDisconnected();

@@ -130,6 +130,20 @@ class ClientConnectionTest {
     }
 
     @Test
+    void requestedReconnectIsPromptAlsoAfterShortConnections() {
+        fixture.openDocument("\n");
+        for (int count = 0; count < 20; count++) {
+            long startNanos = fixture.loop.getNanoTime();
+
+            fixture.client.reconnect();
+            FakeSocket socket = fixture.waitForOpenMessage();
+            socket.deliverMessages(fixture.createOpened(fixture.client.getSeq(), false));
+
+            assertThat(socket.connectNanos - startNanos).isLessThan(TimeUnit.MILLISECONDS.toNanos(800));
+        }
+    }
+
+    @Test
     void moveKeepsOldConnectionUntilNewOneOpensAndSkipsRepeatedEntries() {
         FakeSocket old = fixture.openDocument("\n");
         old.deliverMessages(new ServerMessage.Move());
