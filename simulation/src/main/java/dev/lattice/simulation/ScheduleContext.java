@@ -23,6 +23,8 @@ public final class ScheduleContext {
     private final Simulation simulation;
     private final MeterRegistry metrics = new SimpleMeterRegistry();
     private final Map<String, Long> pathCounts = new HashMap<>();
+    private long transitionCount;
+    private String lastTransitionNodeId = "";
 
     ScheduleContext(long seed) {
         simulation = new Simulation(seed);
@@ -64,6 +66,20 @@ public final class ScheduleContext {
     /** Prints {@code event} with the simulated time when a single seed is replayed. */
     public void traceEvent(String event) {
         LOGGER.info("[{} ms] {}", TimeUnit.NANOSECONDS.toMillis(getNanoTime()), event);
+    }
+
+    /** Traces a step of a takeover, a move, a restart or a repair. The moments after one are when faults matter most. */
+    public void recordTransition(String nodeId, String event) {
+        traceEvent(nodeId + " " + event);
+        transitionCount++;
+        lastTransitionNodeId = nodeId;
+    }
+
+    /** Runs until {@code count} more transitions have happened or {@code timeout} has passed. Returns the last one's node. */
+    String runUntilTransition(int count, Duration timeout) {
+        long targetCount = transitionCount + count;
+        simulation.runUntil(() -> transitionCount >= targetCount, timeout);
+        return lastTransitionNodeId;
     }
 
     /** Returns the counts of {@link #countPath}, and the product's own counters. */

@@ -56,7 +56,7 @@ public record ScheduleSettings(
     /** Returns slow links and disks, and limits so small that eviction, refusals and shard copies are frequent. */
     static ScheduleSettings pickStressSettings(RandomGenerator random) {
         return new ScheduleSettings(
-                random.nextInt(3, 6),
+                Math.max(3, random.nextInt(2, 6)),
                 random.nextInt(1, 4),
                 random.nextInt(1, 4),
                 random.nextInt(1, 4),

@@ -1,9 +1,11 @@
 package dev.lattice.simulation.check;
 
 import dev.lattice.log.LogEntry;
+import dev.lattice.log.storage.LogPosition;
 import dev.lattice.protocol.cluster.ShardRecord;
 import dev.lattice.sequencer.store.LogRecord;
 import dev.lattice.simulation.ScheduleContext;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -13,6 +15,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.IntStream;
 
 /** Checks each commit against the fsyncs that really happened, and passes it on to its {@link DocumentHistory}. */
 public final class CommitCheck {
@@ -31,6 +34,7 @@ public final class CommitCheck {
     private final Set<ShardEpoch> servedEpochs = new HashSet<>();
     private final Map<Integer, Long> highestServedEpochs = new HashMap<>();
     private final Map<EntryKey, SyncedEntry> syncedEntries = new HashMap<>();
+    private final Map<String, List<ReplicaCheck>> replicaChecks = new HashMap<>();
 
     public CommitCheck(ScheduleContext context) {
         this.context = context;
@@ -47,13 +51,28 @@ public final class CommitCheck {
                 .toList();
     }
 
+    /** Returns the checks of a new node's replicas, indexed by shard. */
+    public List<ReplicaCheck> createReplicaChecks(String nodeId, int shardCount) {
+        List<ReplicaCheck> checks = IntStream.range(0, shardCount)
+                .mapToObj(shard -> new ReplicaCheck(nodeId, shard))
+                .toList();
+        replicaChecks.put(nodeId, checks);
+        return checks;
+    }
+
+    /** Records that a started node begins to answer its peers. */
+    public void recordJoin(String nodeId) {
+        context.recordTransition(nodeId, "has joined");
+        getReplicaChecks(nodeId).forEach(ReplicaCheck::checkPromise);
+    }
+
     public int getServedEpochCount() {
         return servedEpochs.size();
     }
 
     /** Records a write of the coordinators. */
     public void recordShardRecord(ShardRecord record) {
-        context.traceEvent(record.toString());
+        context.recordTransition(record.owner(), "is named by " + record);
         if (records.put(new ShardEpoch(record.shard(), record.epoch()), record) != null) {
             throw new AssertionError("A second record has the epoch of " + record);
         }
@@ -69,7 +88,7 @@ public final class CommitCheck {
 
     /** Checks that each epoch is served once, by the node that the coordinators granted it to. */
     public void recordServingStart(String nodeId, int shard, long epoch) {
-        context.traceEvent(nodeId + " serves shard=" + shard + " at epoch=" + epoch);
+        context.recordTransition(nodeId, "serves shard=" + shard + " at epoch=" + epoch);
         var shardEpoch = new ShardEpoch(shard, epoch);
         ShardRecord record = records.get(shardEpoch);
         if (record == null || !record.owner().equals(nodeId) || !servedEpochs.add(shardEpoch)) {
@@ -97,11 +116,20 @@ public final class CommitCheck {
     /** Records that an owner has committed an entry of its own epoch, which needs that epoch's quorum. */
     public void recordOwnCommit(int shard, LogEntry entry) {
         ShardRecord record = Objects.requireNonNull(records.get(new ShardEpoch(shard, entry.epoch())));
-        Set<String> nodeIds = findSyncedNodes(shard, entry);
+        var position = new LogPosition(entry.epoch(), entry.index());
+        var nodeIds = new ArrayList<String>();
+        for (String nodeId : findSyncedNodes(shard, entry)) {
+            ReplicaCheck replica = getReplicaChecks(nodeId).get(shard);
+            replica.recordCommit(position);
+            // An owner holds the adopted log, even before its journal says that it is verified.
+            if (nodeId.equals(record.owner()) || replica.wasVerifiedAt(position)) {
+                nodeIds.add(nodeId);
+            }
+        }
         for (List<String> members : List.of(record.replicas(), record.nextReplicas())) {
             if (!members.isEmpty()
                     && 2 * members.stream().filter(nodeIds::contains).count() <= members.size()) {
-                throw new AssertionError("index=%d was committed with fsyncs only on %s under %s"
+                throw new AssertionError("index=%d was committed with verified fsyncs only on %s under %s"
                         .formatted(entry.index(), nodeIds, record));
             }
         }
@@ -117,6 +145,10 @@ public final class CommitCheck {
         }
         LogRecord record = LogRecord.decode(entry.payload());
         getHistory(record.documentId()).recordCommit(record);
+    }
+
+    private List<ReplicaCheck> getReplicaChecks(String nodeId) {
+        return Objects.requireNonNull(replicaChecks.get(nodeId));
     }
 
     private Set<String> findSyncedNodes(int shard, LogEntry entry) {

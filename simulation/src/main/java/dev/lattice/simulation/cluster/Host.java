@@ -14,6 +14,7 @@ public abstract class Host {
     private @Nullable SimulatedProcess process;
     private boolean stopping;
     private boolean restartRequested;
+    private boolean destroyed;
 
     Host(SimulatedCluster cluster, String name) {
         this.cluster = cluster;
@@ -35,7 +36,7 @@ public abstract class Host {
     /** Starts a process, at once or when the one that is stopping has exited. */
     public final void start() {
         restartRequested = stopping;
-        if (process == null) {
+        if (process == null && !destroyed) {
             process = new SimulatedProcess(cluster.getContext().getSimulation(), name);
             startProgram(process);
         }
@@ -77,6 +78,12 @@ public abstract class Host {
         if (process != null) {
             process.stepWallClock(step.toMillis());
         }
+    }
+
+    /** Kills the process, and never starts another. */
+    final void destroy() {
+        destroyed = true;
+        kill();
     }
 
     /** Runs {@code task} on the event loop of the current process. */

@@ -8,25 +8,27 @@ import dev.lattice.log.storage.ReplicaState;
 import dev.lattice.runtime.storage.Journal;
 import dev.lattice.simulation.ScheduleContext;
 import dev.lattice.simulation.check.CommitCheck;
-import java.util.HashMap;
+import dev.lattice.simulation.check.ReplicaCheck;
+import java.util.List;
 import java.util.Locale;
-import java.util.Map;
 
-/** Reports what a node's journal has fsynced to the {@link CommitCheck}, and counts the replica states in it. */
+/** Reports what a node's journal has fsynced to the checks, and counts the changes of replica states in it. */
 final class ObservedJournal implements Journal, JournalFormat.Visitor {
     private final ScheduleContext context;
     private final CommitCheck commitCheck;
     private final String nodeId;
     private final Journal journal;
-    private final Map<Integer, String> stateNames = new HashMap<>();
-    private final Map<Integer, LogPosition> lastPositions = new HashMap<>();
+    private final List<ReplicaCheck> replicaChecks;
     private long syncCount;
+    private boolean syncedSinceStart;
 
-    ObservedJournal(ScheduleContext context, CommitCheck commitCheck, String nodeId, Journal journal) {
-        this.context = context;
-        this.commitCheck = commitCheck;
+    ObservedJournal(SimulatedCluster cluster, String nodeId, Journal journal) {
+        this.context = cluster.getContext();
+        this.commitCheck = cluster.getCommitCheck();
         this.nodeId = nodeId;
         this.journal = journal;
+        replicaChecks =
+                commitCheck.createReplicaChecks(nodeId, cluster.getSettings().shardCount());
     }
 
     long getSyncCount() {
@@ -35,14 +37,21 @@ final class ObservedJournal implements Journal, JournalFormat.Visitor {
 
     @Override
     public void replayRecords(RecordVisitor visitor) {
+        syncedSinceStart = false;
         journal.replayRecords(visitor);
     }
 
     @Override
     public void appendRecord(long recordNumber, byte[] record) {
+        // One record is in flight at a time, so this one shows that the node saw the previous one complete.
+        if (syncedSinceStart) {
+            replicaChecks.forEach(ReplicaCheck::recordAcknowledgement);
+        }
         journal.appendRecord(recordNumber, record);
         syncCount++;
+        syncedSinceStart = true;
         JournalFormat.readRecord(record, this);
+        replicaChecks.forEach(ReplicaCheck::checkVerification);
     }
 
     @Override
@@ -62,24 +71,29 @@ final class ObservedJournal implements Journal, JournalFormat.Visitor {
 
     @Override
     public void visitState(int shard, ReplicaState state) {
-        String name =
-                state.needsCopy() ? "needs-copy" : state.verification().name().toLowerCase(Locale.ROOT);
-        String previousName = stateNames.put(shard, name);
-        if (previousName != null && !previousName.equals(name)) {
-            context.countPath("log.replica." + previousName + "-to-" + name);
-            context.traceEvent(nodeId + " has shard=" + shard + " in " + state);
+        ReplicaState previous = replicaChecks.get(shard).getState();
+        replicaChecks.get(shard).recordState(state);
+        if (previous != null && !previous.equals(state)) {
+            context.recordTransition(nodeId, "has shard=" + shard + " in " + state);
+            if (!describeState(previous).equals(describeState(state))) {
+                context.countPath("log.replica." + describeState(previous) + "-to-" + describeState(state));
+            }
         }
     }
 
     @Override
     public void visitEntries(int shard, EntryBatch batch) {
         batch.entries().forEach(entry -> commitCheck.recordSync(nodeId, shard, entry));
-        LogPosition previousLast = lastPositions.put(shard, batch.getLastPosition());
-        if (previousLast != null
-                && !batch.entries().isEmpty()
+        LogPosition previousLast = replicaChecks.get(shard).getLastPosition();
+        replicaChecks.get(shard).recordLastPosition(batch.getLastPosition());
+        if (!batch.entries().isEmpty()
                 && batch.previous().index() < previousLast.index()
                 && batch.entries().get(0).epoch() > previousLast.epoch()) {
             context.countPath("log.suffix-truncated");
         }
+    }
+
+    private static String describeState(ReplicaState state) {
+        return state.needsCopy() ? "needs-copy" : state.verification().name().toLowerCase(Locale.ROOT);
     }
 }

@@ -118,6 +118,7 @@ final class ObservedLog implements ReplicatedLog {
 
         @Override
         public void onClusterJoined(ClusterConfig config) {
+            commitCheck.recordJoin(nodeId);
             listener.onClusterJoined(config);
         }
 
@@ -146,7 +147,7 @@ final class ObservedLog implements ReplicatedLog {
 
         @Override
         public void onServingStopped(int shard) {
-            context.traceEvent(nodeId + " stops serving shard=" + shard);
+            context.recordTransition(nodeId, "stops serving shard=" + shard);
             if (!Objects.requireNonNull(servedEpochs.remove(shard))
                     .uncommittedEntries()
                     .isEmpty()) {

@@ -27,7 +27,7 @@ public final class SequencerHost extends Host {
         disk = createDisk();
         disk.setMaxDelay(cluster.getSettings().maxDiskDelay());
         backup = createDisk();
-        journal = new ObservedJournal(cluster.getContext(), cluster.getCommitCheck(), name, disk.getJournal());
+        journal = new ObservedJournal(cluster, name, disk.getJournal());
     }
 
     public SimulatedDisk getDisk() {

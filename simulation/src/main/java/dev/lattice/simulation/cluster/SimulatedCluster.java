@@ -135,7 +135,7 @@ public final class SimulatedCluster {
 
     /** Removes a machine for good, and tells nobody. */
     public void destroySequencer(SequencerHost host) {
-        host.kill();
+        host.destroy();
         sequencers.remove(host);
     }
 

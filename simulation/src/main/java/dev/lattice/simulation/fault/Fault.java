@@ -28,6 +28,7 @@ public enum Fault {
     EMPTY_DISK(Damage.DATA_LOSS, 1_000, DiskFaults::eraseDisk),
     OLD_DISK(Damage.DATA_LOSS, 1_000, DiskFaults::restoreOldDisk),
     CORRUPT_JOURNAL(Damage.DATA_LOSS, 1_000, DiskFaults::corruptJournal),
+    SEQUENCER_RESTART(Damage.RESTART, 1_000, ProcessFaults::restartSequencer),
     GATEWAY_KILL(Damage.NONE, 1_000, target -> ProcessFaults.killHost(target.gateway())),
 
     SEQUENCER_PAUSE(Damage.NONE, 3_000, target -> ProcessFaults.pauseHost(target.sequencer())),
@@ -42,6 +43,7 @@ public enum Fault {
     PARTITION_FROM_ONE_PEER(Damage.NONE, 10_000, NetworkFaults::partitionSequencerFromOnePeer),
     PARTITION_FROM_GATEWAYS(Damage.NONE, 10_000, NetworkFaults::partitionSequencerFromGateways),
     PARTITION_FROM_ONE_GATEWAY(Damage.NONE, 10_000, NetworkFaults::partitionSequencerFromOneGateway),
+    CLUSTER_SPLIT(Damage.NONE, 10_000, NetworkFaults::splitCluster),
     BLOCKED_OUTPUT(Damage.NONE, 10_000, NetworkFaults::blockSequencerOutput),
     BLOCKED_INPUT(Damage.NONE, 10_000, NetworkFaults::blockSequencerInput),
     BLOCKED_SERVER_ROUTE(Damage.NONE, 10_000, NetworkFaults::blockServerRoute),

@@ -43,6 +43,18 @@ final class NetworkFaults {
         return partitionHost(target, target.gateway().getName(), target.listSequencerNames());
     }
 
+    /** Leaves one sequencer and one gateway on a side of their own, so that a deposed owner keeps getting requests. */
+    static Runnable splitCluster(FaultTarget target) {
+        List<String> minority =
+                List.of(target.sequencer().getName(), target.gateway().getName());
+        return partitionHosts(
+                target,
+                minority,
+                target.listServerNames().stream()
+                        .filter(host -> !minority.contains(host))
+                        .toList());
+    }
+
     static Runnable blockSequencerOutput(FaultTarget target) {
         return blockRoutes(target, List.of(target.sequencer().getName()), target.listServerNames());
     }
@@ -88,8 +100,12 @@ final class NetworkFaults {
     }
 
     private static Runnable partitionHost(FaultTarget target, String host, List<String> otherHosts) {
-        Runnable unblockOutput = blockRoutes(target, List.of(host), otherHosts);
-        Runnable unblockInput = blockRoutes(target, otherHosts, List.of(host));
+        return partitionHosts(target, List.of(host), otherHosts);
+    }
+
+    private static Runnable partitionHosts(FaultTarget target, List<String> hosts, List<String> otherHosts) {
+        Runnable unblockOutput = blockRoutes(target, hosts, otherHosts);
+        Runnable unblockInput = blockRoutes(target, otherHosts, hosts);
         return () -> {
             unblockOutput.run();
             unblockInput.run();

@@ -39,6 +39,12 @@ final class ProcessFaults {
         };
     }
 
+    /** Starts the next process at once, so that a following fault can interrupt its start. */
+    static Runnable restartSequencer(FaultTarget target) {
+        killHost(target.sequencer()).run();
+        return () -> {};
+    }
+
     static Runnable killAllSequencers(FaultTarget target) {
         List<SequencerHost> hosts = List.copyOf(target.cluster().getSequencers());
         hosts.forEach(Host::kill);
