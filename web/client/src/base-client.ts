@@ -2,6 +2,8 @@ import { canonicalizeDelta } from "./delta/canonical-form.js";
 import type { DeltaLike } from "./delta/delta.js";
 import { LiveDocument } from "./document/live-document.js";
 import { LatticeError } from "./errors.js";
+import { HttpHistory } from "./history/http-history.js";
+import type { DocumentHistory } from "./history/types.js";
 import { sendRequest } from "./http.js";
 import type { Platform } from "./platform/platform.js";
 import { parseOptions, requireDocumentId, type Settings } from "./settings.js";
@@ -36,6 +38,16 @@ export class BaseClient implements Client {
     if (typeof content === "string") body = { text: content };
     else if (content !== undefined) body = { content: { ops: canonicalizeDelta(content) } };
     return this.requestJson(`/v1/documents/${id}`, { method: "PUT", body });
+  }
+
+  async deleteDocument(id: string): Promise<void> {
+    requireDocumentId(id);
+    await this.requestJson(`/v1/documents/${id}`, { method: "DELETE" });
+  }
+
+  getHistory(id: string): DocumentHistory {
+    requireDocumentId(id);
+    return new HttpHistory(this, id);
   }
 
   request(path: string, options: RequestOptions = {}): Promise<Response> {

@@ -9,6 +9,7 @@ export {
 } from "./delta/schema.js";
 export { getInsertedText } from "./document/rejection.js";
 export { LatticeError } from "./errors.js";
+export type * from "./history/types.js";
 export type * from "./storage/edit-store.js";
 export { IndexedDbStore } from "./storage/indexed-db-store.js";
 export type * from "./types.js";

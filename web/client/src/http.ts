@@ -12,12 +12,12 @@ const ATTEMPT_TIMEOUT_MILLIS = 12_000;
 export async function sendRequest(
   settings: Settings,
   path: string,
-  { method = "GET", body, signal }: RequestOptions & { signal: AbortSignal },
+  { method = "GET", body, signal, idempotent }: RequestOptions & { signal: AbortSignal },
 ): Promise<Response> {
   requireArgument(path.startsWith("/"), `path must start with "/", got ${JSON.stringify(path)}`);
   const urls = shuffleItems(settings.urls);
   const deadlineMillis = performance.now() + settings.timeoutMillis;
-  const isIdempotent = IDEMPOTENT_METHODS.includes(method.toUpperCase());
+  const isIdempotent = idempotent ?? IDEMPOTENT_METHODS.includes(method.toUpperCase());
   const json = body === undefined ? undefined : JSON.stringify(body);
   for (let failureCount = 0; ; failureCount++) {
     const url = urls[failureCount % urls.length]! + path;

@@ -1,5 +1,6 @@
 import type { Delta, DeltaLike } from "./delta/delta.js";
 import type { LatticeError } from "./errors.js";
+import type { DocumentHistory } from "./history/types.js";
 import type { EditStore } from "./storage/edit-store.js";
 
 export interface ClientOptions {
@@ -79,6 +80,8 @@ export interface DocumentEvents {
   /** A participant joined, left or moved its selection other than by editing. Call `getParticipants`. */
   presence: undefined;
   role: Role;
+  /** The document is frozen at this version. Pending edits will be rejected, and new ones are refused. */
+  frozen: number;
   /** The document stopped for good. The local copy and `getPendingEdits` stay readable. */
   error: LatticeError;
   /** The edit store failed. Editing continues, but unsaved edits may not survive a reload. */
@@ -97,6 +100,8 @@ export interface LatticeDocument {
   readonly storageError: LatticeError | null;
   readonly user: string;
   readonly role: Role;
+  /** The version at which the document is frozen for signing, or null if no freeze has been announced. */
+  readonly frozenSeq: number | null;
   /** Changes after a rejection. */
   readonly clientId: string;
 
@@ -151,6 +156,8 @@ export interface RequestOptions {
   method?: string;
   /** Sent as JSON. */
   body?: unknown;
+  /** Whether the request may be repeated after a failure. Default: true for GET, HEAD, PUT and DELETE. */
+  idempotent?: boolean;
   signal?: AbortSignal;
 }
 
@@ -160,6 +167,10 @@ export interface Client {
   openDocument(id: string, options?: OpenOptions): Promise<LatticeDocument>;
   /** Rejects with the code `document_exists` if the document exists. */
   createDocument(id: string, content?: string | DeltaLike): Promise<{ id: string; seq: number }>;
+  /** Deletes the document and its history permanently. Needs the role "admin". */
+  deleteDocument(id: string): Promise<void>;
+  /** Returns the versions, freeze and export of a document, which need not be open. */
+  getHistory(id: string): DocumentHistory;
   /** Sends an authenticated request for `path`, such as "/v1/documents/a". An error response rejects with its code. */
   request(path: string, options?: RequestOptions): Promise<Response>;
   /** Like `request`, and parses the response. */

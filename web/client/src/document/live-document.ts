@@ -30,6 +30,7 @@ const MAX_RECOVERY_WAIT_MILLIS = 1000;
 export class LiveDocument extends Emitter<Api.DocumentEvents> implements Api.LatticeDocument, SessionListener {
   readonly id: string;
   role: Api.Role = "viewer";
+  frozenSeq: number | null = null;
   error: LatticeError | null = null;
   storageError: LatticeError | null = null;
   readonly #platform: Platform;
@@ -232,6 +233,9 @@ export class LiveDocument extends Emitter<Api.DocumentEvents> implements Api.Lat
     } else if (message.type === "opened") {
       this.#participants?.handleOpened(message.headSeq);
       this.#selection.requestReport();
+    } else if (message.type === "frozen" && this.frozenSeq === null) {
+      this.frozenSeq = message.seq;
+      this.emit("frozen", message.seq);
     }
     if ("role" in message && message.role !== this.role) {
       this.role = message.role;
@@ -286,6 +290,7 @@ export class LiveDocument extends Emitter<Api.DocumentEvents> implements Api.Lat
   #prepareEdit(delta: DeltaLike): Edit {
     if (this.error !== null) throw this.error;
     if (this.role === "viewer") throw new LatticeError("forbidden", `The role "viewer" cannot edit ${this.id}`);
+    if (this.frozenSeq !== null) throw new LatticeError("document_frozen", `${this.id} is frozen for signing`);
     this.#state.requireCapacity();
     return prepareEdit(delta, this.getLength(), this.#copy.readRange);
   }

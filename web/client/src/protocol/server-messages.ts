@@ -60,6 +60,7 @@ const DECODERS = {
     role: reader.readString() as Role,
     expiresInMillis: reader.readVarint(),
   }),
+  27: (reader: ByteReader) => ({ type: "frozen" as const, seq: reader.readVarint() }),
 };
 
 export type ServerMessage = ReturnType<(typeof DECODERS)[keyof typeof DECODERS]>;

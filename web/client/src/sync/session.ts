@@ -21,7 +21,7 @@ export interface SessionListener {
   handleOwnEntry(logged: Edit, expected: Edit): void;
   /** `edits` will never be saved. They apply in order to the version `seq`. */
   handleRejection(error: LatticeError, edits: readonly Edit[]): void;
-  /** Receives OPENED, HEARTBEAT, PRESENCE and TOKEN_ACCEPTED. */
+  /** Receives OPENED, HEARTBEAT, PRESENCE, TOKEN_ACCEPTED and FROZEN. */
   handleMessage?(message: ServerMessage): void;
   handleBatchEnd?(): void;
   handleConnectionLoss?(error: LatticeError): void;

@@ -30,6 +30,66 @@ async function openCopies(client: LatticeClient, id: string, count: number): Pro
   return Promise.all(Array.from({ length: count }, () => client.openDocument(id)));
 }
 
+describe("history", () => {
+  let adminClient: LatticeClient;
+
+  beforeAll(async () => {
+    const adminToken = await cluster.createToken("root", { role: "admin" });
+    adminClient = new LatticeClient({ urls: cluster.gatewayUrls, token: adminToken });
+  });
+  afterAll(() => adminClient.close());
+
+  it("reads, names, compares and restores versions", async () => {
+    const [copy] = await openCopies(createClient(), "versions", 1);
+    const history = adminClient.getHistory("versions");
+    await copy!.submit(new Delta().delete(4));
+
+    await history.nameVersion(1, "Draft");
+    expect(await history.listVersions({ named: true })).toMatchObject([{ seq: 1, name: "Draft", users: ["alice"] }]);
+    await history.nameVersion(1, null);
+    expect(await history.listVersions({ named: true })).toEqual([]);
+    expect((await history.readVersion({ time: new Date(Date.now() + 60_000) })).seq).toBe(2);
+    expect((await history.readRedline(1)).passages[0]).toEqual({
+      type: "deleted",
+      user: "alice",
+      content: new Delta().insert("The "),
+    });
+    expect(await history.restoreVersion(1, 2)).toBe(3);
+    const { content } = await history.readVersion({ seq: 1 });
+    await expect.poll(() => copy!.getContents()).toEqual(content);
+  });
+
+  it("hands back an edit that a freeze overtook, and refuses new ones", async () => {
+    const [copy] = await openCopies(createClient(), "frozen", 1);
+    const history = adminClient.getHistory("frozen");
+    expect(await history.readFreeze()).toBeNull();
+    copy!.disconnect();
+    const saved = copy!.submit(new Delta().insert("late"));
+
+    expect(await history.freezeDocument(1)).toEqual(await history.readFreeze());
+    copy!.reconnect();
+
+    await expect(saved).rejects.toMatchObject({ code: "document_frozen" });
+    expect(copy!.getRejections()).toMatchObject([{ text: "late" }]);
+    expect(copy!.frozenSeq).toBe(1);
+    expect(() => copy!.prepareEdit(new Delta().insert("x"))).toThrow("frozen");
+  });
+
+  it("stops the copies of a deleted document on every gateway", async () => {
+    await adminClient.createDocument("deleted", "secret");
+    const clients = cluster.gatewayUrls.map((url) => createClient({ urls: [url] }));
+    const copies = await Promise.all(clients.map((client) => client.openDocument("deleted")));
+    const errors = copies.map((copy) => new Promise((resolve) => copy.on("error", resolve)));
+
+    await adminClient.deleteDocument("deleted");
+
+    for (const error of errors) expect(await error).toMatchObject({ code: "document_deleted" });
+    for (const client of clients) {
+      await expect(client.openDocument("deleted")).rejects.toMatchObject({ code: "document_deleted" });
+    }
+  });
+});
+
 describe("without faults", () => {
   it("delivers an edit through another gateway", async () => {
     const [first, second] = cluster.gatewayUrls.map((url) => createClient({ urls: [url] }));

@@ -4,6 +4,7 @@ import { createClipboardPlugin } from "../clipboard/clipboard-plugin.js";
 import { createClauseNumberPlugin } from "../editing/clause-number-plugin.js";
 import { createKeymapPlugins } from "../editing/keymap.js";
 import { createLinkClickPlugin } from "../editing/link-click-plugin.js";
+import { HistoryPanel } from "../history/history-panel.js";
 import { createRemoteCursorPlugin } from "../presence/remote-cursors.js";
 import type { EditorContext } from "./context.js";
 import { createElement } from "./dom.js";
@@ -33,20 +34,23 @@ export function mountEditorPage(client: Client, liveDocument: LatticeDocument): 
     onOverlap: () => reportOverlap(notices),
   });
   const context: EditorContext = { client, liveDocument, binding, notices };
-  // A side panel is a further child of the workspace.
+  const historyPanel = new HistoryPanel(context);
   const workspace = createElement(
     "div",
     { className: "workspace" },
     createElement("main", { className: "page-scroller" }, page),
     createOutline(context),
+    historyPanel.preview.element,
+    historyPanel.element,
   );
-  document.body.replaceChildren(createHeader(context), createToolbar(context), notices.element, workspace);
+  const header = createHeader(context, historyPanel.toggleButton);
+  document.body.replaceChildren(header, createToolbar(context), notices.element, workspace);
   reportUnsavedEdits(context);
   binding.view.focus();
 }
 
-function createHeader(context: EditorContext): HTMLElement {
-  const actions = createElement("div", { className: "header-actions" }, createParticipantList(context));
+function createHeader(context: EditorContext, historyButton: HTMLElement): HTMLElement {
+  const actions = createElement("div", { className: "header-actions" }, createParticipantList(context), historyButton);
   if (context.liveDocument.role !== "viewer") actions.append(createNewDocumentButton(context.client));
   return createElement(
     "header",

@@ -1,4 +1,4 @@
-import { CircleAlert, CircleCheck, CloudOff, Eye, RefreshCw } from "lucide";
+import { CircleAlert, CircleCheck, CloudOff, Eye, Lock, RefreshCw } from "lucide";
 import type { EditorContext } from "./context.js";
 import { createElement, createIcon } from "./dom.js";
 
@@ -9,6 +9,7 @@ const STATUS_DISPLAYS = {
   unsaved: { icon: CloudOff, label: "Offline, changes not yet saved" },
   error: { icon: CircleAlert, label: "Stopped" },
   readOnly: { icon: Eye, label: "Read-only" },
+  frozen: { icon: Lock, label: "Frozen for signing" },
 };
 
 type DisplayedStatus = keyof typeof STATUS_DISPLAYS;
@@ -16,8 +17,9 @@ type DisplayedStatus = keyof typeof STATUS_DISPLAYS;
 export function createSaveStatus({ liveDocument, binding }: EditorContext): HTMLElement {
   const element = createElement("span", { className: "save-status", role: "status" });
   const getDisplayedStatus = (): DisplayedStatus => {
-    const { status, role } = liveDocument;
+    const { status, role, frozenSeq } = liveDocument;
     if (status === "offline" && liveDocument.getPendingEdits().length > 0) return "unsaved";
+    if (status === "saved" && frozenSeq !== null) return "frozen";
     return status === "saved" && role === "viewer" ? "readOnly" : status;
   };
   const updateStatus = () => {
@@ -31,6 +33,7 @@ export function createSaveStatus({ liveDocument, binding }: EditorContext): HTML
     element.replaceChildren(createIcon(STATUS_DISPLAYS[status].icon), STATUS_DISPLAYS[status].label);
   };
   liveDocument.on("status", updateStatus);
+  liveDocument.on("frozen", updateStatus);
   binding.onUpdate(updateStatus);
   window.addEventListener("beforeunload", (event) => {
     if (liveDocument.getPendingEdits().length > 0) event.preventDefault();

@@ -64,6 +64,7 @@ export class EditorBinding {
     this.#unsubscribers = [
       liveDocument.on("change", (change) => this.#handleChange(change)),
       liveDocument.on("role", refreshEditable),
+      liveDocument.on("frozen", refreshEditable),
       liveDocument.on("error", refreshEditable),
     ];
     this.#publishSelection();
@@ -91,7 +92,8 @@ export class EditorBinding {
   }
 
   #isEditable(): boolean {
-    return this.#liveDocument.role !== "viewer" && this.#liveDocument.status !== "error";
+    const { role, status, frozenSeq } = this.#liveDocument;
+    return role !== "viewer" && status !== "error" && frozenSeq === null;
   }
 
   #createUndoPlugins(): Plugin[] {

@@ -1,0 +1,78 @@
+import { Delta } from "../delta/delta.js";
+import { LatticeError } from "../errors.js";
+import type { Client } from "../types.js";
+import type * as Api from "./types.js";
+
+type QueryParameters = Record<string, string | number | boolean | undefined>;
+
+/** `DocumentHistory` over the HTTP API. */
+export class HttpHistory implements Api.DocumentHistory {
+  readonly #client: Client;
+  readonly #documentPath: string;
+
+  constructor(client: Client, documentId: string) {
+    this.#client = client;
+    this.#documentPath = `/v1/documents/${documentId}`;
+  }
+
+  async listVersions(options: Api.ListVersionsOptions = {}): Promise<Api.Version[]> {
+    return (await this.#readJson<{ versions: Api.Version[] }>("/versions", { ...options })).versions;
+  }
+
+  async readVersion(selector: Api.VersionSelector): Promise<{ seq: number; content: Delta }> {
+    const { seq, content } = await this.#readJson<{ seq: number; content: Delta }>("", convertSelector(selector));
+    return { seq, content: new Delta(content) };
+  }
+
+  async nameVersion(seq: number, name: string | null): Promise<void> {
+    const options = name === null ? { method: "DELETE" } : { method: "PUT", body: { name } };
+    await this.#client.requestJson(`${this.#documentPath}/versions/${seq}/name`, options);
+  }
+
+  async readRedline(from: number, to?: number): Promise<Api.Redline> {
+    const redline = await this.#readJson<Api.Redline>("/redline", { from, to });
+    const passages = redline.passages.map((passage) => ({ ...passage, content: new Delta(passage.content) }));
+    return { ...redline, passages };
+  }
+
+  async restoreVersion(seq: number, baseSeq: number): Promise<number> {
+    return (await this.#postJson<{ seq: number }>("/restore", { seq, baseSeq })).seq;
+  }
+
+  freezeDocument(seq: number): Promise<Api.Freeze> {
+    return this.#postJson("/freeze", { seq });
+  }
+
+  async readFreeze(): Promise<Api.Freeze | null> {
+    try {
+      return await this.#readJson<Api.Freeze>("/freeze", {});
+    } catch (error) {
+      if (error instanceof LatticeError && error.code === "not_found") return null;
+      throw error;
+    }
+  }
+
+  async exportDocument(format: Api.ExportFormat, selector?: Api.VersionSelector): Promise<string> {
+    const path = this.#formatPath("/export", { format, ...(selector && convertSelector(selector)) });
+    return (await this.#client.request(path)).text();
+  }
+
+  #readJson<Body>(subpath: string, parameters: QueryParameters): Promise<Body> {
+    return this.#client.requestJson(this.#formatPath(subpath, parameters));
+  }
+
+  #postJson<Body>(subpath: string, body: object): Promise<Body> {
+    return this.#client.requestJson(this.#documentPath + subpath, { method: "POST", body, idempotent: true });
+  }
+
+  #formatPath(subpath: string, parameters: QueryParameters): string {
+    const query = new URLSearchParams();
+    for (const [name, value] of Object.entries(parameters)) if (value !== undefined) query.set(name, String(value));
+    return `${this.#documentPath}${subpath}?${query.toString()}`;
+  }
+}
+
+/** Every value is stringified, so that the gateway refuses a missing one instead of returning the current version. */
+function convertSelector(selector: Api.VersionSelector): QueryParameters {
+  return "time" in selector ? { time: String(Number(selector.time)) } : { seq: String(selector.seq) };
+}

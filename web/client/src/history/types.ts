@@ -1,0 +1,66 @@
+import type { Delta } from "../delta/delta.js";
+
+/** The creation, a named version, or the last version of a run of edits. */
+export interface Version {
+  readonly seq: number;
+  /** Unix milliseconds. */
+  readonly time: number;
+  /** Up to 8 authors of the run. */
+  readonly users: readonly string[];
+  readonly name?: string;
+}
+
+export interface ListVersionsOptions {
+  /** Lists versions below this number. For the next page, pass the last one listed. */
+  before?: number;
+  /** Default: 50. At most 500. */
+  limit?: number;
+  /** Lists only named versions. */
+  named?: boolean;
+}
+
+/** A version by number, or by time as a `Date` or in Unix milliseconds. */
+export type VersionSelector = { seq: number } | { time: Date | number };
+
+export interface Passage {
+  readonly type: "unchanged" | "inserted" | "deleted" | "formatted";
+  /** Who made the change. Absent for an unchanged passage. */
+  readonly user?: string;
+  readonly content: Delta;
+}
+
+export interface Redline {
+  readonly from: number;
+  readonly to: number;
+  readonly passages: readonly Passage[];
+}
+
+export interface Freeze {
+  readonly seq: number;
+  /** The hexadecimal SHA-256 of the content's canonical form. */
+  readonly sha256: string;
+  readonly user: string;
+  /** Unix milliseconds. */
+  readonly time: number;
+}
+
+export type ExportFormat = "text" | "html";
+
+/** The stored versions of one document. Every method is retried across failovers, and takes effect once. */
+export interface DocumentHistory {
+  /** Latest first. */
+  listVersions(options?: ListVersionsOptions): Promise<Version[]>;
+  readVersion(selector: VersionSelector): Promise<{ seq: number; content: Delta }>;
+  /** `null` removes the name. */
+  nameVersion(seq: number, name: string | null): Promise<void>;
+  /** `to` defaults to the current version. */
+  readRedline(from: number, to?: number): Promise<Redline>;
+  /** Reverts the edits after `seq` through `baseSeq` with a new edit, and resolves with its number. */
+  restoreVersion(seq: number, baseSeq: number): Promise<number>;
+  /** Permanent. Rejects with the code `seq_mismatch` unless `seq` is the current version. */
+  freezeDocument(seq: number): Promise<Freeze>;
+  /** Resolves with null if the document is not frozen. */
+  readFreeze(): Promise<Freeze | null>;
+  /** Renders the selected or else the current version, with clause numbers. */
+  exportDocument(format: ExportFormat, selector?: VersionSelector): Promise<string>;
+}
