@@ -39,7 +39,7 @@ export class Run {
     const isLongForm = options.durationMillis !== undefined;
     await workload.start(options);
     printProgress("Clients are typing");
-    let convergenceMillis = NaN;
+    let convergenceMillis = Infinity;
     try {
       await sleep(isLongForm ? RECOVERY_BOUND_MILLIS + STEADY_STATE_MILLIS : 2000);
       for (const name of this.#scheduleFaults()) {

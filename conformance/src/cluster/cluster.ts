@@ -1,3 +1,4 @@
+import type { PromiseWithChild } from "node:child_process";
 import { randomBytes } from "node:crypto";
 import { writeFile } from "node:fs/promises";
 import { join } from "node:path";
@@ -95,9 +96,14 @@ export class Cluster {
     return leader!;
   }
 
-  async runAdminCommand(...adminArguments: string[]): Promise<void> {
+  runAdminCommand(...adminArguments: string[]): PromiseWithChild<unknown> {
     const coordinators = ["--coordinators", joinAddresses(this.coordinators)];
-    await runProgram(LATTICE_COMMAND, ["admin", ...adminArguments, ...coordinators, ...this.#getCredentialArguments()]);
+    return runProgram(LATTICE_COMMAND, [
+      "admin",
+      ...adminArguments,
+      ...coordinators,
+      ...this.#getCredentialArguments(),
+    ]);
   }
 
   #getCredentialArguments(): string[] {

@@ -1,4 +1,5 @@
 /** The faults. Each begins on a healthy cluster, and returns with every node started and every link restored. */
+import { once } from "node:events";
 import type { Random } from "../random.js";
 import { getNowMillis, sleep } from "../time.js";
 import type { ClusterNode } from "./cluster-node.js";
@@ -198,8 +199,13 @@ export const FAULTS: Record<string, Fault> = {
     needsFourthSequencer: true,
     async inject(context) {
       const { cluster, owner, random } = context;
-      const crash = sleep(2000 + random.nextInteger(3000)).then(() => crashNodes(context, [context.followers[0]]));
-      await Promise.all([cluster.runAdminCommand("drain", owner.id), crash]);
+      const drain = cluster.runAdminCommand("drain", owner.id);
+      // A drain is refused while a needed sequencer is down, so the kill waits for its first progress line.
+      await Promise.race([drain, once(drain.child.stdout!, "data")]);
+      await Promise.all([
+        drain,
+        sleep(random.nextInteger(2000)).then(() => crashNodes(context, [context.followers[0]])),
+      ]);
       await cluster.runAdminCommand("activate", owner.id);
     },
   },
