@@ -21,7 +21,6 @@ import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -238,35 +237,21 @@ class BackupTest {
                 "restore",
                 backup,
                 "--max-rate",
-                "0.2",
+                "0.02",
                 "--data-dir",
                 target.getCluster().getDataDirectory().toString()));
         Process restore = new ProcessBuilder(command)
                 .redirectErrorStream(true)
                 .redirectOutput(ProcessBuilder.Redirect.DISCARD)
                 .start();
-        var options = new TransferOptions();
-        new picocli.CommandLine(options)
-                .registerConverter(Duration.class, text -> Duration.ofMinutes(1))
-                .parseArgs("--data-dir", target.getCluster().getDataDirectory().toString());
-        try (var access = new ClusterAccess(options)) {
-            while (restore.isAlive()
-                    && !access.retryTask(shard -> isRestoring(access, shard))
-                            .processShard(ClusterConfig.getShard("large", 3))) {
+        try {
+            while (restore.isAlive() && target.runAdmin("verify").exitCode() == 0) {
                 Thread.sleep(100);
             }
-            assertThat(restore.isAlive()).isTrue();
         } finally {
             restore.destroyForcibly().waitFor();
         }
         target.runAdmin("verify").assertFailure("Document large: its restore is incomplete");
-    }
-
-    private static boolean isRestoring(ClusterAccess access, int shard) throws InterruptedException {
-        try (SequencerConnection owner = access.connectToOwner(shard)) {
-            var replica = new ReplicaReader(owner, shard, 0);
-            return replica.readDocument("large").isRestoring();
-        }
     }
 
     private static void assertRestoredPrefix(TestCluster source, TestCluster target, String documentId, long minSeq)

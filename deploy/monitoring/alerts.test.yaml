@@ -1,0 +1,178 @@
+# Each alert fires on one input and stays silent on another: promtool test rules alerts.test.yaml
+rule_files: [alerts.yaml]
+tests:
+  - interval: 1m
+    input_series:
+      - {series: 'up{job="lattice",instance="n1"}', values: 0x20}
+    alert_rule_test:
+      - alertname: LatticeNodeDown
+        eval_time: 15m
+        exp_alerts:
+          - exp_labels: {severity: warning, job: lattice, instance: n1}
+            exp_annotations:
+              summary: A node does not answer. Restart or replace it.
+  - interval: 1m
+    input_series:
+      - {series: 'up{job="lattice",instance="n1"}', values: 1x20}
+    alert_rule_test:
+      - {alertname: LatticeNodeDown, eval_time: 15m, exp_alerts: []}
+  - interval: 1m
+    input_series:
+      - {series: 'lattice_coordination_shards_unserved{job="lattice",instance="n1"}', values: 3x20}
+    alert_rule_test:
+      - alertname: LatticeShardsUnserved
+        eval_time: 15m
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations:
+              summary: Some documents refuse edits and reads. Run `lattice admin status`.
+  - interval: 1m
+    input_series:
+      - {series: 'lattice_coordination_shards_unserved{job="lattice",instance="n1"}', values: 0x20}
+    alert_rule_test:
+      - {alertname: LatticeShardsUnserved, eval_time: 15m, exp_alerts: []}
+  - interval: 1m
+    input_series:
+      - {series: 'lattice_coordination_shards_under_replicated{job="lattice",instance="n1"}', values: 3x20}
+    alert_rule_test:
+      - alertname: LatticeShardsUnderReplicated
+        eval_time: 15m
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations:
+              summary: Some shards would not survive another failure. Run `lattice admin status`.
+  - interval: 1m
+    input_series:
+      - {series: 'lattice_coordination_shards_under_replicated{job="lattice",instance="n1"}', values: 3x5 0x15}
+    alert_rule_test:
+      - {alertname: LatticeShardsUnderReplicated, eval_time: 15m, exp_alerts: []}
+  - interval: 1m
+    input_series:
+      - {series: 'lattice_coordination_zookeeper_leader{job="lattice",instance="n1"}', values: 0x20}
+    alert_rule_test:
+      - alertname: LatticeNoCoordinatorLeader
+        eval_time: 15m
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations:
+              summary: The coordinators have no quorum, so no shard can fail over.
+  - interval: 1m
+    input_series:
+      - {series: 'lattice_coordination_zookeeper_leader{job="lattice",instance="n1"}', values: 1x20}
+    alert_rule_test:
+      - {alertname: LatticeNoCoordinatorLeader, eval_time: 15m, exp_alerts: []}
+  - interval: 1m
+    input_series:
+      - {series: 'lattice_log_disk_healthy{job="lattice",instance="n1"}', values: 0x20}
+    alert_rule_test:
+      - alertname: LatticeDiskUnhealthy
+        eval_time: 15m
+        exp_alerts:
+          - exp_labels: {severity: critical, job: lattice, instance: n1}
+            exp_annotations:
+              summary: A sequencer's disk is stalled, full or failing.
+  - interval: 1m
+    input_series:
+      - {series: 'lattice_log_disk_healthy{job="lattice",instance="n1"}', values: 1x20}
+    alert_rule_test:
+      - {alertname: LatticeDiskUnhealthy, eval_time: 15m, exp_alerts: []}
+  - interval: 1m
+    input_series:
+      - {series: 'lattice_sequencer_storage_read_failures_total{job="lattice",instance="n1"}', values: 0x10 1x10}
+    alert_rule_test:
+      - alertname: LatticeReadFailures
+        eval_time: 15m
+        exp_alerts:
+          - exp_labels: {severity: critical, job: lattice, instance: n1}
+            exp_annotations:
+              summary: A sequencer cannot read a document. See its log, and run `lattice admin verify`.
+  - interval: 1m
+    input_series:
+      - {series: 'lattice_sequencer_storage_read_failures_total{job="lattice",instance="n1"}', values: 1x20}
+    alert_rule_test:
+      - {alertname: LatticeReadFailures, eval_time: 15m, exp_alerts: []}
+  - interval: 1m
+    input_series:
+      - {series: 'lattice_sequencer_commit_latency_seconds_bucket{job="lattice",instance="n1",le="0.1"}', values: 0+950x20}
+      - {series: 'lattice_sequencer_commit_latency_seconds_bucket{job="lattice",instance="n1",le="1.0"}', values: 0+1000x20}
+      - {series: 'lattice_sequencer_commit_latency_seconds_bucket{job="lattice",instance="n1",le="+Inf"}', values: 0+1000x20}
+    alert_rule_test:
+      - alertname: LatticeCommitsSlow
+        eval_time: 15m
+        exp_alerts:
+          - exp_labels: {severity: warning, job: lattice, instance: n1}
+            exp_annotations:
+              summary: Over 1% of commits take more than 100 ms. Check the sequencers' disks and CPU.
+  - interval: 1m
+    input_series:
+      - {series: 'lattice_sequencer_commit_latency_seconds_bucket{job="lattice",instance="n1",le="0.1"}', values: 0+999x20}
+      - {series: 'lattice_sequencer_commit_latency_seconds_bucket{job="lattice",instance="n1",le="1.0"}', values: 0+1000x20}
+      - {series: 'lattice_sequencer_commit_latency_seconds_bucket{job="lattice",instance="n1",le="+Inf"}', values: 0+1000x20}
+    alert_rule_test:
+      - {alertname: LatticeCommitsSlow, eval_time: 15m, exp_alerts: []}
+  - interval: 1m
+    input_series:
+      - {series: 'lattice_gateway_fanout_latency_seconds_bucket{job="lattice",instance="n1",le="0.1"}', values: 0+950x20}
+      - {series: 'lattice_gateway_fanout_latency_seconds_bucket{job="lattice",instance="n1",le="1.0"}', values: 0+1000x20}
+      - {series: 'lattice_gateway_fanout_latency_seconds_bucket{job="lattice",instance="n1",le="+Inf"}', values: 0+1000x20}
+    alert_rule_test:
+      - alertname: LatticeFanOutSlow
+        eval_time: 15m
+        exp_alerts:
+          - exp_labels: {severity: warning, job: lattice, instance: n1}
+            exp_annotations:
+              summary: Over 1% of flushes take more than 100 ms. Add a gateway.
+  - interval: 1m
+    input_series:
+      - {series: 'lattice_gateway_fanout_latency_seconds_bucket{job="lattice",instance="n1",le="0.1"}', values: 0+999x20}
+      - {series: 'lattice_gateway_fanout_latency_seconds_bucket{job="lattice",instance="n1",le="1.0"}', values: 0+1000x20}
+      - {series: 'lattice_gateway_fanout_latency_seconds_bucket{job="lattice",instance="n1",le="+Inf"}', values: 0+1000x20}
+    alert_rule_test:
+      - {alertname: LatticeFanOutSlow, eval_time: 15m, exp_alerts: []}
+  - interval: 1m
+    input_series:
+      - {series: 'lattice_gateway_refusals_total{job="lattice",instance="n1",code="overloaded"}', values: 0+600x20}
+    alert_rule_test:
+      - alertname: LatticeGatewayRefusing
+        eval_time: 15m
+        exp_alerts:
+          - exp_labels: {severity: warning, job: lattice, instance: n1}
+            exp_annotations:
+              summary: A gateway keeps refusing work for reasons of the service.
+  - interval: 1m
+    input_series:
+      - {series: 'lattice_gateway_refusals_total{job="lattice",instance="n1",code="forbidden"}', values: 0+600x20}
+    alert_rule_test:
+      - {alertname: LatticeGatewayRefusing, eval_time: 15m, exp_alerts: []}
+  - interval: 1m
+    input_series:
+      - {series: 'lattice_log_takeovers_total{job="lattice",instance="n1"}', values: 0+5x80}
+    alert_rule_test:
+      - alertname: LatticeOwnersChanging
+        eval_time: 70m
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations:
+              summary: Shards have kept changing owners for an hour. Look for a node that pauses or restarts.
+  - interval: 1m
+    input_series:
+      - {series: 'lattice_log_takeovers_total{job="lattice",instance="n1"}', values: 0+5x20 100x60}
+    alert_rule_test:
+      - {alertname: LatticeOwnersChanging, eval_time: 70m, exp_alerts: []}
+  - interval: 1m
+    input_series:
+      - {series: 'process_files_open_files{job="lattice",instance="n1"}', values: 90x20}
+      - {series: 'process_files_max_files{job="lattice",instance="n1"}', values: 100x20}
+    alert_rule_test:
+      - alertname: LatticeFileDescriptorsLow
+        eval_time: 15m
+        exp_alerts:
+          - exp_labels: {severity: warning, job: lattice, instance: n1}
+            exp_annotations:
+              summary: A node uses over 80% of its file descriptors. Raise the limit, or add a gateway.
+  - interval: 1m
+    input_series:
+      - {series: 'process_files_open_files{job="lattice",instance="n1"}', values: 50x20}
+      - {series: 'process_files_max_files{job="lattice",instance="n1"}', values: 100x20}
+    alert_rule_test:
+      - {alertname: LatticeFileDescriptorsLow, eval_time: 15m, exp_alerts: []}

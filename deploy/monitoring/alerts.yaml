@@ -1,0 +1,69 @@
+# Prometheus rules for nodes that are scraped as job="lattice". See docs/runbook.md.
+groups:
+  - name: lattice
+    rules:
+      - alert: LatticeNodeDown
+        expr: up{job="lattice"} == 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: A node does not answer. Restart or replace it.
+      - alert: LatticeShardsUnserved
+        expr: max(lattice_coordination_shards_unserved > 0)
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: Some documents refuse edits and reads. Run `lattice admin status`.
+      - alert: LatticeShardsUnderReplicated
+        expr: max(lattice_coordination_shards_under_replicated > 0)
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: Some shards would not survive another failure. Run `lattice admin status`.
+      - alert: LatticeNoCoordinatorLeader
+        expr: absent(lattice_coordination_zookeeper_leader == 1)
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: The coordinators have no quorum, so no shard can fail over.
+      - alert: LatticeDiskUnhealthy
+        expr: lattice_log_disk_healthy == 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: A sequencer's disk is stalled, full or failing.
+      - alert: LatticeReadFailures
+        expr: increase(lattice_sequencer_storage_read_failures_total[10m]) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: A sequencer cannot read a document. See its log, and run `lattice admin verify`.
+      - alert: LatticeCommitsSlow
+        expr: histogram_quantile(0.99, rate(lattice_sequencer_commit_latency_seconds_bucket[5m])) > 0.1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: Over 1% of commits take more than 100 ms. Check the sequencers' disks and CPU.
+      - alert: LatticeFanOutSlow
+        expr: histogram_quantile(0.99, rate(lattice_gateway_fanout_latency_seconds_bucket[5m])) > 0.1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: Over 1% of flushes take more than 100 ms. Add a gateway.
+      - alert: LatticeGatewayRefusing
+        expr: sum by (job, instance) (rate(lattice_gateway_refusals_total{code=~"overloaded|unavailable|internal_error"}[5m])) > 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: A gateway keeps refusing work for reasons of the service.
+      - alert: LatticeOwnersChanging
+        expr: sum(increase(lattice_log_takeovers_total[2m])) > 0
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: Shards have kept changing owners for an hour. Look for a node that pauses or restarts.
+      - alert: LatticeFileDescriptorsLow
+        expr: process_files_open_files{job="lattice"} / process_files_max_files > 0.8
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: A node uses over 80% of its file descriptors. Raise the limit, or add a gateway.

@@ -1,0 +1,110 @@
+#!/usr/bin/env bash
+# Installs the release archive outside the checkout, deploys it on loopback as docs/runbook.md describes, with mutual
+# TLS and behind nginx, and runs a hot room through it while a gateway restarts. Uses 200 ports from $1 (default 19000).
+set -euo pipefail
+
+readonly BASE_PORT=${1:-19000}
+readonly PROXY_PORT=$((BASE_PORT + 99))
+readonly MONITORING_PORT_OFFSET=100
+readonly TIMEOUT_SECONDS=120
+
+source_directory=$(realpath "$(dirname "${BASH_SOURCE[0]}")/..")
+work_directory=$(mktemp -d)
+cd "$work_directory"
+
+clean_up() {
+  local exit_code=$?
+  for pid in $(jobs -p); do
+    kill -KILL "$pid" 2>/dev/null || true
+  done
+  wait 2>/dev/null
+  if ((exit_code == 0)); then
+    rm -rf "$work_directory"
+  else
+    tail -n 15 ./*.log >&2
+    echo "The release test failed. Logs and data are in $work_directory" >&2
+  fi
+}
+trap clean_up EXIT
+
+# Usage: start_node ROLE PORT [OPTION...]
+start_node() {
+  LATTICE_MONITORING_PORT=$(($2 + MONITORING_PORT_OFFSET)) lattice "$1" "${@:3}" >>"$1-$2.log" 2>&1 &
+}
+
+start_gateway() {
+  start_node gateway "$1" --port "$1" --id "gateway-$1"
+}
+
+# Usage: wait_for_response PORT PATH PATTERN. Waits until the node's monitoring port returns a matching line.
+wait_for_response() {
+  local deadline=$((SECONDS + TIMEOUT_SECONDS))
+  until grep -qE "$3" <<<"$(curl --silent --max-time 5 "http://127.0.0.1:$(($1 + MONITORING_PORT_OFFSET))$2")"; do
+    if ((SECONDS > deadline)); then
+      echo "$2 of the node on port=$1 did not match '$3' within $TIMEOUT_SECONDS s" >&2
+      return 1
+    fi
+    sleep 0.2
+  done
+}
+
+"$source_directory/scripts/package.sh" archives
+mkdir release
+tar -xzf archives/lattice-[0-9]*.tar.gz -C release --strip-components 1
+PATH=$work_directory/release:$PATH
+
+coordinator_ports=($((BASE_PORT + 20)) $((BASE_PORT + 24)) $((BASE_PORT + 28)))
+sequencer_ports=($((BASE_PORT + 10)) $((BASE_PORT + 11)) $((BASE_PORT + 12)))
+gateway_ports=("$BASE_PORT" $((BASE_PORT + 1)))
+export LATTICE_CREDENTIALS=$work_directory/credentials LATTICE_JWT_SECRET_FILE=$work_directory/jwt-secret
+LATTICE_COORDINATORS=$(printf '127.0.0.1:%d\n' "${coordinator_ports[@]}" | paste -sd, -)
+export LATTICE_COORDINATORS
+lattice credentials "$LATTICE_CREDENTIALS"
+head -c 32 /dev/urandom | base64 >"$LATTICE_JWT_SECRET_FILE"
+
+for port in "${coordinator_ports[@]}"; do
+  start_node coordinator "$port" --address "127.0.0.1:$port" --data-dir "data/$port"
+done
+for port in "${sequencer_ports[@]}"; do
+  start_node sequencer "$port" --port "$port" --id "sequencer-$port" --zone "zone-$port" --data-dir "data/$port"
+done
+lattice admin init --shards 16
+
+export LATTICE_SEQUENCERS=127.0.0.1:${sequencer_ports[0]}
+start_gateway "${gateway_ports[0]}"
+restarted_pid=$!
+start_gateway "${gateway_ports[1]}"
+for port in "${coordinator_ports[@]}" "${sequencer_ports[@]}" "${gateway_ports[@]}"; do
+  wait_for_response "$port" /readyz '^ready'
+done
+
+sed -e "s/:8080 /:${gateway_ports[0]} /" -e "s/:8081 /:${gateway_ports[1]} /" -e "s/:8000;/:$PROXY_PORT;/" \
+  release/deploy/nginx.conf >lattice.conf
+cat >nginx.conf <<END
+daemon off;
+master_process off;
+pid nginx.pid;
+events {}
+http {
+  access_log off;
+  $(printf '%s_temp_path nginx-temp;\n' client_body proxy fastcgi uwsgi scgi)
+  include lattice.conf;
+}
+END
+nginx -p "$work_directory" -c nginx.conf -e nginx.log &
+curl --silent --show-error --fail --retry 10 --retry-connrefused --output editor.html "http://127.0.0.1:$PROXY_PORT/"
+grep -q '<script' editor.html
+
+lattice bench hot-room --urls "http://127.0.0.1:$PROXY_PORT" --scale 0.2 --warmup 2s --duration 15s --ignore-timing &
+bench_pid=$!
+wait_for_response "${gateway_ports[0]}" /metrics '^lattice_gateway_submits_total [1-9][0-9]{2}'
+kill -TERM "$restarted_pid"
+wait "$restarted_pid"
+start_gateway "${gateway_ports[0]}"
+wait_for_response "${gateway_ports[1]}" /metrics '^lattice_gateway_resumes_total [1-9]'
+wait_for_response "${gateway_ports[0]}" /readyz '^ready'
+wait "$bench_pid"
+
+lattice admin backup backup
+lattice admin verify
+echo "The release passed in $SECONDS s."
