@@ -24,6 +24,11 @@ import org.jspecify.annotations.Nullable;
 final class ClientSession extends TimerWheel.Task implements ConnectionListener {
     private static final long OPEN_MESSAGE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
     private static final long OPENING_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(30);
+    private static final long QUEUED_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(2);
+    /** Well below the opening timeout, or an overloaded gateway would load snapshots only for sessions about to end. */
+    private static final long QUEUE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(20);
+
+    private static final int QUEUE_RETRY_MILLIS = 2_000;
     private static final long SILENCE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(90);
     /** A stalled transfer retains a whole snapshot, which other opens may be waiting to replace. */
     private static final long SNAPSHOT_STALL_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(30);
@@ -203,6 +208,8 @@ final class ClientSession extends TimerWheel.Task implements ConnectionListener 
             fail(new RefusalException(ErrorCode.REQUEST_TIMEOUT, "No OPEN message arrived within 10 s"));
         } else if (state == State.OPENING && stalledNanos >= OPENING_TIMEOUT_NANOS) {
             fail(new RefusalException(ErrorCode.OVERLOADED, "The document could not be opened within 30 s"));
+        } else if (state == State.OPENING) {
+            continueOpening(nowNanos);
         } else if (state == State.OPEN && nowNanos - lastReceiveNanos >= SILENCE_TIMEOUT_NANOS) {
             fail(new RefusalException(ErrorCode.REQUEST_TIMEOUT, "The client sent nothing for 90 s"));
         } else if (reader != null && reader.isSendingSnapshot() && stalledNanos >= SNAPSHOT_STALL_TIMEOUT_NANOS) {
@@ -213,6 +220,20 @@ final class ClientSession extends TimerWheel.Task implements ConnectionListener 
                     .schedule(
                             this,
                             state == State.CONNECTED ? lastProgressNanos + OPEN_MESSAGE_TIMEOUT_NANOS : expiryNanos);
+        }
+    }
+
+    /** Keeps a client in the snapshot queue. Without this it would time out, and its load would be wasted. */
+    private void continueOpening(long nowNanos) {
+        context.wheel().schedule(this, nowNanos + QUEUED_INTERVAL_NANOS);
+        if (stream == null || stream.isCutOff() || !stream.getSnapshots().isQueued(this)) {
+            return;
+        }
+        if (nowNanos - lastProgressNanos < QUEUE_TIMEOUT_NANOS) {
+            connection.send(new ServerMessage.Queued().toBytes());
+        } else {
+            fail(new RefusalException(
+                    ErrorCode.OVERLOADED, "The open waited 20 s behind other opens", QUEUE_RETRY_MILLIS));
         }
     }
 
@@ -248,6 +269,7 @@ final class ClientSession extends TimerWheel.Task implements ConnectionListener 
         openRequest = open;
         clientId = open.clientId();
         lastProgressNanos = lastReceiveNanos;
+        context.wheel().schedule(this, lastProgressNanos + QUEUED_INTERVAL_NANOS);
         hub.admit(() -> context.authenticator().authenticate(open.token(), this::joinDocument, this::fail));
     }
 

@@ -53,6 +53,11 @@ final class SnapshotLoader extends TimerWheel.Task {
         }
     }
 
+    /** Returns whether {@code session} needs a load that has not started yet. */
+    boolean isQueued(ClientSession session) {
+        return !loading && waiters.containsKey(session);
+    }
+
     void startLoad() {
         loading = true;
         context.metrics().snapshotLoads.increment();

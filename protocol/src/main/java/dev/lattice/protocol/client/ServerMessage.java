@@ -42,6 +42,7 @@ public sealed interface ServerMessage extends TypedMessage {
             case Presence.TYPE -> new Presence(fields.readList(ByteReader::readBytes));
             case TokenAccepted.TYPE -> new TokenAccepted(fields.readString(), fields.readVarint());
             case Frozen.TYPE -> new Frozen(fields.readVarint());
+            case Queued.TYPE -> new Queued();
             default -> null;
         };
     }
@@ -247,5 +248,18 @@ public sealed interface ServerMessage extends TypedMessage {
         public void writeFields(ByteWriter writer) {
             writer.writeVarint(seq);
         }
+    }
+
+    /** Shows that an open is waiting for its turn, so that the client does not leave and start over. */
+    record Queued() implements ServerMessage {
+        public static final int TYPE = 28;
+
+        @Override
+        public int getType() {
+            return TYPE;
+        }
+
+        @Override
+        public void writeFields(ByteWriter writer) {}
     }
 }
