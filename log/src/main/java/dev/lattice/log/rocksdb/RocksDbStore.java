@@ -10,6 +10,7 @@ import java.util.Objects;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
 import org.rocksdb.CompactRangeOptions;
+import org.rocksdb.CompressionOptions;
 import org.rocksdb.CompressionType;
 import org.rocksdb.Env;
 import org.rocksdb.InfoLogLevel;
@@ -26,7 +27,7 @@ import org.rocksdb.WriteOptions;
 /** A {@link KeyValueStore} in one RocksDB directory. */
 public final class RocksDbStore extends RocksDbReader implements KeyValueStore, AutoCloseable {
     /** Small, because active documents are in the heap and the page cache holds the compressed blocks. */
-    private static final long BLOCK_CACHE_BYTES = 16 << 20;
+    private static final long BLOCK_CACHE_BYTES = 8 << 20;
 
     private static final long MEMTABLE_BYTES = 16 << 20;
 
@@ -68,6 +69,12 @@ public final class RocksDbStore extends RocksDbReader implements KeyValueStore, 
                 .setMaxWriteBufferNumber(4)
                 .setCompressionType(CompressionType.LZ4_COMPRESSION)
                 .setBottommostCompressionType(CompressionType.ZSTD_COMPRESSION)
+                .setBottommostCompressionOptions(
+                        new CompressionOptions().setLevel(1).setEnabled(true))
+                // Every flush spans all shards, so each compaction of level 0 rewrites the whole level below it.
+                .setLevel0FileNumCompactionTrigger(10)
+                .setLevel0SlowdownWritesTrigger(30)
+                .setLevel0StopWritesTrigger(48)
                 .setMaxBackgroundJobs(3)
                 // Writing files out gradually keeps a compaction from delaying the journal's fsync.
                 .setBytesPerSync(1 << 20)
