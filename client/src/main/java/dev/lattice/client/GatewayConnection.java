@@ -28,6 +28,10 @@ final class GatewayConnection implements ClientTransport.Listener {
     private static final long IDLE_HEARTBEAT_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(4);
     private static final long ACTIVE_HEARTBEAT_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
     private static final long SILENCE_MARGIN_NANOS = TimeUnit.MILLISECONDS.toNanos(1500);
+
+    /** A timer that is this late shows that the process was stalled, and may not have read what arrived meanwhile. */
+    private static final long STALL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
     private static final long PING_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(25);
 
     private final EventLoop loop;
@@ -40,6 +44,7 @@ final class GatewayConnection implements ClientTransport.Listener {
     private long lastSentNanos;
     private boolean readingPaused;
     private boolean upgraded;
+    private boolean deadlineExtended;
     private boolean timedOut;
     private boolean closed;
 
@@ -132,6 +137,7 @@ final class GatewayConnection implements ClientTransport.Listener {
     @Override
     public void onReadProgress() {
         lastReceivedNanos = loop.getNanoTime();
+        deadlineExtended = false;
     }
 
     @Override
@@ -172,6 +178,10 @@ final class GatewayConnection implements ClientTransport.Listener {
 
     private void checkDeadlines() {
         long nowNanos = loop.getNanoTime();
+        if (!deadlineExtended && nowNanos - lastReceivedNanos >= allowedSilenceNanos + STALL_NANOS) {
+            deadlineExtended = true;
+            lastReceivedNanos = nowNanos - allowedSilenceNanos + STALL_NANOS;
+        }
         if (!readingPaused && nowNanos - lastReceivedNanos >= allowedSilenceNanos) {
             timedOut = true;
             handler.onFailure(

@@ -57,6 +57,20 @@ class ClientConnectionTest {
     }
 
     @Test
+    void stalledClientReadsBeforeItLeavesSilentGateway() {
+        FakeSocket socket = fixture.openDocument("\n");
+
+        fixture.loop.pause();
+        fixture.advanceMillis(8000);
+        fixture.loop.resume();
+        fixture.advanceMillis(200);
+        assertThat(socket.closed).isFalse();
+
+        fixture.advanceMillis(100);
+        assertThat(socket.closed).isTrue();
+    }
+
+    @Test
     void leavesGatewayThatSendsHeartbeatsButAnswersNoEdit() {
         FakeSocket socket = fixture.openDocument("\n");
         fixture.submit(Delta.insertAt(0, "A"));
