@@ -142,7 +142,8 @@ final class NettyLink extends ChannelInboundHandlerAdapter implements Link {
         if (closed || channel == null || output.size() == 0) {
             return;
         }
-        if (channel.bytesBeforeWritable() > MAX_BACKLOG_BYTES) {
+        // A closed channel reports an infinite backlog.
+        if (channel.isActive() && channel.bytesBeforeWritable() > MAX_BACKLOG_BYTES) {
             LOGGER.warn(
                     "Closing the link to {}: its backlog exceeds {} bytes", channel.remoteAddress(), MAX_BACKLOG_BYTES);
             notifyClose();
