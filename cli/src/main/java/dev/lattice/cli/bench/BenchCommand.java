@@ -49,7 +49,7 @@ import picocli.CommandLine.Option;
             "2:Bad usage",
             "3:The run is invalid"
         },
-        subcommands = {PreloadCommand.class, GenerateCommand.class, MergeCommand.class})
+        subcommands = {PreloadCommand.class, GenerateCommand.class, MergeCommand.class, DocumentCostCommand.class})
 public final class BenchCommand implements Callable<Integer> {
     /** Leaves room under the common limit of 20,000 open files for clients that move, and so hold two sockets. */
     private static final int MAX_CONNECTIONS_PER_PROCESS = 14_000;

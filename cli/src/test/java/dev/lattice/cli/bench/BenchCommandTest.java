@@ -77,6 +77,23 @@ class BenchCommandTest {
     }
 
     @Test
+    void documentCostExtendsHistoryWithoutGrowingDocument() throws IOException {
+        int exitCode = LatticeCommand.createCommandLine()
+                .execute(
+                        "bench",
+                        "document-cost",
+                        "--data-dir=" + directory.resolve("cluster"),
+                        "--document-id=cost",
+                        "--characters=1000",
+                        "--add-edits=1600");
+
+        var stored = createApi().readContent("cost");
+        assertThat(exitCode).isZero();
+        assertThat(stored.seq()).isEqualTo(1 + 1000 + 1600);
+        assertThat(stored.content().getLengthChange()).isBetween(900, 1100);
+    }
+
+    @Test
     void failsWhenFaultCannotBeInjected() throws IOException {
         Path reportFile = directory.resolve("failed.json");
 
@@ -94,8 +111,7 @@ class BenchCommandTest {
     @Test
     void reportsOwnerFaultThatDoesNotMoveOwnership() throws IOException, InterruptedException {
         LocalCluster localCluster = Objects.requireNonNull(cluster).getCluster();
-        var api =
-                new GatewayApi(CommandLine.populateCommand(new TargetOptions()).createTarget(localCluster));
+        GatewayApi api = createApi();
         Workload workload = new WorkloadBuilder("hot-room")
                 .setField("warmupSeconds", "0")
                 .setField("faults", "[{\"downSeconds\": 1}]")
@@ -135,6 +151,11 @@ class BenchCommandTest {
 
         @Override
         public void resumeNode(String nodeId) {}
+    }
+
+    private static GatewayApi createApi() throws IOException {
+        LocalCluster localCluster = Objects.requireNonNull(cluster).getCluster();
+        return new GatewayApi(CommandLine.populateCommand(new TargetOptions()).createTarget(localCluster));
     }
 
     private static int runBench(String... options) {

@@ -17,7 +17,6 @@ import dev.lattice.loadgen.workload.RunPlan;
 import dev.lattice.loadgen.workload.RunPlan.DocumentShare;
 import dev.lattice.loadgen.workload.Workload;
 import io.netty.handler.ssl.SslContext;
-import io.netty.handler.ssl.SslContextBuilder;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -71,10 +70,7 @@ public final class LoadGenerator implements AutoCloseable {
         }
         workload.requireGateways(target.gatewayUrls().size());
         api = new GatewayApi(target);
-        SslContext sslContext = SslContextBuilder.forClient()
-                .trustManager(target.createTrustManagers())
-                .endpointIdentificationAlgorithm("HTTPS")
-                .build();
+        SslContext sslContext = target.createSslContext();
         SplittableRandom random = plan.createRandom(generatorIndex);
         SplittableRandom populationRandom = random.split();
         for (int index = 0; index < loopCount; index++) {

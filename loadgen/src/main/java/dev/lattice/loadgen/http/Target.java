@@ -1,5 +1,7 @@
 package dev.lattice.loadgen.http;
 
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.URI;
@@ -39,6 +41,13 @@ public record Target(
         } catch (IOException | GeneralSecurityException exception) {
             throw new IllegalArgumentException("Cannot use caFile=" + caFile + ": " + exception, exception);
         }
+    }
+
+    public SslContext createSslContext() throws IOException {
+        return SslContextBuilder.forClient()
+                .trustManager(createTrustManagers())
+                .endpointIdentificationAlgorithm("HTTPS")
+                .build();
     }
 
     private TrustManagerFactory loadTrustManagers() throws IOException, GeneralSecurityException {
