@@ -2,6 +2,7 @@ package dev.lattice.loadgen.workload;
 
 import com.fasterxml.jackson.core.JsonPointer;
 import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.JsonMappingException;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.exc.ValueInstantiationException;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -14,6 +15,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Collectors;
 
 /** Reads a workload's JSON, fills in the defaults and applies overrides. Bad input throws IllegalArgumentException. */
 public final class WorkloadBuilder {
@@ -54,8 +57,12 @@ public final class WorkloadBuilder {
         multiplyCounts(root.get("stored"), scale, "documents", "largeDocuments");
         multiplyCounts(root.get("idle"), scale, "connections");
         // Cold opens scale down with their documents, so that none is opened twice, but stay a sample at any size.
-        double coldOpensPerSecond = root.at("/idle/coldOpensPerSecond").asDouble();
-        root.withObjectProperty("idle").put("coldOpensPerSecond", coldOpensPerSecond * Math.min(1, scale));
+        JsonNode coldOpensPerSecond = root.at("/idle/coldOpensPerSecond");
+        if (!coldOpensPerSecond.isNumber()) {
+            throw new IllegalArgumentException(
+                    "Invalid workload: coldOpensPerSecond=%s must be a number".formatted(coldOpensPerSecond));
+        }
+        root.withObjectProperty("idle").put("coldOpensPerSecond", coldOpensPerSecond.asDouble() * Math.min(1, scale));
         return this;
     }
 
@@ -98,12 +105,28 @@ public final class WorkloadBuilder {
             String reason = exception instanceof ValueInstantiationException && exception.getCause() != null
                     ? exception.getCause().getMessage()
                     : exception.getOriginalMessage();
-            throw new IllegalArgumentException("Invalid workload: " + reason, exception);
+            throw new IllegalArgumentException(
+                    "Invalid workload" + describeField(exception) + ": " + reason, exception);
         }
+    }
+
+    /** Returns " at PATH", with the path as {@link #setField} takes it, or "" for the workload as a whole. */
+    private static String describeField(JsonProcessingException exception) {
+        if (!(exception instanceof JsonMappingException failure)
+                || failure.getPath().isEmpty()) {
+            return "";
+        }
+        return failure.getPath().stream()
+                .map(step -> Objects.requireNonNullElse(step.getFieldName(), Integer.toString(step.getIndex())))
+                .collect(Collectors.joining(".", " at ", ""));
     }
 
     private static void multiplyCounts(JsonNode node, double scale, String... fields) {
         for (String field : fields) {
+            if (!node.get(field).isInt()) {
+                throw new IllegalArgumentException(
+                        "Invalid workload: %s=%s must be an integer".formatted(field, node.get(field)));
+            }
             int count = node.get(field).asInt();
             ((ObjectNode) node).put(field, count == 0 ? 0 : Math.max(1, Math.round(count * scale)));
         }

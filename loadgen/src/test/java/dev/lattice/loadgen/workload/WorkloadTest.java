@@ -65,6 +65,20 @@ class WorkloadTest {
     }
 
     @Test
+    void rejectsCountThatIsNotAnInteger() {
+        for (String count : List.of("2.5", "\"n/a\"")) {
+            assertThatThrownBy(() -> new WorkloadBuilder("hot-room")
+                            .setField("groups.0.slowReaders", count)
+                            .applyScale(1))
+                    .hasMessageContaining("slowReaders=" + count);
+            assertThatThrownBy(() -> new WorkloadBuilder("hot-room")
+                            .setField("groups.0.characters", count)
+                            .build())
+                    .hasMessageContaining("at groups.0.characters");
+        }
+    }
+
+    @Test
     void namesTheCauseOfBadInput(@TempDir Path directory) throws IOException {
         Path file = Files.writeString(directory.resolve("typo.json"), "{\"groups\": [{\"typist\": 3}]}");
 
