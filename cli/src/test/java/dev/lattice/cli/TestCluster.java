@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.lattice.cli.local.LocalCluster;
 import dev.lattice.cli.local.LocalClusterSpec;
 import dev.lattice.gateway.auth.Role;
+import dev.lattice.runtime.netty.PortRange;
 import java.io.IOException;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -28,6 +29,7 @@ public final class TestCluster implements AutoCloseable {
 
     private final HttpClient client =
             HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+    private final PortRange ports = PortRange.reserveRange();
     private final LocalCluster cluster;
     private final String token;
 
@@ -38,8 +40,7 @@ public final class TestCluster implements AutoCloseable {
     public TestCluster(Path dataDirectory, int coordinatorCount, int shardCount)
             throws IOException, InterruptedException {
         cluster = LocalCluster.create(
-                dataDirectory,
-                new LocalClusterSpec(2, 3, coordinatorCount, LocalClusterSpec.findFreeBasePort(), shardCount));
+                dataDirectory, new LocalClusterSpec(2, 3, coordinatorCount, ports.getBasePort(), shardCount));
         cluster.start();
         token = cluster.createTokenIssuer().issueToken("tester", "Tester", "*", Role.ADMIN, true, Duration.ofHours(1));
     }
@@ -111,5 +112,6 @@ public final class TestCluster implements AutoCloseable {
     @Override
     public void close() {
         cluster.killAllNodes();
+        ports.close();
     }
 }

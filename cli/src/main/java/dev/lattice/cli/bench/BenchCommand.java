@@ -19,6 +19,7 @@ import dev.lattice.loadgen.workload.RunPlan;
 import dev.lattice.loadgen.workload.StoredDocuments;
 import dev.lattice.loadgen.workload.Workload;
 import dev.lattice.loadgen.workload.WorkloadBuilder;
+import dev.lattice.runtime.netty.PortRange;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -156,6 +157,16 @@ public final class BenchCommand implements Callable<Integer> {
 
     private int runOnOwnCluster(RunPlan plan, Path directory)
             throws IOException, InterruptedException, ExecutionException {
+        if (basePort != null) {
+            return runOnOwnCluster(plan, directory, basePort);
+        }
+        try (var ports = PortRange.reserveRange()) {
+            return runOnOwnCluster(plan, directory, ports.getBasePort());
+        }
+    }
+
+    private int runOnOwnCluster(RunPlan plan, Path directory, int firstPort)
+            throws IOException, InterruptedException, ExecutionException {
         if (Files.getFileStore(directory).type().equals("tmpfs")) {
             printProgress("Warning: " + directory
                     + " is in memory, so fsync costs nothing. Choose a disk with --temporary-dir.");
@@ -166,7 +177,7 @@ public final class BenchCommand implements Callable<Integer> {
                 Math.max(workload.gateways(), countProcesses(workload) > 1 ? countProcesses(workload) + 1 : 1),
                 workload.sequencers(),
                 COORDINATOR_COUNT,
-                basePort != null ? basePort : LocalClusterSpec.findFreeBasePort());
+                firstPort);
         LocalCluster cluster = LocalCluster.create(directory, spec);
         printProgress("Starting %d gateways, %d sequencers and %d coordinators in %s"
                 .formatted(spec.gatewayCount(), spec.sequencerCount(), spec.coordinatorCount(), directory));

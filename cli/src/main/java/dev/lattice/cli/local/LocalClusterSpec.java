@@ -1,20 +1,18 @@
 package dev.lattice.cli.local;
 
-import java.io.IOException;
-import java.net.InetSocketAddress;
+import dev.lattice.runtime.netty.PortRange;
 import java.util.List;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
- * The nodes of a local cluster and their ports, which all lie in {@code [basePort, basePort + 199]}.
+ * The nodes of a local cluster and their ports, which all lie in {@code [basePort, basePort + 198]}, so they fit a {@link PortRange}.
  *
  * @param shardCount used only when the cluster is created
  */
 public record LocalClusterSpec(
         int gatewayCount, int sequencerCount, int coordinatorCount, int basePort, int shardCount) {
-    public static final int PORT_COUNT = 200;
     public static final int DEFAULT_SHARD_COUNT = 256;
     public static final String HOST = "127.0.0.1";
 
@@ -38,7 +36,7 @@ public record LocalClusterSpec(
     public LocalClusterSpec {
         requireRange("--gateways", gatewayCount, 1, MAX_NODES_PER_ROLE);
         requireRange("--sequencers", sequencerCount, 3, MAX_NODES_PER_ROLE);
-        requireRange("--base-port", basePort, 1024, 65536 - PORT_COUNT);
+        requireRange("--base-port", basePort, 1024, 65536 - PortRange.PORT_COUNT);
         if (coordinatorCount != 1 && coordinatorCount != 3 && coordinatorCount != 5) {
             throw new IllegalArgumentException("--coordinators must be 1, 3 or 5, not " + coordinatorCount);
         }
@@ -46,27 +44,6 @@ public record LocalClusterSpec(
 
     public LocalClusterSpec(int gatewayCount, int sequencerCount, int coordinatorCount, int basePort) {
         this(gatewayCount, sequencerCount, coordinatorCount, basePort, DEFAULT_SHARD_COUNT);
-    }
-
-    /** Returns a base port whose whole range is free now, below the range of ephemeral ports. */
-    public static int findFreeBasePort() {
-        return new java.util.Random()
-                .ints(100, 100, 160)
-                .map(block -> block * PORT_COUNT)
-                .filter(basePort ->
-                        IntStream.range(basePort, basePort + PORT_COUNT).allMatch(LocalClusterSpec::isPortFree))
-                .findFirst()
-                .orElseThrow(() ->
-                        new IllegalStateException("No range of " + PORT_COUNT + " free ports between 20000 and 32000"));
-    }
-
-    static boolean isPortFree(int port) {
-        try (var socket = new java.net.ServerSocket()) {
-            socket.bind(new InetSocketAddress(HOST, port));
-            return true;
-        } catch (IOException exception) {
-            return false;
-        }
     }
 
     List<NodeSpec> listNodes() {

@@ -2,6 +2,7 @@ package dev.lattice.cli.local;
 
 import dev.lattice.cli.JavaLauncher;
 import dev.lattice.cli.local.LocalClusterSpec.NodeSpec;
+import dev.lattice.runtime.netty.PortRange;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.ProcessBuilder.Redirect;
@@ -26,7 +27,7 @@ final class NodeProcesses {
                 .findFirst()
                 .orElseThrow();
         for (int port : List.of(spec.port(), spec.getMonitoringPort())) {
-            if (!LocalClusterSpec.isPortFree(port)) {
+            if (!PortRange.isPortFree(port)) {
                 throw new IllegalStateException(
                         "Port %d of %s is in use. Choose another --base-port.".formatted(port, node.id()));
             }
@@ -117,7 +118,7 @@ final class NodeProcesses {
         return node.findProcess().isPresent()
                 || (node.pid() != 0
                         && ProcessHandle.of(node.pid()).isPresent()
-                        && !LocalClusterSpec.isPortFree(
+                        && !PortRange.isPortFree(
                                 URI.create(node.monitoringUrl()).getPort()));
     }
 }
