@@ -112,7 +112,7 @@ final class ClusterRun {
 
     private boolean isFullyStored(DocumentHistory history) {
         return listReplicas(history).stream()
-                .allMatch(replicas -> replicas.readHeadSeq(history.getDocumentId()) == history.getCommittedSeq());
+                .allMatch(replicas -> replicas.isCurrent(history));
     }
 
     private List<StoredReplicas> listReplicas(DocumentHistory history) {

@@ -41,7 +41,7 @@ final class RandomFaultSchedule {
         List<Fault> faults = Stream.generate(() -> context.pickElement(candidates))
                 .limit(random.nextInt(3, 12))
                 .toList();
-        int faultCount = random.nextInt(6, 40);
+        int faultCount = random.nextInt(6, 32);
         int creationIndex = random.nextInt(2 * faultCount);
 
         run.start();

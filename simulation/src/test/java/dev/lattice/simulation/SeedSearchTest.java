@@ -46,7 +46,7 @@ class SeedSearchTest {
                         "log.move.finalized",
                         "log.replica.unverified-to-verified",
                         "log.replica.verified-to-stale",
-                        "log.suffix-truncated");
+                        "log.suffix-truncated", "request.Delete", "request.Freeze");
     }
 
     @ParameterizedTest

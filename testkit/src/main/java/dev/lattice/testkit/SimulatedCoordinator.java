@@ -25,11 +25,13 @@ public final class SimulatedCoordinator {
 
     private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
     private static final long WATCH_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+    private static final long MAX_LATE_WRITE_NANOS = TimeUnit.SECONDS.toNanos(5);
 
-    private final Simulation simulation;
+private final Simulation simulation;
     private final SimulatedNetwork network;
     private final Map<MetadataTable<?>, Table<?>> tables = new HashMap<>();
     private boolean available = true;
+private boolean lateWritesEnabled;
 
     public SimulatedCoordinator(Simulation simulation, SimulatedNetwork network) {
         this.simulation = simulation;
@@ -38,6 +40,11 @@ public final class SimulatedCoordinator {
 
     public void setAvailable(boolean available) {
         this.available = available;
+    }
+
+    /** Lets a compare-and-set that was sent during an outage or a partition apply seconds later, unreported. */
+    public void enableLateWrites() {
+        lateWritesEnabled = true;
     }
 
     /** Returns the current records at once, for assertions. */
@@ -70,9 +77,16 @@ public final class SimulatedCoordinator {
             @Override
             public <T> void compareAndSet(
                     MetadataTable<T> table, String key, int expectedVersion, T value, Consumer<Outcome> callback) {
-                sendRequest(
-                        process,
-                        () -> applyCompareAndSet(table, key, expectedVersion, value),
+                if (lateWritesEnabled && !canReach(process) && simulation.getRandom().nextBoolean()) {
+                    simulation.schedule(TIMEOUT_NANOS + simulation.getRandom().nextLong(MAX_LATE_WRITE_NANOS), () -> {
+                        if (available) {
+                            applyCompareAndSet(table, key, expectedVersion, value);
+                        }
+                    });
+                    process.schedule(TIMEOUT_NANOS, () -> callback.accept(Outcome.UNKNOWN));
+                    return;
+                }
+                sendRequest( process, () -> applyCompareAndSet(table, key, expectedVersion, value),
                         Outcome.UNKNOWN,
                         callback);
             }

@@ -33,6 +33,9 @@ public final class DocumentHistory {
     private final Set<ClientKey> closedClients = new HashSet<>();
     private final List<EditIntent> committedIntents = new ArrayList<>();
     private long revealedSeq;
+private boolean frozen;
+private boolean deleted;
+private boolean deletionRevealed;
 
     public DocumentHistory(String documentId, LongSupplier clock) {
         this.documentId = documentId;
@@ -62,6 +65,19 @@ public final class DocumentHistory {
         return seq < getCommittedSeq() ? getVersion(seq + 1).startNanos() : Long.MAX_VALUE;
     }
 
+    public boolean isFrozen() {
+        return frozen && !deleted;
+    }
+
+    public boolean isDeleted() {
+        return deleted;
+    }
+
+    /** Returns whether any user has learned of the deletion. */
+    public boolean isDeletionRevealed() {
+        return deletionRevealed;
+    }
+
     public boolean isCommitted(EditId editId) {
         return seqsByEdit.containsKey(editId);
     }
@@ -89,6 +105,9 @@ public final class DocumentHistory {
         } else if (record instanceof LogRecord.ClientClosure closure) {
             closedClients.add(closure.client());
             checkRejection(closure.client(), closure.finalRecord().lastClientSeq());
+        } else {
+            frozen |= record instanceof LogRecord.Freeze;
+            deleted |= record instanceof LogRecord.Deletion;
         }
     }
 
@@ -123,6 +142,21 @@ public final class DocumentHistory {
         }
     }
 
+    /** Checks that the freeze of which a user has learned is committed. */
+    public void checkFreeze() {
+        if (!frozen) {
+            throw createViolation("was reported as frozen before its freeze committed");
+        }
+    }
+
+    /** Checks that the deletion of which a user has learned is committed. */
+    public void checkDeletion() {
+        if (!deleted) {
+            throw createViolation("was reported as deleted before its deletion committed");
+        }
+        deletionRevealed = true;
+    }
+
     /** Checks the latest version against what the authors of the committed edits meant. */
     public void checkIntents() {
         IntentCheck.checkText(documentId, getContent(getCommittedSeq()).getText(), committedIntents);
@@ -137,6 +171,9 @@ public final class DocumentHistory {
     }
 
     private void appendVersion(LogRecord.Numbered record) {
+        if (frozen || deleted) {
+            throw createViolation("committed seq=%d, although frozen=%b and deleted=%b".formatted(record.seq(), frozen, deleted));
+        }
         Entry entry = Entry.readFrom(new ByteReader(record.entry()));
         Delta delta = DeltaCodec.decode(entry.delta());
         if (record.seq() == 1) {

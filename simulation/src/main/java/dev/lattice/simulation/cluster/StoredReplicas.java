@@ -4,6 +4,7 @@ import dev.lattice.log.EntryApplier;
 import dev.lattice.protocol.cluster.ClusterConfig;
 import dev.lattice.runtime.storage.KeyValueReader;
 import dev.lattice.runtime.storage.StorageException;
+import dev.lattice.sequencer.store.DocumentHead;
 import dev.lattice.sequencer.store.DocumentReader;
 import dev.lattice.simulation.check.DocumentHistory;
 import java.util.List;
@@ -24,9 +25,18 @@ public record StoredReplicas(KeyValueReader store, int shardCount) {
         return createReader(documentId).readHead().seq();
     }
 
-    /** Checks that the store holds the entries and the latest content of {@code history}. */
+    /** Returns whether the store has applied every committed record of {@code history}. */
+    public boolean isCurrent(DocumentHistory history) {
+        DocumentHead head = createReader(history.getDocumentId()).readHead();
+        return head.seq() == history.getCommittedSeq()
+                && head.deleted() == history.isDeleted()
+                && (head.freeze() != null) == history.isFrozen();
+    }
+
+    /** Checks that the store holds the entries and the latest content of {@code history}, unless it was deleted. */
     public void checkDocument(DocumentHistory history) {
-        DocumentReader reader = createReader(history.getDocumentId());
+        if (history.isDeleted()) { return; }
+DocumentReader reader = createReader(history.getDocumentId());
         long headSeq = history.getCommittedSeq();
         reader.visitEntries(0, headSeq, (seq, entry) -> {
             history.checkEntry(seq, entry.toBytes());

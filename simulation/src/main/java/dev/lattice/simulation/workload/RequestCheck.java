@@ -13,23 +13,30 @@ final class RequestCheck {
     private final DocumentHistory history;
     private final DocumentRequest request;
     private final long revealedSeq;
+private final boolean deletionRevealed;
 
     RequestCheck(DocumentHistory history, DocumentRequest request) {
         this.history = history;
         this.request = request;
         this.revealedSeq = history.getRevealedSeq();
+this.deletionRevealed = history.isDeletionRevealed();
     }
 
     /** Checks any answer but a retryable failure. */
     void checkResponse(DocumentResponse response) {
-        if (request instanceof DocumentRequest.Create create) {
+        if (hasCode(response, ErrorCode.DOCUMENT_DELETED)
+                || (request instanceof DocumentRequest.Delete && response instanceof DocumentResponse.Committed)) {
+            history.checkDeletion();
+        } else if (request instanceof DocumentRequest.Freeze freeze) {
+            checkFreeze(freeze, response);
+        } else if (request instanceof DocumentRequest.Create create) {
             checkCreation(create, response);
         } else if (request instanceof DocumentRequest.SubmitEdit edit) {
             checkEdit(edit, response);
         } else if (request instanceof DocumentRequest.ReadContent read
                 && response instanceof DocumentResponse.Content content) {
             history.checkContent(content.seq(), DeltaCodec.decode(content.content()));
-            boolean expectedVersion = read.seq() == 0 ? content.seq() >= revealedSeq : content.seq() == read.seq();
+            boolean expectedVersion = read.seq() == 0 ? content.seq() >= revealedSeq && !deletionRevealed : content.seq() == read.seq();
             require(
                     expectedVersion
                             && content.checksum()
@@ -62,14 +69,25 @@ final class RequestCheck {
         var client = new ClientKey(edit.user(), edit.clientId());
         if (response instanceof DocumentResponse.Committed committed) {
             history.checkAcknowledgement(new EditId(client, edit.clientSeq()), committed.seq());
-        } else {
-            boolean invalid = DeltaCodec.decode(edit.delta()).getInsertedText().equals(EditGenerator.INVALID_TEXT);
+        } else if (hasCode(response, ErrorCode.DOCUMENT_FROZEN)) {
+            history.checkFreeze();
+            require(!history.isCommitted(new EditId(client, edit.clientSeq())), response);
+        } else { boolean invalid = DeltaCodec.decode(edit.delta()).getInsertedText().equals(EditGenerator.INVALID_TEXT);
             require(
                     invalid
                             && (hasCode(response, ErrorCode.SCHEMA_VIOLATION)
                                     || hasCode(response, ErrorCode.CLIENT_CLOSED)),
                     response);
             history.checkRejection(client, edit.clientSeq() - 1);
+        }
+    }
+
+    private void checkFreeze(DocumentRequest.Freeze freeze, DocumentResponse response) {
+        if (response instanceof DocumentResponse.Frozen frozen) {
+            history.checkFreeze();
+            require(frozen.seq() == freeze.seq() && frozen.seq() == history.getCommittedSeq(), response);
+        } else {
+            require(hasCode(response, ErrorCode.SEQ_MISMATCH) && history.getCommittedSeq() > freeze.seq(), response);
         }
     }
 

@@ -26,7 +26,7 @@ final class RequestUser {
     private int clientNumber;
     private long lastClientSeq;
     private long lastOwnSeq = 1;
-    private boolean stopped;
+    
 
     RequestUser(
             ScheduleContext context,
@@ -51,20 +51,14 @@ final class RequestUser {
         });
     }
 
-    void stop() {
-        stopped = true;
-    }
+    
 
     private void scheduleRequest() {
-        context.getSimulation().schedule(random.nextLong(MAX_IDLE_TIME.toNanos()), () -> {
-            if (!stopped) {
-                sendNextRequest();
-            }
-        });
+        context.getSimulation().schedule(random.nextLong(MAX_IDLE_TIME.toNanos()), this::sendNextRequest);
     }
 
     private void sendNextRequest() {
-        long revealedSeq = history.getRevealedSeq();
+        long revealedSeq = Math.max(1, history.getRevealedSeq());
         switch (random.nextInt(answeredEdits.isEmpty() ? 7 : 8)) {
             case 0, 1 -> sendRequest(new DocumentRequest.ReadContent(0));
             case 2 -> sendRequest(new DocumentRequest.ReadContent(random.nextLong(revealedSeq) + 1));

@@ -14,7 +14,7 @@ public final class Workload {
     private final EditGenerator generator;
     private final RequestSender requestSender;
     private final List<Editor> editors = new ArrayList<>();
-    private final List<RequestUser> requestUsers = new ArrayList<>();
+    private int requestUserCount;
 
     public Workload(SimulatedCluster cluster) {
         this.cluster = cluster;
@@ -40,11 +40,11 @@ public final class Workload {
         }
     }
 
-    /** Lets two users race to create one more document. */
+    /** Lets two users race to create one more document, which a third then freezes and deletes. */
     public void createContendedDocument() {
         DocumentHistory history = cluster.getCommitCheck()
                 .getHistory(getDocumentId(cluster.getSettings().documentCount()));
-        startRequestUser(history, () -> {});
+        startRequestUser(history, new LifecycleUser(cluster.getContext(), requestSender, history)::start);
         startRequestUser(history, () -> {});
     }
 
@@ -60,7 +60,7 @@ public final class Workload {
     }
 
     public void stopRequests() {
-        requestUsers.forEach(RequestUser::stop);
+        requestSender.close();
     }
 
     public void stopTyping() {
@@ -78,8 +78,8 @@ public final class Workload {
 
     private void startRequestUser(DocumentHistory history, Runnable onCreated) {
         var user =
-                new RequestUser(cluster.getContext(), requestSender, generator, history, "api-" + requestUsers.size());
-        requestUsers.add(user);
+                new RequestUser(cluster.getContext(), requestSender, generator, history, "api-" + requestUserCount++);
+        
         user.start(onCreated);
     }
 }
