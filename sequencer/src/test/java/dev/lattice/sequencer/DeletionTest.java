@@ -99,6 +99,28 @@ class DeletionTest {
     }
 
     @Test
+    void freezeThatCommitsTogetherWithDeletionReportsTheDeletion() {
+        List<DocumentResponse> responses = new ArrayList<>();
+        // The log commits the two records together in about half of the rounds.
+        for (int round = 0; round < 20; round++) {
+            String documentId = "race-" + round;
+            gateway.createDocument(documentId, "\n");
+            fixture.log.commitsEntries = false;
+            long freezeRequestId = gateway.sendRequest(documentId, new DocumentRequest.Freeze("user", 1));
+            fixture.runForMillis(100);
+            gateway.sendRequest(documentId, new Delete());
+            fixture.runForMillis(100);
+            fixture.log.commitsEntries = true;
+            responses.add(gateway.awaitResponse(freezeRequestId));
+        }
+
+        assertThat(responses)
+                .filteredOn(response -> !(response instanceof DocumentResponse.Frozen))
+                .extracting(FakeGateway::getErrorCode)
+                .containsOnly(ErrorCode.DOCUMENT_DELETED);
+    }
+
+    @Test
     void answersEveryRequestThatRacesWithDeletion() {
         for (int round = 0; round < 40; round++) {
             String documentId = "race-" + round;

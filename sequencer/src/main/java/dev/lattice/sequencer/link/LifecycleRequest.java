@@ -66,6 +66,11 @@ record LifecycleRequest(ServiceContext context, DocumentLog document, Consumer<D
     }
 
     void readFreeze() {
+        // A deletion can commit together with the freeze that this request waited for, and its tombstone has no stamp.
+        if (document.isDeletionCommitted()) {
+            respond.accept(Failures.createDeleted(document.getDocumentId()));
+            return;
+        }
         FreezeStamp stamp = document.getCommittedFreeze();
         respond.accept(
                 stamp == null

@@ -110,6 +110,10 @@ public final class DocumentLog {
         return deletionAppended;
     }
 
+    public boolean isDeletionCommitted() {
+        return committedHead != null && committedHead.deleted();
+    }
+
     public int getUncommittedCount() {
         return uncommittedCount;
     }
@@ -334,7 +338,7 @@ public final class DocumentLog {
     }
 
     private void runUnlessDeleted(Runnable callback, Consumer<Failure> onFailure) {
-        if (committedHead != null && committedHead.deleted()) {
+        if (isDeletionCommitted()) {
             onFailure.accept(Failures.createDeleted(documentId));
         } else {
             callback.run();

@@ -30,7 +30,7 @@ public final class Failures {
         return createPermanent(ErrorCode.FUTURE_SEQ, "seq=" + seq + " exceeds the document's seq=" + committedSeq);
     }
 
-    static Failure createDeleted(String documentId) {
+    public static Failure createDeleted(String documentId) {
         return createPermanent(ErrorCode.DOCUMENT_DELETED, "Document " + documentId + " was deleted");
     }
 
