@@ -111,8 +111,7 @@ final class ClusterRun {
     }
 
     private boolean isFullyStored(DocumentHistory history) {
-        return listReplicas(history).stream()
-                .allMatch(replicas -> replicas.isCurrent(history));
+        return listReplicas(history).stream().allMatch(replicas -> replicas.isCurrent(history));
     }
 
     private List<StoredReplicas> listReplicas(DocumentHistory history) {

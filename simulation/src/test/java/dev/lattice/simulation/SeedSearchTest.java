@@ -46,7 +46,9 @@ class SeedSearchTest {
                         "log.move.finalized",
                         "log.replica.unverified-to-verified",
                         "log.replica.verified-to-stale",
-                        "log.suffix-truncated", "request.Delete", "request.Freeze");
+                        "log.suffix-truncated",
+                        "request.Delete",
+                        "request.Freeze");
     }
 
     @ParameterizedTest

@@ -27,11 +27,11 @@ public final class SimulatedCoordinator {
     private static final long WATCH_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
     private static final long MAX_LATE_WRITE_NANOS = TimeUnit.SECONDS.toNanos(5);
 
-private final Simulation simulation;
+    private final Simulation simulation;
     private final SimulatedNetwork network;
     private final Map<MetadataTable<?>, Table<?>> tables = new HashMap<>();
     private boolean available = true;
-private boolean lateWritesEnabled;
+    private boolean lateWritesEnabled;
 
     public SimulatedCoordinator(Simulation simulation, SimulatedNetwork network) {
         this.simulation = simulation;
@@ -77,7 +77,9 @@ private boolean lateWritesEnabled;
             @Override
             public <T> void compareAndSet(
                     MetadataTable<T> table, String key, int expectedVersion, T value, Consumer<Outcome> callback) {
-                if (lateWritesEnabled && !canReach(process) && simulation.getRandom().nextBoolean()) {
+                if (lateWritesEnabled
+                        && !canReach(process)
+                        && simulation.getRandom().nextBoolean()) {
                     simulation.schedule(TIMEOUT_NANOS + simulation.getRandom().nextLong(MAX_LATE_WRITE_NANOS), () -> {
                         if (available) {
                             applyCompareAndSet(table, key, expectedVersion, value);
@@ -86,7 +88,9 @@ private boolean lateWritesEnabled;
                     process.schedule(TIMEOUT_NANOS, () -> callback.accept(Outcome.UNKNOWN));
                     return;
                 }
-                sendRequest( process, () -> applyCompareAndSet(table, key, expectedVersion, value),
+                sendRequest(
+                        process,
+                        () -> applyCompareAndSet(table, key, expectedVersion, value),
                         Outcome.UNKNOWN,
                         callback);
             }

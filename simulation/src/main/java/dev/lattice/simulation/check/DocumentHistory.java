@@ -33,9 +33,9 @@ public final class DocumentHistory {
     private final Set<ClientKey> closedClients = new HashSet<>();
     private final List<EditIntent> committedIntents = new ArrayList<>();
     private long revealedSeq;
-private boolean frozen;
-private boolean deleted;
-private boolean deletionRevealed;
+    private boolean frozen;
+    private boolean deleted;
+    private boolean deletionRevealed;
 
     public DocumentHistory(String documentId, LongSupplier clock) {
         this.documentId = documentId;
@@ -172,7 +172,8 @@ private boolean deletionRevealed;
 
     private void appendVersion(LogRecord.Numbered record) {
         if (frozen || deleted) {
-            throw createViolation("committed seq=%d, although frozen=%b and deleted=%b".formatted(record.seq(), frozen, deleted));
+            throw createViolation(
+                    "committed seq=%d, although frozen=%b and deleted=%b".formatted(record.seq(), frozen, deleted));
         }
         Entry entry = Entry.readFrom(new ByteReader(record.entry()));
         Delta delta = DeltaCodec.decode(entry.delta());

@@ -50,7 +50,7 @@ public final class SimulatedCluster {
     public void start() {
         setMaxNetworkDelay(settings.maxNetworkDelay());
         network.setSendBufferBytes(settings.sendBufferBytes());
-coordinator.enableLateWrites();
+        coordinator.enableLateWrites();
         coordinator.addWriteListener(MetadataTable.SHARDS, record -> records.put(record.shard(), record));
         coordinator.addWriteListener(MetadataTable.SHARDS, commitCheck::recordShardRecord);
         for (int index = 0; index < settings.sequencerCount(); index++) {

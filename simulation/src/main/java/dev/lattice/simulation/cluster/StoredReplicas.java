@@ -35,8 +35,10 @@ public record StoredReplicas(KeyValueReader store, int shardCount) {
 
     /** Checks that the store holds the entries and the latest content of {@code history}, unless it was deleted. */
     public void checkDocument(DocumentHistory history) {
-        if (history.isDeleted()) { return; }
-DocumentReader reader = createReader(history.getDocumentId());
+        if (history.isDeleted()) {
+            return;
+        }
+        DocumentReader reader = createReader(history.getDocumentId());
         long headSeq = history.getCommittedSeq();
         reader.visitEntries(0, headSeq, (seq, entry) -> {
             history.checkEntry(seq, entry.toBytes());

@@ -1,9 +1,9 @@
 package dev.lattice.simulation.workload;
 
-import dev.lattice.simulation.check.DocumentHistory;
 import dev.lattice.protocol.link.DocumentRequest;
 import dev.lattice.protocol.link.DocumentResponse;
 import dev.lattice.simulation.ScheduleContext;
+import dev.lattice.simulation.check.DocumentHistory;
 import java.time.Duration;
 
 /** Freezes a document that others are editing, and later deletes it. Some users skip the freeze. */
@@ -18,7 +18,8 @@ record LifecycleUser(ScheduleContext context, RequestSender sender, DocumentHist
         sender.sendRequest(
                 history,
                 new DocumentRequest.Freeze("signer", history.getRevealedSeq()),
-                response -> scheduleStep(response instanceof DocumentResponse.Frozen ? this::deleteDocument : this::freezeDocument));
+                response -> scheduleStep(
+                        response instanceof DocumentResponse.Frozen ? this::deleteDocument : this::freezeDocument));
     }
 
     private void deleteDocument() {

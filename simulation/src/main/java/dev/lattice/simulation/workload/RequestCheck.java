@@ -13,13 +13,13 @@ final class RequestCheck {
     private final DocumentHistory history;
     private final DocumentRequest request;
     private final long revealedSeq;
-private final boolean deletionRevealed;
+    private final boolean deletionRevealed;
 
     RequestCheck(DocumentHistory history, DocumentRequest request) {
         this.history = history;
         this.request = request;
         this.revealedSeq = history.getRevealedSeq();
-this.deletionRevealed = history.isDeletionRevealed();
+        this.deletionRevealed = history.isDeletionRevealed();
     }
 
     /** Checks any answer but a retryable failure. */
@@ -36,7 +36,8 @@ this.deletionRevealed = history.isDeletionRevealed();
         } else if (request instanceof DocumentRequest.ReadContent read
                 && response instanceof DocumentResponse.Content content) {
             history.checkContent(content.seq(), DeltaCodec.decode(content.content()));
-            boolean expectedVersion = read.seq() == 0 ? content.seq() >= revealedSeq && !deletionRevealed : content.seq() == read.seq();
+            boolean expectedVersion =
+                    read.seq() == 0 ? content.seq() >= revealedSeq && !deletionRevealed : content.seq() == read.seq();
             require(
                     expectedVersion
                             && content.checksum()
@@ -72,7 +73,8 @@ this.deletionRevealed = history.isDeletionRevealed();
         } else if (hasCode(response, ErrorCode.DOCUMENT_FROZEN)) {
             history.checkFreeze();
             require(!history.isCommitted(new EditId(client, edit.clientSeq())), response);
-        } else { boolean invalid = DeltaCodec.decode(edit.delta()).getInsertedText().equals(EditGenerator.INVALID_TEXT);
+        } else {
+            boolean invalid = DeltaCodec.decode(edit.delta()).getInsertedText().equals(EditGenerator.INVALID_TEXT);
             require(
                     invalid
                             && (hasCode(response, ErrorCode.SCHEMA_VIOLATION)

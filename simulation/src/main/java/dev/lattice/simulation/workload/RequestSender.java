@@ -20,7 +20,7 @@ final class RequestSender {
     private final Set<Call> calls = new LinkedHashSet<>();
     private boolean closed;
 
-RequestSender(SimulatedCluster cluster) {
+    RequestSender(SimulatedCluster cluster) {
         this.cluster = cluster;
         this.context = cluster.getContext();
     }
@@ -28,13 +28,16 @@ RequestSender(SimulatedCluster cluster) {
     /** Calls {@code callback} with the first definite answer. Later answers are checked too. */
     void sendRequest(DocumentHistory history, DocumentRequest request, Consumer<DocumentResponse> callback) {
         if (!closed) {
-var call = new Call(history, request, callback); calls.add(call); call.transmit(); } }
+            var call = new Call(history, request, callback);
+            calls.add(call);
+            call.transmit();
+        }
+    }
 
     /** Ignores further requests. Those that have begun are still repeated until they are answered. */
     void close() {
         closed = true;
     }
-
 
     /** Returns when the oldest unanswered request began, or {@code Long.MAX_VALUE}. */
     long getOutstandingSinceNanos() {

@@ -26,7 +26,6 @@ final class RequestUser {
     private int clientNumber;
     private long lastClientSeq;
     private long lastOwnSeq = 1;
-    
 
     RequestUser(
             ScheduleContext context,
@@ -50,8 +49,6 @@ final class RequestUser {
             scheduleRequest();
         });
     }
-
-    
 
     private void scheduleRequest() {
         context.getSimulation().schedule(random.nextLong(MAX_IDLE_TIME.toNanos()), this::sendNextRequest);

@@ -79,7 +79,7 @@ public final class Workload {
     private void startRequestUser(DocumentHistory history, Runnable onCreated) {
         var user =
                 new RequestUser(cluster.getContext(), requestSender, generator, history, "api-" + requestUserCount++);
-        
+
         user.start(onCreated);
     }
 }
