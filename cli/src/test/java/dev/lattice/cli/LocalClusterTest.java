@@ -57,9 +57,7 @@ class LocalClusterTest {
 
     @Test
     void acceptsEditOfTwoMillionCharactersInDocumentOfTenMillion() throws Exception {
-        assertThat(cluster.sendRequest("PUT", "large", "{\"text\":\"" + "§".repeat(10_000_000) + "\"}")
-                        .status())
-                .isEqualTo(201);
+        cluster.createDocument("large", "{\"text\":\"" + "§".repeat(10_000_000) + "\"}");
 
         assertThat(cluster.submitEdit("large", "a", 1, 1, "[{\"insert\":\"" + "条".repeat(2_000_000) + "\"}]")
                         .status())

@@ -17,6 +17,7 @@ import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 
 /** A local cluster on free ports, with an HTTP client that holds an admin token. */
@@ -32,6 +33,7 @@ public final class TestCluster implements AutoCloseable {
     private final PortRange ports = PortRange.reserveRange();
     private final LocalCluster cluster;
     private final String token;
+    private final AtomicInteger repeatCount = new AtomicInteger();
 
     public TestCluster(Path dataDirectory) throws IOException, InterruptedException {
         this(dataDirectory, 3, LocalClusterSpec.DEFAULT_SHARD_COUNT);
@@ -70,7 +72,19 @@ public final class TestCluster implements AutoCloseable {
             if (response.statusCode() != 503 || System.nanoTime() - startNanos > RETRY_TIMEOUT.toNanos()) {
                 return response;
             }
+            repeatCount.incrementAndGet();
             Thread.sleep(100);
+        }
+    }
+
+    /** Creates a document. Only a request that was repeated after a 503 may find that its first attempt has created it. */
+    public void createDocument(String documentId, String body) throws IOException, InterruptedException {
+        int previousRepeatCount = repeatCount.get();
+        Response response = sendRequest("PUT", documentId, body);
+        boolean isCreatedByEarlierAttempt = repeatCount.get() > previousRepeatCount
+                && response.body().path("code").asText().equals("document_exists");
+        if (!isCreatedByEarlierAttempt) {
+            assertThat(response.status()).as("%s", response.body()).isEqualTo(201);
         }
     }
 
