@@ -9,10 +9,10 @@ import java.util.concurrent.TimeUnit;
  */
 final class CommitTick {
     private static final long RATE_WINDOW_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
-    private static final int MIN_EDITS_PER_WINDOW = 100;
+    private static final int MIN_EDITS_PER_WINDOW = 12;
 
     /** Excludes a few fast clients, such as an import, whose throughput depends on the commit latency. */
-    private static final int MIN_CLIENT_COUNT = 64;
+    private static final int MIN_CLIENT_COUNT = 8;
 
     private long windowStartNanos;
     private int windowEditCount;
