@@ -7,6 +7,8 @@ import dev.lattice.ot.Delta;
 import dev.lattice.protocol.link.DocumentRequest;
 import dev.lattice.sequencer.store.DocumentReader;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -68,6 +70,8 @@ public final class HistoryBenchmark {
 
     private static void measureOperation(String name, Function<Integer, Object> operation) {
         long[] durationsMillis = new long[RUN_COUNT];
+        ThreadMXBean threads = ManagementFactory.getThreadMXBean();
+        long startCpuNanos = threads.getCurrentThreadCpuTime();
         for (int run = 0; run < RUN_COUNT; run++) {
             long startNanos = System.nanoTime();
             Objects.requireNonNull(operation.apply(run));
@@ -75,8 +79,11 @@ public final class HistoryBenchmark {
         }
         Arrays.sort(durationsMillis);
         System.out.printf(
-                "%-20s median %4d ms, max %4d ms%n",
-                name, durationsMillis[RUN_COUNT / 2], durationsMillis[RUN_COUNT - 1]);
+                "%-20s median %4d ms, max %4d ms, mean CPU %4d ms%n",
+                name,
+                durationsMillis[RUN_COUNT / 2],
+                durationsMillis[RUN_COUNT - 1],
+                TimeUnit.NANOSECONDS.toMillis(threads.getCurrentThreadCpuTime() - startCpuNanos) / RUN_COUNT);
     }
 
     private static void addTraceEdits(StoredHistory history, Path traceFile) throws IOException {
