@@ -31,8 +31,13 @@ fi
 
 shopt -s nullglob
 if is_outdated web/editor/dist/index.html web/*.json web/*/src web/*/*.{json,html,ts}; then
-  require_command node "Node.js 20 or newer"
-  require_command npm "Node.js 20 or newer"
+  require_command node "Node.js 20.19 or newer"
+  require_command npm "Node.js 20.19 or newer"
+  IFS=v. read -r _ node_major node_minor _ < <(node --version)
+  if ((node_major * 100 + node_minor < 2019)); then
+    echo "lattice: Node.js $(node --version) is too old. Install 20.19 or newer." >&2
+    exit 1
+  fi
   echo "Building the SDK and the editor..."
   if is_outdated web/node_modules/.package-lock.json web/package-lock.json; then
     run_build_step npm --prefix web ci

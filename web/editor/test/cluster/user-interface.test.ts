@@ -105,7 +105,7 @@ test("a new document is created from the sample once, and a taken name is refuse
   await scenario.start("\n");
   const editor = await scenario.openWindow({ user: "operator" });
   const submitName = async (name: string) => {
-    await editor.page.getByLabel("Name").fill(name);
+    await editor.page.getByRole("textbox", { name: "Name", exact: true }).fill(name);
     await editor.page.getByRole("button", { name: "Create" }).click();
   };
   await editor.page.getByRole("button", { name: "New document" }).click();
