@@ -36,6 +36,10 @@ final class ClientSession extends TimerWheel.Task implements ConnectionListener 
     private static final long MAX_TOKEN_LIFETIME_MILLIS = TimeUnit.DAYS.toMillis(3_650);
     private static final int MAX_QUEUED_CONTROL_MESSAGES = 256;
     private static final int MAX_PENDING_REFRESHES = 4;
+
+    /** One WebSocket message is handled without yielding, and could otherwise hold millions of protocol messages. */
+    private static final int MAX_BATCHED_MESSAGES = 1_024;
+
     private static final int OVERLOAD_RETRY_MILLIS = 100;
 
     private enum State {
@@ -99,7 +103,11 @@ final class ClientSession extends TimerWheel.Task implements ConnectionListener 
     public void onMessage(ByteReader message) {
         lastReceiveNanos = context.loop().getNanoTime();
         try {
-            while (state != State.CLOSED && message.hasRemaining()) {
+            for (int count = 0; state != State.CLOSED && message.hasRemaining(); count++) {
+                if (count == MAX_BATCHED_MESSAGES) {
+                    throw new MalformedDataException(
+                            "one WebSocket message holds more than " + MAX_BATCHED_MESSAGES + " protocol messages");
+                }
                 handleMessage(ClientMessage.readFrom(message));
             }
         } catch (MalformedDataException exception) {

@@ -20,17 +20,28 @@ public sealed interface ClientMessage extends TypedMessage {
                         fields.readVarint32(),
                         fields.readString(),
                         fields.readString(),
-                        fields.readVarint(),
-                        fields.readVarint(),
+                        readSafeInteger(fields),
+                        readSafeInteger(fields),
                         fields.readBytes(),
                         fields.readBoolean());
             case Submit.TYPE ->
-                new Submit(fields.readVarint(), fields.readVarint(), fields.readVarint(), fields.readBytes());
-            case SetPresence.TYPE -> new SetPresence(fields.readVarint(), fields.readVarint32(), fields.readVarint32());
+                new Submit(
+                        readSafeInteger(fields), readSafeInteger(fields), readSafeInteger(fields), fields.readBytes());
+            case SetPresence.TYPE ->
+                new SetPresence(readSafeInteger(fields), fields.readVarint32(), fields.readVarint32());
             case RefreshToken.TYPE -> new RefreshToken(fields.readString());
             case Ping.TYPE -> new Ping();
             default -> throw new MalformedDataException("Unknown message type=" + type);
         };
+    }
+
+    /** Reads a varint that a JavaScript client can decode too, because the gateway relays some to other clients. */
+    private static long readSafeInteger(ByteReader fields) {
+        long value = fields.readVarint();
+        if (value >>> 53 != 0) {
+            throw new MalformedDataException("Varint value=" + value + " exceeds 53 bits");
+        }
+        return value;
     }
 
     /** Authenticates, and opens the document (generation 0) or resumes it. */
