@@ -1,17 +1,27 @@
 package dev.lattice.gateway.stream;
 
 import dev.lattice.gateway.common.GatewayMetrics;
-import java.util.LinkedHashSet;
-import java.util.Set;
+import java.util.LinkedHashMap;
+import java.util.Map;
 
-/** Bounds the snapshots of all documents together: loads wait while too many are in flight or in memory. */
+/**
+ * Bounds the snapshots of all documents together. A snapshot's size is unknown until it arrives, so one that does not fit
+ * is dropped, and loaded again once there is room for it.
+ */
 final class SnapshotBudget {
     private static final int MAX_CONCURRENT_LOADS = 64;
 
+    /** Up to this size a snapshot may use twice the budget, so that slow readers of large ones cannot block every open. */
+    private static final int SMALL_SNAPSHOT_BYTES = 1 << 20;
+
     private final long maxBytes;
     private final GatewayMetrics metrics;
-    private final Set<SnapshotLoader> waitingLoaders = new LinkedHashSet<>();
+
+    // Both map a waiting loader to the size of its previous snapshot, or to 0 before its first.
+    private final Map<SnapshotLoader, Integer> smallLoads = new LinkedHashMap<>();
+    private final Map<SnapshotLoader, Integer> largeLoads = new LinkedHashMap<>();
     private long usedBytes;
+    private long loadingBytes;
     private int loadCount;
 
     SnapshotBudget(long maxBytes, GatewayMetrics metrics) {
@@ -24,17 +34,25 @@ final class SnapshotBudget {
         return usedBytes < maxBytes / 2;
     }
 
-    void requestLoad(SnapshotLoader loader) {
-        waitingLoaders.add(loader);
+    /** Returns whether a snapshot may be retained. It may exceed the limit by its own size, so that any size can fit. */
+    boolean hasRoomToSend(int byteCount) {
+        return usedBytes < getLimitBytes(byteCount);
+    }
+
+    /** Calls {@link SnapshotLoader#startLoad}, possibly before returning. */
+    void requestLoad(SnapshotLoader loader, int expectedBytes) {
+        (expectedBytes <= SMALL_SNAPSHOT_BYTES ? smallLoads : largeLoads).put(loader, expectedBytes);
         startLoads();
     }
 
     void cancelLoad(SnapshotLoader loader) {
-        waitingLoaders.remove(loader);
+        smallLoads.remove(loader);
+        largeLoads.remove(loader);
     }
 
-    void finishLoad() {
+    void finishLoad(int expectedBytes) {
         loadCount--;
+        loadingBytes -= expectedBytes;
         startLoads();
     }
 
@@ -45,11 +63,25 @@ final class SnapshotBudget {
     }
 
     private void startLoads() {
-        while (!waitingLoaders.isEmpty() && loadCount < MAX_CONCURRENT_LOADS && usedBytes < maxBytes) {
-            SnapshotLoader loader = waitingLoaders.iterator().next();
-            waitingLoaders.remove(loader);
+        startLoads(largeLoads);
+        startLoads(smallLoads);
+    }
+
+    private void startLoads(Map<SnapshotLoader, Integer> waitingLoads) {
+        while (!waitingLoads.isEmpty() && loadCount < MAX_CONCURRENT_LOADS) {
+            SnapshotLoader loader = waitingLoads.keySet().iterator().next();
+            int expectedBytes = waitingLoads.getOrDefault(loader, 0);
+            if (usedBytes + loadingBytes >= getLimitBytes(expectedBytes)) {
+                return;
+            }
+            waitingLoads.remove(loader);
             loadCount++;
+            loadingBytes += expectedBytes;
             loader.startLoad();
         }
+    }
+
+    private long getLimitBytes(int byteCount) {
+        return byteCount <= SMALL_SNAPSHOT_BYTES ? 2 * maxBytes : maxBytes;
     }
 }

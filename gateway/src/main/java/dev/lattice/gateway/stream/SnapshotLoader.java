@@ -27,6 +27,7 @@ final class SnapshotLoader extends TimerWheel.Task {
     private final SnapshotBudget budget;
     private final Map<ClientSession, Waiter> waiters = new LinkedHashMap<>();
     private @Nullable SharedSnapshot cached;
+    private int lastByteCount;
     private boolean loading;
 
     SnapshotLoader(StreamContext context, DocumentStream stream, SnapshotBudget budget) {
@@ -43,7 +44,7 @@ final class SnapshotLoader extends TimerWheel.Task {
         }
         waiters.put(session, new Waiter(stream.getHeadSeq(), callback));
         if (!loading) {
-            budget.requestLoad(this);
+            budget.requestLoad(this, lastByteCount);
         }
     }
 
@@ -62,6 +63,7 @@ final class SnapshotLoader extends TimerWheel.Task {
         loading = true;
         context.metrics().snapshotLoads.increment();
         long minSeq = stream.getHeadSeq();
+        int expectedBytes = lastByteCount;
         context.requests()
                 .sendWhileNeeded(
                         stream.getDocumentId(),
@@ -70,9 +72,9 @@ final class SnapshotLoader extends TimerWheel.Task {
                         response -> {
                             handleResponse(minSeq, response);
                             loading = false;
-                            budget.finishLoad();
+                            budget.finishLoad(expectedBytes);
                             if (!waiters.isEmpty()) {
-                                budget.requestLoad(this);
+                                budget.requestLoad(this, lastByteCount);
                             }
                         });
     }
@@ -90,6 +92,10 @@ final class SnapshotLoader extends TimerWheel.Task {
         var content = (DocumentResponse.Content) response;
         if (content.generation() != stream.getGeneration() || content.seq() < minSeq) {
             stream.closeForReplacedLog();
+            return;
+        }
+        lastByteCount = content.content().length;
+        if (!budget.hasRoomToSend(lastByteCount)) {
             return;
         }
         var snapshot = new SharedSnapshot(content, budget);
