@@ -3,6 +3,7 @@ package dev.lattice.gateway.http;
 import dev.lattice.gateway.auth.Grant;
 import dev.lattice.gateway.common.RefusalException;
 import dev.lattice.gateway.routing.RequestClient;
+import dev.lattice.gateway.routing.SharedContentReads;
 import dev.lattice.protocol.link.DocumentRequest;
 import dev.lattice.protocol.link.DocumentResponse;
 import dev.lattice.runtime.BackgroundExecutor;
@@ -13,6 +14,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 
 /** An authorized request, with what its handler needs. Its futures complete on the event loop. */
@@ -21,28 +23,34 @@ public final class ApiCall {
     private static final int MAX_INLINE_BYTES = 4 << 10;
 
     private final RequestClient requests;
+    private final SharedContentReads contentReads;
     private final long startMillis;
     private final BackgroundExecutor executor;
     private final Grant grant;
     private final Map<String, String> pathParameters;
     private final Map<String, List<String>> query;
     private final byte[] body;
+    private final LongConsumer reserveMemory;
 
     ApiCall(
             RequestClient requests,
+            SharedContentReads contentReads,
             long startMillis,
             BackgroundExecutor executor,
             Grant grant,
             Map<String, String> pathParameters,
             Map<String, List<String>> query,
-            byte[] body) {
+            byte[] body,
+            LongConsumer reserveMemory) {
         this.requests = requests;
+        this.contentReads = contentReads;
         this.startMillis = startMillis;
         this.executor = executor;
         this.grant = grant;
         this.pathParameters = pathParameters;
         this.query = query;
         this.body = body;
+        this.reserveMemory = reserveMemory;
     }
 
     public Grant getGrant() {
@@ -97,6 +105,8 @@ public final class ApiCall {
         if (byteCount <= MAX_INLINE_BYTES) {
             return result.completeAsync(conversion, Runnable::run);
         }
+        // Owners answer faster than large documents are converted, so the answers that wait must be bounded.
+        reserveMemory.accept(Math.max(body.length, byteCount));
         executor.submit(conversion, result::complete, result::completeExceptionally);
         return result;
     }
@@ -105,7 +115,11 @@ public final class ApiCall {
     public <T extends DocumentResponse> CompletableFuture<T> requestOwner(
             DocumentRequest request, Class<T> responseType) {
         var result = new CompletableFuture<DocumentResponse>();
-        requests.send(getDocumentId(), request, result::complete);
+        if (request instanceof DocumentRequest.ReadContent read && read.seq() == 0) {
+            contentReads.readContent(getDocumentId(), result::complete);
+        } else {
+            requests.send(getDocumentId(), request, result::complete);
+        }
         return result.thenApply(response -> {
             if (response instanceof DocumentResponse.Failure failure) {
                 throw new RefusalException(failure);

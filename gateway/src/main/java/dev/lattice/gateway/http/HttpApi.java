@@ -3,6 +3,7 @@ package dev.lattice.gateway.http;
 import dev.lattice.gateway.GatewayCore;
 import dev.lattice.gateway.auth.Grant;
 import dev.lattice.gateway.common.RefusalException;
+import dev.lattice.gateway.routing.SharedContentReads;
 import dev.lattice.protocol.ErrorCode;
 import dev.lattice.protocol.Limits;
 import dev.lattice.runtime.BackgroundExecutor;
@@ -12,6 +13,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -27,6 +29,7 @@ public final class HttpApi {
     private static final String BEARER_PREFIX = "Bearer ";
 
     private final GatewayCore core;
+    private final SharedContentReads contentReads;
     private final BackgroundExecutor conversionExecutor;
     private int callCount;
     private @Nullable Runnable onIdle;
@@ -49,23 +52,33 @@ public final class HttpApi {
             return route.maxBodyBytes();
         }
 
-        /** Calls one of the callbacks, possibly before returning. */
-        public void execute(byte[] body, Consumer<ApiResponse> onResponse, Consumer<RefusalException> onRefused) {
+        /**
+         * Calls {@code onResponse} or {@code onRefused}, possibly before returning.
+         *
+         * @param reserveMemory sets the bytes that the call holds, or throws a {@link RefusalException}
+         */
+        public void execute(
+                byte[] body,
+                LongConsumer reserveMemory,
+                Consumer<ApiResponse> onResponse,
+                Consumer<RefusalException> onRefused) {
             callCount++;
-            CompletableFuture.completedFuture(body).thenCompose(this::startCall).whenComplete((response, failure) -> {
-                callCount--;
-                if (failure == null) {
-                    onResponse.accept(response);
-                } else {
-                    onRefused.accept(toRefusal(failure));
-                }
-                if (onIdle != null) {
-                    runWhenIdle(onIdle);
-                }
-            });
+            CompletableFuture.completedFuture(body)
+                    .thenCompose(completeBody -> startCall(completeBody, reserveMemory))
+                    .whenComplete((response, failure) -> {
+                        callCount--;
+                        if (failure == null) {
+                            onResponse.accept(response);
+                        } else {
+                            onRefused.accept(toRefusal(failure));
+                        }
+                        if (onIdle != null) {
+                            runWhenIdle(onIdle);
+                        }
+                    });
         }
 
-        private CompletableFuture<ApiResponse> startCall(byte[] body) {
+        private CompletableFuture<ApiResponse> startCall(byte[] body, LongConsumer reserveMemory) {
             if (callCount > MAX_CONCURRENT_CALLS) {
                 throw new RefusalException(ErrorCode.OVERLOADED, "The gateway is processing too many HTTP requests");
             }
@@ -78,18 +91,21 @@ public final class HttpApi {
             return route.handler()
                     .handleCall(new ApiCall(
                             core.getRequests(),
+                            contentReads,
                             core.getWallClockMillis(),
                             conversionExecutor,
                             grant,
                             pathParameters,
                             request.query(),
-                            body));
+                            body,
+                            reserveMemory));
         }
     }
 
     /** @param conversionExecutor parses and writes large JSON bodies */
     public HttpApi(GatewayCore core, BackgroundExecutor conversionExecutor) {
         this.core = core;
+        this.contentReads = new SharedContentReads(core.getRequests());
         this.conversionExecutor = conversionExecutor;
     }
 

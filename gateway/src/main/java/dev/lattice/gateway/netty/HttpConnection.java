@@ -118,7 +118,9 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     public void handlerRemoved(ChannelHandlerContext context) {
         closing = true;
         timeout.cancel();
-        reservation.release();
+        if (exchange == null || !exchange.isExecuting()) {
+            reservation.release();
+        }
         exchange = null;
         upgrade = null;
         pendingInput.forEach(ReferenceCountUtil::release);

@@ -37,6 +37,7 @@ final class HttpExchange {
     private @Nullable String allowedOrigin;
     private HttpApi.@Nullable Admission admission;
     private @Nullable ByteWriter body;
+    private boolean executing;
     private boolean responded;
 
     HttpExchange(Worker worker, HttpConnection connection, HttpRequest head, MemoryBudget.Reservation reservation) {
@@ -52,6 +53,11 @@ final class HttpExchange {
         } catch (RefusalException refusal) {
             refuse(refusal);
         }
+    }
+
+    /** Returns whether a call still holds its body or an owner's answer. It then releases the reservation itself. */
+    boolean isExecuting() {
+        return executing;
     }
 
     /** Collects the body, or discards it if the response has already been sent. */
@@ -72,7 +78,8 @@ final class HttpExchange {
             byte[] completeBody = body.toByteArray();
             body = null;
             connection.suspendInput();
-            admission.execute(completeBody, this::respond, this::refuse);
+            executing = true;
+            admission.execute(completeBody, reservation::resize, this::respond, this::refuse);
         }
     }
 
@@ -157,7 +164,12 @@ final class HttpExchange {
     }
 
     private void respond(ApiResponse response) {
-        if (responded || !connection.isOpen()) {
+        executing = false;
+        if (!connection.isOpen()) {
+            reservation.release();
+            return;
+        }
+        if (responded) {
             return;
         }
         body = null;
