@@ -4,6 +4,7 @@ import dev.lattice.runtime.storage.KeyValueStore;
 import dev.lattice.runtime.storage.StorageException;
 import dev.lattice.runtime.storage.WriteBatch;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Objects;
@@ -31,17 +32,25 @@ public final class RocksDbStore extends RocksDbReader implements KeyValueStore, 
 
     private static final long MEMTABLE_BYTES = 16 << 20;
 
+    /** Tells the next start that the database is damaged, which opening it would not reveal. */
+    private static final String DAMAGE_MARKER_FILE = "DAMAGED";
+
+    private final Path directory;
     private final Options options;
     private final WriteOptions syncedWrite = new WriteOptions().setSync(true);
     private final WriteOptions unsyncedWrite = new WriteOptions();
 
-    private RocksDbStore(RocksDB database, Options options) {
+    private RocksDbStore(Path directory, RocksDB database, Options options) {
         super(database, new ReadOptions());
+        this.directory = directory;
         this.options = options;
     }
 
     /** Opens the store in {@code directory}, creating it if there is none. */
     public static RocksDbStore open(Path directory) {
+        if (Files.exists(directory.resolve(DAMAGE_MARKER_FILE))) {
+            throw new StorageException("A compaction found a damaged file in directory=" + directory, true, null);
+        }
         try {
             Files.createDirectories(directory);
             // The default is a new temporary file for each start, which every SIGKILL would leak.
@@ -50,7 +59,7 @@ public final class RocksDbStore extends RocksDbReader implements KeyValueStore, 
                             Objects.requireNonNull(directory.toAbsolutePath().getParent())
                                     .toString());
             Options options = createOptions();
-            return new RocksDbStore(RocksDB.open(options, directory.toString()), options);
+            return new RocksDbStore(directory, RocksDB.open(options, directory.toString()), options);
         } catch (RocksDBException exception) {
             throw translateException("open of " + directory, exception);
         } catch (IOException exception) {
@@ -107,7 +116,8 @@ public final class RocksDbStore extends RocksDbReader implements KeyValueStore, 
             }
             database.write(sync ? syncedWrite : unsyncedWrite, nativeBatch);
         } catch (RocksDBException exception) {
-            throw translateException("write", exception);
+            StorageException failure = translateException("write", exception);
+            throw failure.isCorruption() ? markDamaged(failure) : failure;
         }
     }
 
@@ -131,6 +141,21 @@ public final class RocksDbStore extends RocksDbReader implements KeyValueStore, 
         syncedWrite.close();
         unsyncedWrite.close();
         options.close();
+    }
+
+    /**
+     * Returns the exception that halts the node. Once a compaction has met a damaged file, RocksDB refuses every write,
+     * including those that would repair a shard, and would meet the same file again after a restart.
+     */
+    private RuntimeException markDamaged(StorageException cause) {
+        try {
+            Files.writeString(directory.resolve(DAMAGE_MARKER_FILE), cause.getMessage() + "\n");
+        } catch (IOException exception) {
+            return new UncheckedIOException("Cannot mark directory=" + directory + " as damaged", exception);
+        }
+        return new IllegalStateException(
+                "The store in directory=" + directory + " is damaged; the next start replaces it from its peers",
+                cause);
     }
 
     private static final class RocksDbSnapshot extends RocksDbReader implements Snapshot {

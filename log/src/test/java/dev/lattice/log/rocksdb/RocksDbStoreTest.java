@@ -56,6 +56,33 @@ class RocksDbStoreTest {
 
     @Test
     void reportsDamagedBlockAsCorruptionInsteadOfEmptyRange() throws IOException {
+        createDamagedStore();
+
+        try (var store = openStore()) {
+            assertThatThrownBy(() -> scanValues(store, 0, 9))
+                    .isInstanceOfSatisfying(
+                            StorageException.class,
+                            exception -> assertThat(exception.isCorruption()).isTrue());
+        }
+    }
+
+    @Test
+    void refusesToReopenOnceCompactionHasMetDamagedFile() throws IOException {
+        createDamagedStore();
+
+        try (var store = openStore()) {
+            store.write(new WriteBatch().put(toBytes(1), toBytes(10)), true);
+            assertThatThrownBy(() -> store.compactRange(toBytes(0), toBytes(9))).isInstanceOf(StorageException.class);
+            assertThatThrownBy(() -> store.write(new WriteBatch(), true)).isInstanceOf(IllegalStateException.class);
+        }
+
+        assertThatThrownBy(this::openStore)
+                .isInstanceOfSatisfying(
+                        StorageException.class,
+                        exception -> assertThat(exception.isCorruption()).isTrue());
+    }
+
+    private void createDamagedStore() throws IOException {
         var value = new byte[100_000];
         new SplittableRandom(1).nextBytes(value);
         try (var store = openStore()) {
@@ -65,13 +92,6 @@ class RocksDbStoreTest {
         try (var tables = Files.newDirectoryStream(directory.resolve("store"), "*.sst");
                 var channel = FileChannel.open(tables.iterator().next(), StandardOpenOption.WRITE)) {
             channel.write(ByteBuffer.allocate(16), 50_000);
-        }
-
-        try (var store = openStore()) {
-            assertThatThrownBy(() -> scanValues(store, 0, 9))
-                    .isInstanceOfSatisfying(
-                            StorageException.class,
-                            exception -> assertThat(exception.isCorruption()).isTrue());
         }
     }
 
