@@ -5,6 +5,7 @@ import dev.lattice.log.shard.ShardHost;
 import dev.lattice.log.storage.NodeStorage;
 import dev.lattice.protocol.cluster.MetadataTable;
 import dev.lattice.protocol.cluster.NodeRecord;
+import dev.lattice.runtime.MetadataStore;
 
 /**
  * Stops a registered node: hands over its shards, closes its links, and records its last group commit in the
@@ -59,7 +60,12 @@ final class Shutdown {
                         node.nodeId(),
                         registration.nodeRecord().version(),
                         new NodeRecord(node.nodeId(), node.address(), node.zone(), node.incarnation(), writeCounter),
-                        outcome -> finish());
+                        outcome -> {
+                            if (outcome == MetadataStore.Outcome.APPLIED) {
+                                context.environment().crashMarker().delete();
+                            }
+                            finish();
+                        });
     }
 
     private void finish() {

@@ -68,6 +68,7 @@ class VerificationTest {
         commitWithoutLaggingReplica();
         follower.stop();
         cluster.waitUntil("the shutdown", () -> !follower.isRunning());
+        assertThat(follower.getCrashMarker().readPosition()).isEmpty();
         follower.cutPower();
 
         assertShardRecoversWithoutOwner();

@@ -17,4 +17,9 @@ public final class SimulatedCrashMarker implements CrashMarker {
     public void writePosition(long incarnation, long writeCounter) {
         position = new Position(incarnation, writeCounter);
     }
+
+    @Override
+    public void delete() {
+        position = null;
+    }
 }

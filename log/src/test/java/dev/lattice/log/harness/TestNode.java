@@ -8,6 +8,7 @@ import dev.lattice.log.storage.DiskContents;
 import dev.lattice.log.storage.DiskRecovery;
 import dev.lattice.protocol.cluster.ClusterConfig;
 import dev.lattice.protocol.cluster.MetadataTable;
+import dev.lattice.runtime.storage.CrashMarker;
 import dev.lattice.runtime.storage.StorageException;
 import dev.lattice.testkit.SimulatedCrashMarker;
 import dev.lattice.testkit.SimulatedDisk;
@@ -121,6 +122,10 @@ public final class TestNode {
             running = null;
             stopping = false;
         }
+    }
+
+    public CrashMarker getCrashMarker() {
+        return crashMarker;
     }
 
     public void cutPower() {

@@ -13,4 +13,7 @@ public interface CrashMarker {
     Optional<Position> readPosition();
 
     void writePosition(long incarnation, long writeCounter);
+
+    /** Frees the memory, once the coordinators hold the final position. No other method is called afterwards. */
+    void delete();
 }
