@@ -2,6 +2,7 @@ package dev.lattice.sequencer.store;
 
 import dev.lattice.ot.Delta;
 import dev.lattice.ot.Document;
+import dev.lattice.ot.InvalidDeltaException;
 import dev.lattice.protocol.Entry;
 import dev.lattice.protocol.codec.ByteReader;
 import dev.lattice.protocol.codec.DeltaCodec;
@@ -14,6 +15,8 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Reads one document from a view of the store, merged by {@code seq} with committed records that the store may not
@@ -25,6 +28,10 @@ public final class DocumentReader {
         /** Returns whether to continue. */
         boolean visitEntry(long seq, Entry entry);
     }
+
+    private record Snapshot(long seq, Document content) {}
+
+    private static final Logger LOGGER = LoggerFactory.getLogger(DocumentReader.class);
 
     private final KeyValueReader store;
     private final String documentId;
@@ -63,13 +70,12 @@ public final class DocumentReader {
     /** Returns version {@code seq}, from the nearest earlier snapshot and the entries after it. */
     public Document readContent(long seq) {
         snapshotReadCount++;
-        KeyValueReader.KeyValue snapshot = store.findLast(keys.createSnapshotKey(0), keys.createSnapshotKey(seq + 1));
+        Snapshot snapshot = findSnapshot(seq);
         var replay = new Object() {
             @Nullable
-            BufferedDocument content =
-                    snapshot == null ? null : new BufferedDocument(SnapshotCodec.decode(snapshot.value()));
+            BufferedDocument content = snapshot == null ? null : new BufferedDocument(snapshot.content());
         };
-        visitEntries(snapshot == null ? 0 : DocumentKeys.parseSeq(snapshot.key()), seq, (entrySeq, entry) -> {
+        visitEntries(snapshot == null ? 0 : snapshot.seq(), seq, (entrySeq, entry) -> {
             Delta delta = DeltaCodec.decode(entry.delta());
             if (replay.content == null) {
                 replay.content = new BufferedDocument(Document.fromContent(delta));
@@ -176,6 +182,21 @@ public final class DocumentReader {
 
     static Entry decodeEntry(LogRecord.Numbered record) {
         return Entry.readFrom(new ByteReader(record.entry()));
+    }
+
+    /** Returns the last snapshot through {@code maxSeq} that decodes. The entries can replace one that does not. */
+    private @Nullable Snapshot findSnapshot(long maxSeq) {
+        KeyValueReader.KeyValue stored = store.findLast(keys.createSnapshotKey(0), keys.createSnapshotKey(maxSeq + 1));
+        if (stored == null) {
+            return null;
+        }
+        long seq = DocumentKeys.parseSeq(stored.key());
+        try {
+            return new Snapshot(seq, SnapshotCodec.decode(stored.value()));
+        } catch (MalformedDataException | InvalidDeltaException exception) {
+            LOGGER.error("Skipping the unreadable snapshot of document={} at seq={}", documentId, seq, exception);
+            return findSnapshot(seq - 1);
+        }
     }
 
     private long findFirstOverlaySeq() {

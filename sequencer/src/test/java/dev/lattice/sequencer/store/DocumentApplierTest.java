@@ -147,6 +147,18 @@ class DocumentApplierTest {
         assertThatThrownBy(() -> createReader().readHead()).hasMessageContaining("format version=9");
     }
 
+    @Test
+    void replaysEntriesInPlaceOfUnreadableSnapshot() {
+        createDocument(10);
+        typeEdits(20);
+        applyRecords();
+        store.write(
+                new WriteBatch().put(new DocumentKeys(SHARD, DOCUMENT_ID).createSnapshotKey(15), new byte[] {1, 2}),
+                true);
+
+        assertThat(createReader().readContent(entries.size()).getChecksum()).isEqualTo(content.getChecksum());
+    }
+
     private void createDocument(int length) {
         content = Document.fromText("a".repeat(length) + "\n");
         byte[] entry = new Entry("creator", "", 0, timeMillis, DeltaCodec.encode(content.toDelta())).toBytes();
