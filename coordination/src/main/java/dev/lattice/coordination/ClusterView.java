@@ -58,13 +58,11 @@ public record ClusterView(SortedMap<String, NodeView> nodes, List<ShardView> sha
                         return unverifiedShards != null && !unverifiedShards.contains(record.shard());
                     })
                     .toList();
-            // An owner that has lost its quorum keeps trying at its epoch, and still reports the shard.
-            boolean served = servedShards.contains(record.shard())
-                    && 2 * healthyReplicas.size() > record.replicas().size();
+
             shards.add(new ShardView(
                     record,
                     plan.value(),
-                    served,
+                    servedShards.contains(record.shard()),
                     healthyReplicas,
                     Math.min(REPLICATION_FACTOR, nodes.size()),
                     loads.getOrDefault(record.shard(), 0)));

@@ -8,7 +8,7 @@ import java.util.Set;
 /**
  * A shard as an observer of the coordinators sees it.
  *
- * @param served whether a live node reports that it serves the shard, and a majority of its replicas is healthy
+ * @param served whether a live node reports that it serves the shard with a quorum
  * @param healthyReplicas the members of {@code record.replicas()} that are working and verified
  * @param expectedReplicaCount three, unless the cluster has never had that many sequencers
  * @param editsPerSecond the load in its owner's latest status

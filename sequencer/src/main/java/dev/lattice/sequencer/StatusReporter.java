@@ -134,7 +134,7 @@ final class StatusReporter {
                 environment.loop().getWallClockMillis(),
                 stopping,
                 health.diskHealthy(),
-                shards.listShards(),
+                shards.listShards().stream().filter(log::hasQuorum).toList(),
                 health.unverifiedShards(),
                 shardEditsPerSecond,
                 documentEditsPerSecond);

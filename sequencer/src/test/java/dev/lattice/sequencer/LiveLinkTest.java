@@ -214,6 +214,14 @@ class LiveLinkTest {
         assertThat(fixture.node.isReady()).isFalse();
     }
 
+    @Test
+    void reportsNoShardAsServingWithoutQuorum() {
+        fixture.log.hasQuorum = false;
+        fixture.runForMillis(2200);
+
+        assertThat(getStatus().servingShards()).isEmpty();
+    }
+
     private NodeStatus getStatus() {
         return Objects.requireNonNull(
                         fixture.coordinator.getRecords(MetadataTable.STATUSES).get(SequencerFixture.NODE_ID))

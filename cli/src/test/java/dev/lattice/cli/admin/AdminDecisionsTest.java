@@ -80,8 +80,8 @@ class AdminDecisionsTest {
         addShard("a", "b", "x");
         addShard("a", "x", "y");
         addShard("x", "y", "z");
-        // The owner of shard 1 still reports it, although it has no quorum.
-        addLiveNode("a", List.of(0, 1), List.of());
+        // The owner of shard 1 has no quorum, so it does not report that shard.
+        addLiveNode("a", List.of(0), List.of());
         addLiveNode("b", List.of(), List.of());
         List.of("x", "y", "z").forEach(nodeId -> addSilentNode(nodeId, Action.ACTIVE));
 

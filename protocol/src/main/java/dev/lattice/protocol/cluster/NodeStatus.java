@@ -9,7 +9,7 @@ import java.util.Map;
  * @param reportedAtMillis the node's wall clock; for display, since liveness is judged by the record's version changing
  * @param stopping whether the node is handing over its shards to shut down
  * @param diskHealthy false while its disk is stalled, full or failing
- * @param servingShards the shards that it owns and serves
+ * @param servingShards the shards that it owns and serves with a quorum
  * @param unverifiedShards the shards of which it holds a replica that does not count toward a quorum
  * @param shardEditsPerSecond the load of each served shard that has any
  * @param documentEditsPerSecond the load of its ten busiest documents
