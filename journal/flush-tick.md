@@ -28,7 +28,7 @@ sequencers then used more CPU than the gateways (0.81 against 0.56 cores), for c
 We chose the second. The gateway's interval is shorter than the owner's tick, so it flushes each commit on arrival and the two
 waits do not add up. About 2 ms of the higher median is 15 ms against 11 ms; the p99 is within the noise.
 
-The owner does not know the reader count, so it uses the tick for documents with at least 400 edits/s from at least 64 clients.
+The owner does not know the reader count, so it first used the tick for documents with at least 400 edits/s from at least 64 clients. The peak runs lowered that to 48 edits/s from 8 clients (peak-on-real-machines.md).
 The client count keeps one importing client, whose throughput is its window divided by the commit latency, off the tick.
 
 Holding edits in the gateways before forwarding them would also save the owner's wakeups. We did not try it: unless the gateways'

@@ -23,7 +23,7 @@ class CommitTickTest {
 
     @Test
     void doesNotHoldEditsOfSlowRoomOrOfFewFastClients() {
-        assertThat(typeForOneSecond(10, 300)).isZero();
+        assertThat(typeForOneSecond(25, 300)).isZero();
         assertThat(typeForOneSecond(1, 3)).isZero();
     }
 
