@@ -12,10 +12,12 @@ const UNCOMMIT_DELAY_MS = 1500;
 const runCommand = promisify(execFile);
 
 /** Starts 3 coordinators, 3 sequencers and `gateways` gateways, all with the CPU affinity `cores`. */
-export async function startCluster({ cores, dataDirectory, logDirectory, gateways, basePort }) {
+export async function startCluster({ cores, dataDirectory, logDirectory, gateways, basePort, nodeVariables }) {
   const directoryFlags = ["--data-dir", dataDirectory];
   const startFlags = [...directoryFlags, "--gateways", gateways, "--base-port", basePort, "--detach"];
-  await runCommand("taskset", ["-c", cores, LAUNCHER_PATH, "cluster", "start", ...startFlags]);
+  await runCommand("taskset", ["-c", cores, LAUNCHER_PATH, "cluster", "start", ...startFlags], {
+    env: { ...process.env, ...nodeVariables },
+  });
   const manifest = JSON.parse(readFileSync(path.join(dataDirectory, "cluster.json"), "utf8"));
   const processes = manifest.nodes.map(({ id, pid }) => ({ name: id, pid }));
 

@@ -30,6 +30,7 @@ npm --prefix "$output_directory/harness" ci --loglevel error
 "$adapter_directory/../../lattice" --help >/dev/null
 
 lattice=(--adapter "$adapter_directory/lattice.js")
+warm=(--option jitWarmup=10s)
 for option in ${LATTICE_OPTIONS:-}; do
   lattice+=(--option "$option")
 done
@@ -48,22 +49,26 @@ for scenario in "${scenarios[@]}"; do
       run_harness hot-room 300 --adapter hocuspocus --option flushDelay=20
       run_harness hot-room 300 --adapter hocuspocus --option flushDelay=50
       run_harness hot-room 300 "${lattice[@]}"
+      run_harness hot-room 300 "${lattice[@]}" --option jitWarmup=15s --option routing=document \
+        --option commitTick=55ms --option pollInterval=7ms
       ;;
     largest-room)
       run_harness hot-room 400,500,600 --adapter hocuspocus --option flushDelay=50
-      run_harness hot-room 600,800,1000,1200,1500 "${lattice[@]}"
+      run_harness hot-room 1200,1500,2000 "${lattice[@]}"
       ;;
     many-documents)
       run_harness many-documents 24000,30000,36000 --adapter y-websocket
-      run_harness many-documents 15000,30000,45000,60000,75000 "${lattice[@]}"
+      run_harness many-documents 30000 "${lattice[@]}"
+      run_harness many-documents 40000,45000,60000 "${lattice[@]}" "${warm[@]}" --option routing=document --option gateways=3
       ;;
     idle-connections)
       run_harness idle-connections 10002 --adapter sharedb-memory
       run_harness idle-connections 10002 "${lattice[@]}"
+      run_harness idle-connections 10002 "${lattice[@]}" "${warm[@]}"
       ;;
     reconnect)
       run_harness reconnect 10002 --adapter y-websocket
-      run_harness reconnect 10002 "${lattice[@]}"
+      run_harness reconnect 10002 "${lattice[@]}" "${warm[@]}"
       ;;
   esac
 done

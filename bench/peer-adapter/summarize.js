@@ -1,38 +1,32 @@
-// Prints one line per scenario, product and load of a results.jsonl, with the worst figure of its runs.
+// Prints a results.jsonl as CSV: one row per scenario, product and load, with one figure per run in each cell.
 import { readFileSync } from "node:fs";
 
-/** The harness writes an infinite latency as null. */
-function findWorst(runs, getValue, digitCount = 0) {
-  return Math.max(...runs.map((run) => getValue(run) ?? Infinity)).toFixed(digitCount);
+/** The harness writes an infinite latency as null. A figure that a scenario does not have is undefined. */
+const COLUMNS = {
+  p50Ms: (run) => run.p50Ms,
+  p99Ms: (run) => run.p99Ms,
+  maxMs: (run) => run.maxMs,
+  cpuSeconds: (run) => run.serverCpuSeconds,
+  kernelSeconds: (run) => run.serverSystemCpuSeconds,
+  rssMB: (run) => (run.connectedRssBytes ?? run.serverPeakRssBytes) / 1e6,
+  kBPerConnection: (run) => (run.connectedRssBytes - run.emptyRssBytes) / run.connectionCount / 1000,
+};
+
+function formatFigure(value) {
+  if (value === null) return "Infinity";
+  return Number.isFinite(value) ? String(Number(value.toPrecision(3))) : "";
 }
 
-function formatFigures(runs) {
-  const { scenario } = runs[0];
-  if (scenario === "idle-connections") {
-    const getKilobytes = (run) => (run.connectedRssBytes - run.emptyRssBytes) / run.connectionCount / 1000;
-    return `kB/connection=${findWorst(runs, getKilobytes, 1)} rssMB=${findWorst(runs, (run) => run.connectedRssBytes / 1e6)}`;
-  }
-  if (scenario === "reconnect") {
-    return `allCurrentMs=${findWorst(runs, (run) => run.maxMs)} cpuSeconds=${findWorst(runs, (run) => run.serverCpuSeconds, 1)}`;
-  }
-  const latency = `p99Ms=${findWorst(runs, (run) => run.p99Ms)}`;
-  if (scenario === "hot-room") {
-    return `${latency} cpuUs/delivery=${findWorst(runs, (run) => (run.serverCpuSeconds * 1e6) / run.expectedCount, 2)}`;
-  }
-  return `${latency} edits/cpuSecond=${Math.min(...runs.map((run) => run.editCount / run.serverCpuSeconds)).toFixed(0)}`;
-}
-
-const runsByTitle = new Map();
+const runsByKey = new Map();
 for (const line of readFileSync(process.argv[2], "utf8").trim().split("\n")) {
   const run = JSON.parse(line);
-  const title = `${run.scenario} ${run.label} load=${run.load}`;
-  runsByTitle.set(title, [...(runsByTitle.get(title) ?? []), run]);
+  const key = [run.scenario, run.label.replaceAll(",", " "), run.load].join(",");
+  runsByKey.set(key, [...(runsByKey.get(key) ?? []), run]);
 }
 
-console.log("\nSummary (worst run; S: the driver was saturated)");
-for (const [title, runs] of runsByTitle) {
-  const finishedRuns = runs.filter((run) => !run.failure);
-  const passed = `passed=${runs.filter((run) => run.passed).length}/${runs.length}`;
-  const figures = finishedRuns.length > 0 ? formatFigures(finishedRuns) : "did not finish";
-  console.log(`${title} ${passed} ${figures}${runs.some((run) => run.driverSaturated) ? " S" : ""}`);
+console.log(["scenario", "product", "load", "runs", "passed", "driverSaturated", ...Object.keys(COLUMNS)].join(","));
+for (const [key, runs] of runsByKey) {
+  const counts = ["passed", "driverSaturated"].map((field) => runs.filter((run) => run[field]).length);
+  const cells = Object.values(COLUMNS).map((getFigure) => runs.map(getFigure).map(formatFigure).join(" ").trim());
+  console.log([key, runs.length, ...counts, ...cells].join(","));
 }

@@ -48,11 +48,12 @@ final class JitWarmup {
      * Runs the warm-up, if one is configured. A failure is logged, and the node then starts cold.
      *
      * @param parentDirectory where the warm-up keeps its files until it ends
+     * @return whether a warm-up ran to its end
      */
-    void runWarmup(int sequencerCount, Path parentDirectory, @Nullable ClusterCredentials credentials)
+    boolean runWarmup(int sequencerCount, Path parentDirectory, @Nullable ClusterCredentials credentials)
             throws InterruptedException {
         if (duration.isZero()) {
-            return;
+            return false;
         }
         LOGGER.info("Warming up for {} s", duration.toSeconds());
         // The warm-up's nodes must neither halt the process nor appear in its log as real ones.
@@ -72,12 +73,14 @@ final class JitWarmup {
             }
         } catch (IOException | RuntimeException exception) {
             LOGGER.error("The warm-up failed; starting without it", exception);
+            return false;
         } finally {
             projectLogger.setLevel(previousLevel);
             Thread.setDefaultUncaughtExceptionHandler(haltingHandler);
         }
         System.gc();
         LOGGER.info("The warm-up has ended");
+        return true;
     }
 
     private void runWorkload(WarmupCluster cluster) throws IOException, InterruptedException {
