@@ -95,8 +95,8 @@ export class Workload {
     }
   }
 
-  /** Stops typing, and returns the milliseconds from the last edit until every copy had the last entry. */
-  async stopAndConverge(): Promise<number> {
+  /** Stops typing, and returns the milliseconds from the last edit or `recoveredAt` until every copy was current. */
+  async stopAndConverge(recoveredAt: number): Promise<number> {
     this.#isRunning = false;
     await Promise.all(this.#loops);
     if (this.#failure) {
@@ -114,7 +114,7 @@ export class Workload {
       );
     }
     clients.forEach((client) => client.recordCopy());
-    return Math.max(...records.map(measureConvergenceMillis));
+    return Math.max(...records.map((record) => measureConvergenceMillis(record, recoveredAt)));
   }
 
   /** Disconnects the typists and reads every stored log. */
@@ -177,8 +177,11 @@ export class Workload {
   }
 }
 
-/** The time from the last edit's typing to the last delivery at a client that was connected then. */
-function measureConvergenceMillis({ sentEdits, streams }: DocumentRecord): number {
-  const typedAt = sentEdits.reduce((latest, edit) => Math.max(latest, edit.isForbidden ? 0 : edit.typedAt), 0);
+/** The time from the last edit's typing, or from `recoveredAt` if that is later, to the last delivery. */
+function measureConvergenceMillis({ sentEdits, streams }: DocumentRecord, recoveredAt: number): number {
+  const typedAt = sentEdits.reduce(
+    (latest, edit) => Math.max(latest, edit.isForbidden ? 0 : edit.typedAt),
+    recoveredAt,
+  );
   return streams.reduce((longest, { batches }) => Math.max(longest, (batches.at(-1)?.at ?? 0) - typedAt), 0);
 }
