@@ -72,6 +72,14 @@ public final class SequencerCommand implements Callable<Integer> {
                     "How often a hot document commits. A longer tick adds latency, and saves CPU on every gateway.")
     private Duration commitTick = Duration.ZERO;
 
+    @Option(
+            names = "--flush-interval",
+            paramLabel = "DURATION",
+            defaultValue = "2ms",
+            description =
+                    "The least time between two group commits. A longer one sends fewer packets to replicas and gateways.")
+    private Duration flushInterval = Duration.ZERO;
+
     @Override
     public Integer call() throws IOException, InterruptedException {
         ClusterCredentials credentials = options.loadCredentials();
@@ -104,7 +112,10 @@ public final class SequencerCommand implements Callable<Integer> {
                 loop,
                 () -> new SequencerNode(
                         environment,
-                        new LogNode(environment, LogSettings.DEFAULT, new DocumentApplier()),
+                        new LogNode(
+                                environment,
+                                LogSettings.DEFAULT.withFlushInterval(flushInterval.toNanos()),
+                                new DocumentApplier()),
                         SequencerSettings.DEFAULT
                                 .withCacheBytes(Runtime.getRuntime().maxMemory() * 3 / 8)
                                 .withCommitTick(commitTick)));
