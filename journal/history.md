@@ -1,0 +1,58 @@
+# History, freezing and deletion
+
+The requirement: any past version, a redline with authors and a restore, each in under 1 s on a million edits, without slowing
+editing; a freeze at exactly the reviewed version; and a deletion that reaches every disk. Alternatives marked "not built" were
+rejected on paper and have no numbers. All timings are from a shared 32-core machine at a load average of 90 to 135.
+
+## Redlines: compose shapes, not text
+
+- A text diff of the two versions cannot name authors. Not built.
+- Replaying edits into a tree of attributed pieces needs a second rope. Not built.
+- **Chosen:** reduce each edit to spans of (kind, length, author), compose those pairwise as a merge sort does, and take the text from
+  the two versions afterwards. That is one `compose` function. The same result gives the restoring edit, which therefore touches only
+  what changed.
+
+| A million edits, median and maximum of nine runs | Recorded typing | Every keystroke at a random position |
+|---|---|---|
+| Redline of all edits, first run of the benchmark | 249, 553 ms | 928, 1,325 ms |
+| The same, second run | 239, 686 ms | 930, 1,371 ms |
+| Computing a restore, second run | 151, 243 ms | 615, 1,018 ms |
+
+Consecutive keystrokes merge into one span at the lowest levels. Random ones never merge, so all 20 levels carry a million spans. I put
+the first slow result down to the machine's load, but the thread's own CPU time was 889 ms, so waiting for a core was not the cause.
+
+On a real cluster, 300 simulated typists made 824,000 edits and 2.4 million characters. A redline from version 1 took 0.8 to 1.6 s
+through HTTP, but one from version 500,000 took 1.5 to 2.1 s, although it covers fewer edits. Reading one past version of that document takes
+0.6 s. The likely cause, not profiled: the distance between retained snapshots grows with the document's size, so that read replays
+hundreds of thousands of keystrokes into a rope. **The 1 s target is met for recorded typing and missed for these two cases.** Next to try:
+retain snapshots by entry count too, and build a past version from a composed change list instead of edit by edit.
+
+## Time: scan, no index
+
+Entry times need not ascend, so a binary search over history chunks is wrong. An index of the running maximum would add a write to
+the apply path of every document, for a rare query (not built). The scan takes 64 to 175 ms per million entries, and also yields the runs of
+edits for the list. Its cost is linear, so at ten million edits it will need that index.
+
+"The last entry stamped at or before T" can return a version that contains edits stamped after T, so the rule is the version before the first
+entry stamped after T. Its price is that one stamp far in the future hides later versions from time queries.
+
+## Freeze and deletion are records without a number
+
+A numbered freeze entry would change the `seq` that the signer reviewed. The owner compares against the last *assigned* number: comparing against the
+committed one lets a freeze slip in behind an uncommitted edit. An edit that is being prepared on a background thread must be checked again when it
+returns. Removing either check makes `FreezeTest` fail; likewise `DeletionTest` for the checks on appending after a deletion and on reads in progress.
+
+The hash is computed by the gateway on request and not stored: frozen content never changes. Its input is RFC 8785 JSON and not our binary
+encoding, so that a third party can verify it with a standard library. Freezing needs the admin role because nothing undoes it.
+
+## Getting deleted text off the disk
+
+A range deletion leaves the text in RocksDB's files, and the batches that are retained for catch-up hold a second copy. Dropping those batches at once
+would force a full shard copy on any replica that lags, and break a copy in progress (not built). Instead the log writes a pending purge atomically with
+every range deletion, waits until the batches through that index have expired, and compacts both ranges. Discarding a shard writes one too, which covers
+an old disk that is replaced by a copy and so never sees the deletion record.
+
+Checked once on a real cluster with a document of 12 million random characters. One replica was killed before the deletion and restarted after it.
+The text left the journals within 25 s. The stores were compacted 10 min 22 s after the deletion, and 10 min 46 s on the restarted node. I had meant to
+prove it with `grep`, but the marker vanished from the files minutes early, presumably into a zstd-compressed level. Reading the table files through RocksDB afterwards
+showed no value with the marker and no deletion left that could hide one.
