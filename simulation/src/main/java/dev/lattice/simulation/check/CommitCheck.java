@@ -5,7 +5,6 @@ import dev.lattice.log.storage.LogPosition;
 import dev.lattice.protocol.cluster.ShardRecord;
 import dev.lattice.sequencer.store.LogRecord;
 import dev.lattice.simulation.ScheduleContext;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -15,6 +14,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
 /** Checks each commit against the fsyncs that really happened, and passes it on to its {@link DocumentHistory}. */
@@ -31,6 +31,7 @@ public final class CommitCheck {
     private final ScheduleContext context;
     private final Map<String, DocumentHistory> histories = new LinkedHashMap<>();
     private final Map<ShardEpoch, ShardRecord> records = new HashMap<>();
+    private final Map<ShardEpoch, LogEntry> epochStarts = new HashMap<>();
     private final Set<ShardEpoch> servedEpochs = new HashSet<>();
     private final Map<Integer, Long> highestServedEpochs = new HashMap<>();
     private final Map<EntryKey, SyncedEntry> syncedEntries = new HashMap<>();
@@ -86,7 +87,7 @@ public final class CommitCheck {
         }
     }
 
-    /** Checks that each epoch is served once, by the node that the coordinators granted it to. */
+    /** Checks that each epoch is served once, by the node that was granted it, after its first entry has committed. */
     public void recordServingStart(String nodeId, int shard, long epoch) {
         context.recordTransition(nodeId, "serves shard=" + shard + " at epoch=" + epoch);
         var shardEpoch = new ShardEpoch(shard, epoch);
@@ -94,6 +95,11 @@ public final class CommitCheck {
         if (record == null || !record.owner().equals(nodeId) || !servedEpochs.add(shardEpoch)) {
             throw new AssertionError("nodeId=%s may not start serving %s: %s".formatted(nodeId, shardEpoch, record));
         }
+        LogEntry epochStart = epochStarts.get(shardEpoch);
+        if (epochStart == null) {
+            throw new AssertionError("nodeId=%s serves %s, of which no entry is fsynced".formatted(nodeId, shardEpoch));
+        }
+        checkCommitQuorum(shard, epochStart);
         highestServedEpochs.merge(shard, epoch, Math::max);
     }
 
@@ -111,28 +117,14 @@ public final class CommitCheck {
             throw new AssertionError("Two different payloads were written at " + key);
         }
         synced.nodeIds().add(nodeId);
+        if (epochStarts.putIfAbsent(new ShardEpoch(shard, entry.epoch()), entry) == null) {
+            checkFenceQuorum(shard, entry.epoch());
+        }
     }
 
     /** Records that an owner has committed an entry of its own epoch, which needs that epoch's quorum. */
     public void recordOwnCommit(int shard, LogEntry entry) {
-        ShardRecord record = Objects.requireNonNull(records.get(new ShardEpoch(shard, entry.epoch())));
-        var position = new LogPosition(entry.epoch(), entry.index());
-        var nodeIds = new ArrayList<String>();
-        for (String nodeId : findSyncedNodes(shard, entry)) {
-            ReplicaCheck replica = getReplicaChecks(nodeId).get(shard);
-            replica.recordCommit(position);
-            // An owner holds the adopted log, even before its journal says that it is verified.
-            if (nodeId.equals(record.owner()) || replica.wasVerifiedAt(position)) {
-                nodeIds.add(nodeId);
-            }
-        }
-        for (List<String> members : List.of(record.replicas(), record.nextReplicas())) {
-            if (!members.isEmpty()
-                    && 2 * members.stream().filter(nodeIds::contains).count() <= members.size()) {
-                throw new AssertionError("index=%d was committed with verified fsyncs only on %s under %s"
-                        .formatted(entry.index(), nodeIds, record));
-            }
-        }
+        checkCommitQuorum(shard, entry);
         recordCommit(shard, entry);
     }
 
@@ -145,6 +137,37 @@ public final class CommitCheck {
         }
         LogRecord record = LogRecord.decode(entry.payload());
         getHistory(record.documentId()).recordCommit(record);
+    }
+
+    private void checkFenceQuorum(int shard, long epoch) {
+        requireQuorum(
+                new ShardEpoch(shard, epoch),
+                nodeId -> getReplicaChecks(nodeId).get(shard).hasPromised(epoch),
+                "The epoch began without fsynced promises");
+    }
+
+    private void checkCommitQuorum(int shard, LogEntry entry) {
+        var shardEpoch = new ShardEpoch(shard, entry.epoch());
+        String owner = Objects.requireNonNull(records.get(shardEpoch)).owner();
+        var position = new LogPosition(entry.epoch(), entry.index());
+        Set<String> nodeIds = findSyncedNodes(shard, entry);
+        nodeIds.forEach(nodeId -> getReplicaChecks(nodeId).get(shard).recordCommit(position));
+        // An owner holds the adopted log, even before its journal says that it is verified.
+        requireQuorum(
+                shardEpoch,
+                nodeId -> nodeIds.contains(nodeId)
+                        && (nodeId.equals(owner)
+                                || getReplicaChecks(nodeId).get(shard).wasVerifiedAt(position)),
+                "index=" + entry.index() + " was committed without verified fsyncs");
+    }
+
+    private void requireQuorum(ShardEpoch shardEpoch, Predicate<String> isIncluded, String problem) {
+        ShardRecord record = Objects.requireNonNull(records.get(shardEpoch));
+        for (List<String> members : List.of(record.replicas(), record.nextReplicas())) {
+            if (!members.isEmpty() && 2 * members.stream().filter(isIncluded).count() <= members.size()) {
+                throw new AssertionError("%s from a majority of %s under %s".formatted(problem, members, record));
+            }
+        }
     }
 
     private List<ReplicaCheck> getReplicaChecks(String nodeId) {

@@ -16,6 +16,7 @@ public final class ReplicaCheck {
     private LogPosition highestAcknowledged = LogPosition.START;
     private LogPosition highestCommitted = LogPosition.START;
     private LogPosition required = LogPosition.START;
+    private long highestPromise;
     private long acknowledgedPromise;
 
     ReplicaCheck(String nodeId, int shard) {
@@ -32,6 +33,7 @@ public final class ReplicaCheck {
 
     public void recordState(ReplicaState newState) {
         state = newState;
+        highestPromise = Math.max(highestPromise, newState.promisedEpoch());
     }
 
     public void recordLastPosition(LogPosition position) {
@@ -68,6 +70,10 @@ public final class ReplicaCheck {
     /** Records that {@code position}, which this replica has fsynced, is committed. */
     void recordCommit(LogPosition position) {
         highestCommitted = findLater(highestCommitted, position);
+    }
+
+    boolean hasPromised(long epoch) {
+        return highestPromise >= epoch;
     }
 
     boolean wasVerifiedAt(LogPosition position) {

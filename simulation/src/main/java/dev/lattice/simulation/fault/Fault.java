@@ -42,7 +42,6 @@ public enum Fault {
     BLOCKED_INPUT(Damage.NONE, 3_000, NetworkFaults::blockSequencerInput),
     PARTITION_FROM_PEERS(Damage.NONE, 3_000, NetworkFaults::partitionSequencerFromPeers),
     PARTITION_FROM_GATEWAYS(Damage.NONE, 3_000, NetworkFaults::partitionSequencerFromGateways),
-    GATEWAY_PAUSE(Damage.NONE, 3_000, target -> ProcessFaults.pauseHost(target.gateway())),
     CORRUPT_STORE(Damage.DATA_LOSS, 3_000, DiskFaults::corruptStore),
     FULL_DISK(Damage.NONE, 3_000, DiskFaults::fillDisk),
 
@@ -50,6 +49,7 @@ public enum Fault {
     CLUSTER_SPLIT(Damage.NONE, 10_000, NetworkFaults::splitCluster),
     BLOCKED_SERVER_ROUTE(Damage.NONE, 10_000, NetworkFaults::blockServerRoute),
     BLOCKED_EDITOR_ROUTE(Damage.NONE, 10_000, NetworkFaults::blockEditorRoute),
+    GATEWAY_PAUSE(Damage.NONE, 10_000, target -> ProcessFaults.pauseHost(target.gateway())),
     GATEWAY_PARTITION(Damage.NONE, 10_000, NetworkFaults::partitionGatewayFromSequencers),
 
     ALL_SEQUENCERS_KILL(Damage.RESTART, 0, ProcessFaults::killAllSequencers),
