@@ -12,7 +12,7 @@ public final class MutationFuzzer {
 
     private MutationFuzzer() {}
 
-    /** Fails if {@code decoder} throws anything but an {@code allowedType}, or if it rejects nothing. */
+    /** Fails if {@code decoder} throws anything but one of {@code allowedTypes}, or if it rejects nothing. */
     public static void fuzzDecoder(
             byte[] validInput, Consumer<byte[]> decoder, List<Class<? extends RuntimeException>> allowedTypes) {
         decoder.accept(validInput);
