@@ -1,4 +1,5 @@
 import { execFile } from "node:child_process";
+import { createHmac } from "node:crypto";
 import { readFileSync } from "node:fs";
 import { mkdtemp, rm } from "node:fs/promises";
 import { tmpdir } from "node:os";
@@ -21,8 +22,6 @@ export interface ClusterNode {
 export interface TokenOptions {
   role?: "viewer" | "editor" | "admin";
   history?: boolean;
-  /** Further arguments of `lattice token`. */
-  extraArguments?: string[];
 }
 
 /** Runs `./lattice` and returns its standard output. Rejects if the exit code is not 0. */
@@ -53,12 +52,28 @@ export class LocalCluster {
   }
 
   /** Returns a token for every document. */
-  createToken(
-    user: string,
-    { role = "editor", history = false, extraArguments = [] }: TokenOptions = {},
-  ): Promise<string> {
+  createToken(user: string, { role = "editor", history = false }: TokenOptions = {}): Promise<string> {
     const flags = ["--user", user, "--document", "*", "--role", role, ...(history ? ["--history"] : [])];
-    return runLattice("token", "--data-dir", this.dataDirectory, ...flags, ...extraArguments);
+    return runLattice("token", "--data-dir", this.dataDirectory, ...flags);
+  }
+
+  /** Signs an editor's token in this process, because starting `lattice token` can take much of a short lifetime. */
+  createShortLivedToken(user: string, lifetimeSeconds: number): string {
+    const iat = Math.floor(Date.now() / 1000);
+    const claims = {
+      sub: user,
+      doc: "*",
+      role: "editor",
+      iss: "lattice",
+      aud: "lattice",
+      iat,
+      exp: iat + lifetimeSeconds,
+    };
+    const signedText = [{ alg: "HS256" }, claims]
+      .map((part) => Buffer.from(JSON.stringify(part)).toString("base64url"))
+      .join(".");
+    const secret = readFileSync(path.join(this.dataDirectory, "jwt-secret"), "utf8").trim();
+    return `${signedText}.${createHmac("sha256", secret).update(signedText).digest("base64url")}`;
   }
 
   /** Returns the ID of the sequencer that owns `documentId`. */

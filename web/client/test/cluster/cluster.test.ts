@@ -150,7 +150,7 @@ describe("without faults", () => {
   });
 
   it("refreshes a token without a reconnect, and stops when a fixed one expires", async () => {
-    const createShortToken = () => cluster.createToken("alice", { extraArguments: ["--expires-in", "10s"] });
+    const createShortToken = () => Promise.resolve(cluster.createShortLivedToken("alice", 10));
     const client = createClient({ token: createShortToken });
     const documents = await openCopies(client, "tokens", 1);
     const statuses: string[] = [];
@@ -217,7 +217,7 @@ describe("while six clients type", () => {
 
   it("leaves a frozen gateway", async () => {
     const client = createClient();
-    const documents = await openCopies(client, "frozen", 6);
+    const documents = await openCopies(client, "paused", 6);
     const stopTyping = startTyping(documents);
     await sleep(1000);
     cluster.signalNode("gateway-1", "SIGSTOP");

@@ -79,7 +79,7 @@ test("rejected edits are removed, and their text is displayed until dismissed", 
 test("an expired token stops editing and displays the unsaved text", async ({ scenario }) => {
   const network = new FaultyNetwork();
   await scenario.createDocument("\n");
-  const token = await scenario.cluster.createToken("alice", { extraArguments: ["--expires-in", "8s"] });
+  const token = scenario.cluster.createShortLivedToken("alice", 8);
   const editor = await scenario.openWindow({ token, network });
   network.dropMessages("toServer");
   await editor.type("kept");
