@@ -29,6 +29,15 @@ public interface MetadataStore {
     /** Reads a whole table linearizably, in key order. The result is empty if the coordinators did not answer in time. */
     <T> void readTable(MetadataTable<T> table, Consumer<Optional<Map<String, Versioned<T>>>> callback);
 
+    /** Like {@link #readTable}, but the result holds at most the record of {@code key}. */
+    default <T> void readRecord(
+            MetadataTable<T> table, String key, Consumer<Optional<Map<String, Versioned<T>>>> callback) {
+        readTable(
+                table,
+                result -> callback.accept(
+                        result.map(records -> records.containsKey(key) ? Map.of(key, records.get(key)) : Map.of())));
+    }
+
     /** Writes {@code value} if the record's version is {@code expectedVersion}. Concurrent calls are pipelined. */
     <T> void compareAndSet(
             MetadataTable<T> table, String key, int expectedVersion, T value, Consumer<Outcome> callback);

@@ -39,8 +39,9 @@ public final class RevocationWriter {
 
     private void startAttempt(int attempt) {
         String key = RevocationBucket.createKey(requests.element().revocation());
-        metadata.readTable(
+        metadata.readRecord(
                 MetadataTable.REVOCATIONS,
+                key,
                 table -> table.ifPresentOrElse(
                         buckets -> writeBucket(
                                 key,

@@ -42,6 +42,7 @@ final class SessionConnector {
         this.sessionListener = sessionListener;
         memberIndex = ThreadLocalRandom.current().nextInt(members.size());
         config.setProperty(ZKClientConfig.ENABLE_CLIENT_SASL_KEY, "false");
+        config.setProperty(ZKClientConfig.JUTE_MAXBUFFER, Integer.toString(ZooKeeperSession.MAX_RESPONSE_BYTES));
         if (ensemble.credentials() != null) {
             ZooKeeperTls.configureClient(ensemble.credentials(), config);
         }

@@ -47,10 +47,13 @@ public final class ZooKeeperMetadataStore implements MetadataStore, AutoCloseabl
 
     @Override
     public <T> void readTable(MetadataTable<T> table, Consumer<Optional<Map<String, Versioned<T>>>> callback) {
-        submitRequest(new Request<Map<String, Versioned<byte[]>>>(
-                session -> session.writeBarrier().thenCompose(unused -> session.readRecords(table.name())),
-                /* idempotent= */ true,
-                result -> callback.accept(result.map(records -> decodeRecords(table, records)))));
+        submitRead(table, session -> session.readRecords(table.name()), callback);
+    }
+
+    @Override
+    public <T> void readRecord(
+            MetadataTable<T> table, String key, Consumer<Optional<Map<String, Versioned<T>>>> callback) {
+        submitRead(table, session -> session.readRecord(table.name(), key), callback);
     }
 
     @Override
@@ -87,6 +90,16 @@ public final class ZooKeeperMetadataStore implements MetadataStore, AutoCloseabl
             connector.close();
             executor.shutdownNow();
         });
+    }
+
+    private <T> void submitRead(
+            MetadataTable<T> table,
+            Function<ZooKeeperSession, CompletableFuture<Map<String, Versioned<byte[]>>>> read,
+            Consumer<Optional<Map<String, Versioned<T>>>> callback) {
+        submitRequest(new Request<Map<String, Versioned<byte[]>>>(
+                session -> session.writeBarrier().thenCompose(unused -> read.apply(session)),
+                /* idempotent= */ true,
+                result -> callback.accept(result.map(records -> decodeRecords(table, records)))));
     }
 
     private void submitRequest(Request<?> request) {
@@ -189,9 +202,7 @@ public final class ZooKeeperMetadataStore implements MetadataStore, AutoCloseabl
         void registerWith(ZooKeeperSession session) {
             reportRead(
                     session,
-                    session.watchKeys(
-                                    table.name(),
-                                    key -> reportRead(session, session.readRecords(table.name(), List.of(key))))
+                    session.watchKeys(table.name(), key -> reportRead(session, session.readRecord(table.name(), key)))
                             .thenCompose(unused -> session.readRecords(table.name())));
         }
 

@@ -33,8 +33,10 @@ final class ZooKeeperSession {
     /** The client gives up on a silent member after two thirds of this. */
     static final int TIMEOUT_MILLIS = 4_000;
 
-    /** Keeps a response under ZooKeeper's limit of 1 MB. */
     private static final int RECORDS_PER_READ = 64;
+
+    /** Fits a batch of records of ZooKeeper's maximum size, 1 MB, which by default is also the limit of a response. */
+    static final int MAX_RESPONSE_BYTES = (RECORDS_PER_READ + 1) << 20;
 
     private final MemberAddress member;
     private final CompletableFuture<Void> disconnection = new CompletableFuture<>();
@@ -79,7 +81,24 @@ final class ZooKeeperSession {
         return keys.thenCompose(existingKeys -> readRecords(table, existingKeys));
     }
 
-    CompletableFuture<Map<String, Versioned<byte[]>>> readRecords(String table, List<String> keys) {
+    /** The result is empty if the record does not exist. */
+    CompletableFuture<Map<String, Versioned<byte[]>>> readRecord(String table, String key) {
+        var record = new CompletableFuture<Map<String, Versioned<byte[]>>>();
+        client.getData(
+                getPath(table, key),
+                false,
+                (code, path, context, data, stat) -> {
+                    if (code == Code.OK.intValue()) {
+                        record.complete(Map.of(key, new Versioned<>(data, stat.getVersion())));
+                    } else {
+                        completeFuture(record, code == Code.NONODE.intValue() ? Code.OK.intValue() : code, Map.of());
+                    }
+                },
+                null);
+        return record;
+    }
+
+    private CompletableFuture<Map<String, Versioned<byte[]>>> readRecords(String table, List<String> keys) {
         Map<String, Versioned<byte[]>> records = new ConcurrentSkipListMap<>();
         var reads = new ArrayList<CompletableFuture<?>>();
         for (int startIndex = 0; startIndex < keys.size(); startIndex += RECORDS_PER_READ) {

@@ -5,6 +5,8 @@ import static dev.lattice.runtime.MetadataStore.ABSENT;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.lattice.protocol.cluster.MetadataTable;
+import dev.lattice.protocol.cluster.RestoreRecord;
 import dev.lattice.protocol.cluster.ShardRecord;
 import dev.lattice.runtime.MetadataStore.Outcome;
 import dev.lattice.runtime.MetadataStore.Versioned;
@@ -12,6 +14,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.Test;
@@ -94,7 +97,38 @@ class ZooKeeperMetadataStoreTest {
         }
     }
 
+    @Test
+    void readsTableWhoseRecordsTogetherExceedOneMegabyte() {
+        try (var ensemble = new TestEnsemble(directory, 1, null).createQuorum()) {
+            BlockingMetadataStore store = ensemble.openStore();
+            var record = new RestoreRecord("x".repeat(100_000));
+            for (int index = 0; index < 20; index++) {
+                assertThat(store.compareAndSet(MetadataTable.RESTORES, "key-" + index, ABSENT, record))
+                        .isEqualTo(Outcome.APPLIED);
+            }
+
+            assertThat(store.readTable(MetadataTable.RESTORES).map(Map::size)).contains(20);
+        }
+    }
+
+    @Test
+    void readsOneRecordOrItsAbsence() {
+        try (var ensemble = new TestEnsemble(directory, 1, null).createQuorum()) {
+            BlockingMetadataStore store = ensemble.openStore();
+            assertThat(readRecord(store, "0")).contains(Map.of());
+
+            store.compareAndSet(SHARDS, "0", ABSENT, createRecord(1));
+            store.compareAndSet(SHARDS, "1", ABSENT, createRecord(2));
+
+            assertThat(readRecord(store, "0")).contains(Map.of("0", new Versioned<>(createRecord(1), 0)));
+        }
+    }
+
     private static ShardRecord createRecord(long epoch) {
         return new ShardRecord(0, epoch, "a", List.of("a", "b", "c"), List.of());
+    }
+
+    private static Optional<Map<String, Versioned<ShardRecord>>> readRecord(BlockingMetadataStore store, String key) {
+        return store.awaitCallback(callback -> store.store().readRecord(SHARDS, key, callback));
     }
 }

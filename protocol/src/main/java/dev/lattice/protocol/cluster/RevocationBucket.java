@@ -9,8 +9,10 @@ import java.util.Optional;
 public record RevocationBucket(List<Revocation> revocations) {
     public static final int BUCKET_COUNT = 256;
 
-    /** Keeps a bucket of the longest names under the coordinators' record limit of 1 MB. */
     public static final int MAX_SIZE = 500;
+
+    /** Fits {@link #MAX_SIZE} pairs of UUIDs. Without it, long names could fill the coordinators' heap. */
+    private static final int MAX_ENCODED_BYTES = 40_000;
 
     /** A full bucket drops the revocations that are older than this. */
     public static final Duration MIN_RETENTION = Duration.ofDays(30);
@@ -27,10 +29,19 @@ public record RevocationBucket(List<Revocation> revocations) {
         }
         var retained = new ArrayList<>(revocations);
         retained.removeIf(revocation::covers);
-        if (retained.size() >= MAX_SIZE) {
+        if (!hasRoom(retained, revocation)) {
             retained.removeIf(stored -> stored.issuedBeforeMillis() < nowMillis - MIN_RETENTION.toMillis());
         }
+        if (!hasRoom(retained, revocation)) {
+            return Optional.empty();
+        }
         retained.add(revocation);
-        return retained.size() > MAX_SIZE ? Optional.empty() : Optional.of(new RevocationBucket(retained));
+        return Optional.of(new RevocationBucket(retained));
+    }
+
+    private static boolean hasRoom(List<Revocation> retained, Revocation added) {
+        int retainedBytes =
+                retained.stream().mapToInt(stored -> stored.toBytes().length).sum();
+        return retained.size() < MAX_SIZE && retainedBytes + added.toBytes().length <= MAX_ENCODED_BYTES;
     }
 }

@@ -35,4 +35,13 @@ class RevocationBucketTest {
                 .contains(revocation)
                 .doesNotContain(new Revocation("user-0", "*", 0));
     }
+
+    @Test
+    void holdsFewerRevocationsOfLongNames() {
+        var bucket = new RevocationBucket(IntStream.range(0, 60)
+                .mapToObj(index -> new Revocation("条".repeat(250) + index, "a", 1))
+                .toList());
+
+        assertThat(bucket.addRevocation(new Revocation("alice", "a", 1), 1)).isEmpty();
+    }
 }
