@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.lattice.cli.local.LocalCluster;
 import dev.lattice.cli.local.LocalNode;
 import java.io.IOException;
+import java.net.Socket;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
@@ -49,7 +50,7 @@ class SmallHeapTest {
 
     private static String sendOversizedHead(TestCluster cluster) throws IOException {
         URI url = cluster.getCluster().getGatewayUrls().get(0);
-        try (var socket = new java.net.Socket(url.getHost(), url.getPort())) {
+        try (var socket = new Socket(url.getHost(), url.getPort())) {
             socket.setSoTimeout(30_000);
             socket.getOutputStream()
                     .write(("PUT /v1/documents/huge HTTP/1.1\r\nHost: localhost\r\nAuthorization: Bearer "

@@ -103,7 +103,7 @@ public final class ClusterCreator {
                 shards.put(
                         key,
                         existing == null
-                                ? new ShardRecord(plan.shard(), 0, "", plan.targetReplicas(), List.of())
+                                ? new ShardRecord(plan.shard(), 0, "", plan.targetReplicas(), List.of(), 0)
                                 : existing.value());
             }
             createMissingRecords(MetadataTable.SHARDS, shards, existingShards.keySet(), () -> createPlans(shards));

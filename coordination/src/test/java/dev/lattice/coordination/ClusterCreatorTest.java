@@ -73,7 +73,7 @@ class ClusterCreatorTest {
                 .allSatisfy((key, shard) -> {
                     ShardPlan plan = Objects.requireNonNull(plans.get(key)).value();
                     assertThat(shard.value())
-                            .isEqualTo(new ShardRecord(plan.shard(), 0, "", plan.targetReplicas(), List.of()));
+                            .isEqualTo(new ShardRecord(plan.shard(), 0, "", plan.targetReplicas(), List.of(), 0));
                     assertThat(plan.targetReplicas())
                             .hasSize(3)
                             .doesNotHaveDuplicates()
@@ -84,7 +84,7 @@ class ClusterCreatorTest {
     @Test
     void refusesFewerShardsThanInterruptedCreationWrote() {
         registerNodes("a", "b", "c");
-        coordinator.putRecord(MetadataTable.SHARDS, "40", new ShardRecord(40, 0, "", List.of("a"), List.of()));
+        coordinator.putRecord(MetadataTable.SHARDS, "40", new ShardRecord(40, 0, "", List.of("a"), List.of(), 0));
 
         assertThat(createCluster(SHARD_COUNT).detail()).contains("more than shardCount=32");
     }

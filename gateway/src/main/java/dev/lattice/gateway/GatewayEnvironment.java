@@ -4,7 +4,6 @@ import dev.lattice.gateway.common.GatewayMetrics;
 import dev.lattice.runtime.BackgroundExecutor;
 import dev.lattice.runtime.EventLoop;
 import dev.lattice.runtime.Network;
-import io.micrometer.core.instrument.MeterRegistry;
 
 /**
  * What a {@link GatewayCore} runs on.
@@ -12,9 +11,4 @@ import io.micrometer.core.instrument.MeterRegistry;
  * @param tokenExecutor runs the {@link TokenVerifier}
  */
 public record GatewayEnvironment(
-        EventLoop loop, Network network, BackgroundExecutor tokenExecutor, GatewayMetrics metrics) {
-    public GatewayEnvironment(
-            EventLoop loop, Network network, BackgroundExecutor tokenExecutor, MeterRegistry registry) {
-        this(loop, network, tokenExecutor, new GatewayMetrics(registry));
-    }
-}
+        EventLoop loop, Network network, BackgroundExecutor tokenExecutor, GatewayMetrics metrics) {}

@@ -4,6 +4,7 @@ import dev.lattice.gateway.auth.Grant;
 import dev.lattice.gateway.auth.Role;
 import dev.lattice.gateway.auth.TokenVerifier;
 import dev.lattice.gateway.auth.UserLimits;
+import dev.lattice.gateway.common.GatewayMetrics;
 import dev.lattice.gateway.common.RefusalException;
 import dev.lattice.ot.Delta;
 import dev.lattice.protocol.ErrorCode;
@@ -60,7 +61,7 @@ final class GatewayFixture {
                         gatewayProcess,
                         network.attachProcess(gatewayProcess),
                         gatewayProcess.createExecutor(),
-                        registry),
+                        new GatewayMetrics(registry)),
                 // The owner is not a seed: the gateway must learn its address.
                 new GatewaySettings("gateway", List.of("s2"), verifier, new byte[32], limits));
         core.start();
@@ -81,7 +82,8 @@ final class GatewayFixture {
                         documentId,
                         role,
                         history,
-                        gatewayProcess.getWallClockMillis() + lifetime.toMillis()));
+                        gatewayProcess.getWallClockMillis() + lifetime.toMillis(),
+                        0));
         return token;
     }
 

@@ -24,4 +24,14 @@ public final class Limits {
     public static boolean isValidClientId(String clientId) {
         return CLIENT_ID.matcher(clientId).matches();
     }
+
+    /** Returns whether {@code text} has 1 to {@code maxLength} units, and neither a control character nor a lone surrogate. */
+    public static boolean isValidName(String text, int maxLength) {
+        // UTF-8 encodes every lone surrogate as '?', which would give different users one identity.
+        return !text.isEmpty()
+                && text.length() <= maxLength
+                && text.codePoints()
+                        .noneMatch(point ->
+                                Character.isISOControl(point) || Character.getType(point) == Character.SURROGATE);
+    }
 }

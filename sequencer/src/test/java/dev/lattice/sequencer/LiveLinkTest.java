@@ -167,7 +167,7 @@ class LiveLinkTest {
         assertThat(reader.takeMessage(ShardMap.class).nodes()).containsExactly(new NodeAddress("second", "host:1"));
 
         fixture.coordinator.putRecord(
-                MetadataTable.SHARDS, "0", new ShardRecord(0, 2, "second", List.of("second"), List.of()));
+                MetadataTable.SHARDS, "0", new ShardRecord(0, 2, "second", List.of("second"), List.of(), 0));
         assertThat(reader.takeMessage(ShardMap.class).routes()).containsExactly(new ShardRoute(0, 2, "second", false));
     }
 

@@ -198,7 +198,7 @@ class RequestTest {
     void reportsPlacement() {
         List<String> replicas = List.of(SequencerFixture.NODE_ID, "second", "third");
         fixture.coordinator.putRecord(
-                MetadataTable.SHARDS, "0", new ShardRecord(0, 1, SequencerFixture.NODE_ID, replicas, List.of()));
+                MetadataTable.SHARDS, "0", new ShardRecord(0, 1, SequencerFixture.NODE_ID, replicas, List.of(), 0));
         fixture.runForMillis(2000);
 
         assertThat(gateway.call(DOCUMENT_ID, new DocumentRequest.ReadPlacement()))

@@ -30,7 +30,7 @@ final class RevokeCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException {
-        if (!Revocation.isValidUser(user)) {
+        if (!Limits.isValidName(user, Limits.MAX_USER_LENGTH)) {
             throw new IllegalArgumentException(
                     "USER must be 1 to " + Limits.MAX_USER_LENGTH + " characters without control characters");
         }

@@ -3,6 +3,7 @@ package dev.lattice.cli.backup;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.lattice.protocol.cluster.Revocation;
+import dev.lattice.runtime.disk.FileOperations;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -44,10 +45,10 @@ record BackupManifest(
     void writeManifest(Path directory) throws IOException {
         Path temporaryFile = directory.resolve(FILE_NAME + ".tmp");
         JSON.writerWithDefaultPrettyPrinter().writeValue(temporaryFile.toFile(), this);
-        ShardFile.syncFile(temporaryFile);
-        ShardFile.syncFile(directory);
+        FileOperations.syncPath(temporaryFile);
+        FileOperations.syncPath(directory);
         Files.move(temporaryFile, directory.resolve(FILE_NAME), StandardCopyOption.ATOMIC_MOVE);
-        ShardFile.syncFile(directory);
+        FileOperations.syncPath(directory);
     }
 
     long countDocuments() {

@@ -1,6 +1,7 @@
 package dev.lattice.cli.backup;
 
 import dev.lattice.protocol.codec.ByteReader;
+import dev.lattice.runtime.disk.FileOperations;
 import dev.lattice.sequencer.store.StoredDocument;
 import java.io.BufferedInputStream;
 import java.io.BufferedOutputStream;
@@ -8,7 +9,6 @@ import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.DigestInputStream;
@@ -35,12 +35,6 @@ record ShardFile(Path path) {
         this(directory.resolve(String.format(Locale.ROOT, "shard-%04d.gz", shard)));
     }
 
-    static void syncFile(Path path) throws IOException {
-        try (FileChannel channel = FileChannel.open(path)) {
-            channel.force(true);
-        }
-    }
-
     /** Replaces the file with the documents of {@code replica}. */
     Summary writeDocuments(ReplicaReader replica, Runnable onDocumentWritten) throws IOException, InterruptedException {
         long documentCount = 0;
@@ -62,7 +56,7 @@ record ShardFile(Path path) {
             }
             output.writeInt(0);
         }
-        syncFile(path);
+        FileOperations.syncPath(path);
         return new Summary(documentCount, Files.size(path), computeSha256());
     }
 

@@ -3,7 +3,6 @@ package dev.lattice.cli.bench;
 import dev.lattice.cli.local.LocalCluster;
 import dev.lattice.cli.local.LocalClusterSpec;
 import dev.lattice.loadgen.check.Violations;
-import dev.lattice.loadgen.cluster.DataDirectories;
 import dev.lattice.loadgen.cluster.FaultInjector;
 import dev.lattice.loadgen.cluster.ServerSampler;
 import dev.lattice.loadgen.generator.LoadGenerator;
@@ -19,6 +18,7 @@ import dev.lattice.loadgen.workload.RunPlan;
 import dev.lattice.loadgen.workload.StoredDocuments;
 import dev.lattice.loadgen.workload.Workload;
 import dev.lattice.loadgen.workload.WorkloadBuilder;
+import dev.lattice.runtime.disk.FileOperations;
 import dev.lattice.runtime.netty.PortRange;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -121,7 +121,7 @@ public final class BenchCommand implements Callable<Integer> {
                 if (keepsLogs) {
                     printProgress("The cluster's data and logs are kept in " + directory);
                 } else {
-                    DataDirectories.deleteTree(directory);
+                    FileOperations.deleteTree(directory);
                 }
             }
         }

@@ -5,7 +5,6 @@ import ch.qos.logback.classic.LoggerContext;
 import dev.lattice.cli.bench.TargetOptions;
 import dev.lattice.gateway.auth.TokenIssuer;
 import dev.lattice.gateway.netty.GatewayServer;
-import dev.lattice.loadgen.cluster.DataDirectories;
 import dev.lattice.loadgen.generator.LoadGenerator;
 import dev.lattice.loadgen.http.GatewayApi;
 import dev.lattice.loadgen.http.Preloader;
@@ -14,6 +13,7 @@ import dev.lattice.loadgen.measure.RunClock;
 import dev.lattice.loadgen.workload.RunPlan;
 import dev.lattice.loadgen.workload.Workload;
 import dev.lattice.loadgen.workload.WorkloadBuilder;
+import dev.lattice.runtime.disk.FileOperations;
 import dev.lattice.runtime.netty.ClusterCredentials;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -69,7 +69,7 @@ final class JitWarmup {
                 cluster.startSequencers(sequencerCount, directory);
                 runWorkload(cluster);
             } finally {
-                DataDirectories.deleteTree(directory);
+                FileOperations.deleteTree(directory);
             }
         } catch (IOException | RuntimeException exception) {
             LOGGER.error("The warm-up failed; starting without it", exception);

@@ -13,6 +13,7 @@ import dev.lattice.sequencer.SequencerNode;
 import dev.lattice.sequencer.SequencerSettings;
 import dev.lattice.sequencer.store.DocumentApplier;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Objects;
@@ -84,7 +85,7 @@ public final class SequencerCommand implements Callable<Integer> {
     public Integer call() throws IOException, InterruptedException {
         ClusterCredentials credentials = options.loadCredentials();
         String host = Objects.requireNonNullElse(advertisedHost, options.bindHost);
-        if (java.net.InetAddress.getByName(host).isAnyLocalAddress()) {
+        if (InetAddress.getByName(host).isAnyLocalAddress()) {
             throw new IllegalArgumentException(
                     "--bind " + host + " needs --advertise with a host name that other nodes can reach");
         }

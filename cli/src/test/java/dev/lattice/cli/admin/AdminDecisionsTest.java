@@ -94,7 +94,7 @@ class AdminDecisionsTest {
     private void addShard(String... replicas) {
         int shard = shards.size();
         String key = Integer.toString(shard);
-        shards.put(key, new Versioned<>(new ShardRecord(shard, 7, replicas[0], List.of(replicas), List.of()), 0));
+        shards.put(key, new Versioned<>(new ShardRecord(shard, 7, replicas[0], List.of(replicas), List.of(), 0), 0));
         plans.put(key, new Versioned<>(new ShardPlan(shard, replicas[0], List.of(replicas)), 0));
     }
 

@@ -27,7 +27,7 @@ import org.slf4j.LoggerFactory;
  * are advisory and written by compare-and-set, so two instances that both believe they are elected do no harm.
  */
 public final class Placement {
-    private static final Logger LOG = LoggerFactory.getLogger(Placement.class);
+    private static final Logger LOGGER = LoggerFactory.getLogger(Placement.class);
     private static final long ROUND_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
     private static final long NO_CONTACT = -1;
 
@@ -127,7 +127,7 @@ public final class Placement {
         store.compareAndSet(MetadataTable.PLANS, key, current.version(), plan, outcome -> {
             if (outcome == MetadataStore.Outcome.APPLIED) {
                 planChanges.increment();
-                LOG.info("Changed {} to {}", current.value(), plan);
+                LOGGER.info("Changed {} to {}", current.value(), plan);
             }
         });
     }

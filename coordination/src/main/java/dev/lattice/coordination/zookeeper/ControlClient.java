@@ -25,7 +25,7 @@ import org.slf4j.LoggerFactory;
 
 /** The blocking client of {@link ControlServer}. */
 final class ControlClient implements AutoCloseable {
-    private static final Logger LOG = LoggerFactory.getLogger(ControlClient.class);
+    private static final Logger LOGGER = LoggerFactory.getLogger(ControlClient.class);
     private static final int REPORT_TIMEOUT_MILLIS = 2_000;
     private static final int COMMAND_TIMEOUT_MILLIS = 10_000;
     private static final int MAX_RESPONSE_BYTES = 65_536;
@@ -72,7 +72,7 @@ final class ControlClient implements AutoCloseable {
             byte[] body = readResponse(openConnection(member, ControlServer.REPORT_PATH, REPORT_TIMEOUT_MILLIS));
             return Optional.of(Json.decodeValue(body, MemberReport.class));
         } catch (IOException | UncheckedIOException exception) {
-            LOG.debug("No report from coordinator={}: {}", member, exception.toString());
+            LOGGER.debug("No report from coordinator={}: {}", member, exception.toString());
             return Optional.empty();
         }
     }

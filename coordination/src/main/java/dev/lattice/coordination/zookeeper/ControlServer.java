@@ -27,7 +27,7 @@ final class ControlServer implements AutoCloseable {
     static final String DATABASE_PATH = "/v1/database";
     static final String LOST_MEMBERS_PATH = "/v1/lost-members";
 
-    private static final Logger LOG = LoggerFactory.getLogger(ControlServer.class);
+    private static final Logger LOGGER = LoggerFactory.getLogger(ControlServer.class);
     private static final int THREAD_COUNT = 8;
     private static final int MAX_QUEUED_REQUESTS = 256;
     private static final int MAX_BODY_BYTES = 4_096;
@@ -107,7 +107,7 @@ final class ControlServer implements AutoCloseable {
         } catch (IllegalArgumentException exception) {
             return HttpURLConnection.HTTP_BAD_REQUEST;
         } catch (IOException exception) {
-            LOG.error("Control request '{}' failed", route, exception);
+            LOGGER.error("Control request '{}' failed", route, exception);
             return HttpURLConnection.HTTP_INTERNAL_ERROR;
         }
     }

@@ -1,5 +1,6 @@
 package dev.lattice.coordination.zookeeper;
 
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.ConcurrentHashMap;
@@ -16,7 +17,7 @@ final class DurableSnapshotLog extends FileTxnSnapLog {
     }
 
     @Override
-    public java.io.File save(DataTree dataTree, ConcurrentHashMap<Long, Integer> sessions, boolean syncSnap)
+    public File save(DataTree dataTree, ConcurrentHashMap<Long, Integer> sessions, boolean syncSnap)
             throws IOException {
         return super.save(dataTree, sessions, /* syncSnap= */ true);
     }

@@ -1,6 +1,7 @@
 package dev.lattice.coordination.zookeeper;
 
 import dev.lattice.coordination.zookeeper.MemberReport.Position;
+import dev.lattice.runtime.disk.FileOperations;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.channels.FileLock;
@@ -9,9 +10,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
-import java.util.Comparator;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.stream.Stream;
 import org.apache.zookeeper.server.DataTree;
 import org.apache.zookeeper.server.PurgeTxnLog;
 import org.apache.zookeeper.server.ZKDatabase;
@@ -26,7 +25,7 @@ import org.slf4j.LoggerFactory;
  * moved aside to copy a leader's, and exists until that copy is complete.
  */
 final class MemberDisk implements AutoCloseable {
-    private static final Logger LOG = LoggerFactory.getLogger(MemberDisk.class);
+    private static final Logger LOGGER = LoggerFactory.getLogger(MemberDisk.class);
     private static final int RETAINED_SNAPSHOT_COUNT = 3;
 
     private final Path directory;
@@ -60,14 +59,15 @@ final class MemberDisk implements AutoCloseable {
             if (readCurrentEpoch() >= 0) {
                 deletePreviousDatabase();
             } else {
-                deleteRecursively(currentDirectory);
+                FileOperations.deleteTree(currentDirectory);
                 moveDurably(previousDirectory, currentDirectory);
             }
         }
         try {
             return readPosition();
         } catch (IOException | RuntimeException exception) {
-            LOG.error("Cannot read the database in directory={}, so it counts as empty", currentDirectory, exception);
+            LOGGER.error(
+                    "Cannot read the database in directory={}, so it counts as empty", currentDirectory, exception);
             return null;
         }
     }
@@ -86,9 +86,9 @@ final class MemberDisk implements AutoCloseable {
         }
         // The epoch file is written last, because it marks the database as complete.
         Files.writeString(getEpochFile(), "0", StandardOpenOption.CREATE_NEW, StandardOpenOption.SYNC);
-        syncDirectory(getVersionDirectory());
-        syncDirectory(currentDirectory);
-        syncDirectory(directory);
+        FileOperations.syncPath(getVersionDirectory());
+        FileOperations.syncPath(currentDirectory);
+        FileOperations.syncPath(directory);
     }
 
     void moveDatabaseAside() throws IOException {
@@ -99,10 +99,10 @@ final class MemberDisk implements AutoCloseable {
 
     void deletePreviousDatabase() throws IOException {
         // ZooKeeper does not sync the directories that it creates.
-        syncDirectory(getVersionDirectory());
-        syncDirectory(currentDirectory);
-        syncDirectory(directory);
-        deleteRecursively(previousDirectory);
+        FileOperations.syncPath(getVersionDirectory());
+        FileOperations.syncPath(currentDirectory);
+        FileOperations.syncPath(directory);
+        FileOperations.deleteTree(previousDirectory);
     }
 
     void purgeOldSnapshots() throws IOException {
@@ -148,22 +148,6 @@ final class MemberDisk implements AutoCloseable {
 
     private void moveDurably(Path source, Path target) throws IOException {
         Files.move(source, target, StandardCopyOption.ATOMIC_MOVE);
-        syncDirectory(directory);
-    }
-
-    private static void syncDirectory(Path path) throws IOException {
-        try (FileChannel channel = FileChannel.open(path)) {
-            channel.force(true);
-        }
-    }
-
-    private static void deleteRecursively(Path root) throws IOException {
-        if (Files.exists(root)) {
-            try (Stream<Path> paths = Files.walk(root)) {
-                for (Path path : paths.sorted(Comparator.reverseOrder()).toList()) {
-                    Files.delete(path);
-                }
-            }
-        }
+        FileOperations.syncPath(directory);
     }
 }

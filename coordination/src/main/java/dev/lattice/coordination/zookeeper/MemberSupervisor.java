@@ -27,7 +27,7 @@ import org.slf4j.LoggerFactory;
  * </ul>
  */
 final class MemberSupervisor implements AutoCloseable {
-    private static final Logger LOG = LoggerFactory.getLogger(MemberSupervisor.class);
+    private static final Logger LOGGER = LoggerFactory.getLogger(MemberSupervisor.class);
     private static final long STARTING_POLL_MILLIS = 50;
     private static final long STEADY_POLL_MILLIS = 250;
     private static final Duration STARTING_PERIOD = Duration.ofSeconds(10);
@@ -74,7 +74,7 @@ final class MemberSupervisor implements AutoCloseable {
 
     /** Lets the next cold start proceed without answers from {@code members}. */
     void setLostMembers(Set<MemberAddress> members) {
-        LOG.warn("An operator declared coordinators {} lost", members);
+        LOGGER.warn("An operator declared coordinators {} lost", members);
         lostMembers = members;
     }
 
@@ -168,7 +168,7 @@ final class MemberSupervisor implements AutoCloseable {
 
     private void setReport(State state, @Nullable Position position, String detail) {
         if (state != report.state() || !detail.equals(report.detail())) {
-            LOG.info("Coordinator {} is {}{}", self, state, detail.isEmpty() ? "" : ": " + detail);
+            LOGGER.info("Coordinator {} is {}{}", self, state, detail.isEmpty() ? "" : ": " + detail);
         }
         if (state != report.state()) {
             stateStartNanos = System.nanoTime();

@@ -20,7 +20,7 @@ import org.slf4j.LoggerFactory;
  * an unresponsive member delays nothing. Every method runs on {@code executor}.
  */
 final class SessionConnector {
-    private static final Logger LOG = LoggerFactory.getLogger(SessionConnector.class);
+    private static final Logger LOGGER = LoggerFactory.getLogger(SessionConnector.class);
     private static final long MIN_ATTEMPT_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
     private static final long MAX_ATTEMPT_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
     /** The interval between attempts is the length of the outage so far, divided by this. */
@@ -61,7 +61,7 @@ final class SessionConnector {
     /** Replaces {@code failedSession}, unless that has already happened. */
     void replaceSession(ZooKeeperSession failedSession, String reason) {
         if (failedSession == session) {
-            LOG.warn("Lost the session with coordinator={}: {}", failedSession.getMember(), reason);
+            LOGGER.warn("Lost the session with coordinator={}: {}", failedSession.getMember(), reason);
             session = null;
             failedSession.closeInBackground();
             startConnecting();
@@ -93,7 +93,7 @@ final class SessionConnector {
             attempt.writeBarrier()
                     .whenCompleteAsync((unused, failure) -> finishAttempt(attempt, failure == null), executor);
         } catch (IOException exception) {
-            LOG.warn("Cannot create a socket for coordinator={}", member, exception);
+            LOGGER.warn("Cannot create a socket for coordinator={}", member, exception);
         }
     }
 
@@ -106,7 +106,7 @@ final class SessionConnector {
             return;
         }
         cancelAttempts();
-        LOG.info(
+        LOGGER.info(
                 "Connected to coordinator={} after {} ms",
                 attempt.getMember(),
                 TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - outageStartNanos));

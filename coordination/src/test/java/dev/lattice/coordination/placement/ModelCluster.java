@@ -152,7 +152,7 @@ final class ModelCluster {
                 coordinator.putRecord(
                         MetadataTable.SHARDS,
                         Integer.toString(shard.shard()),
-                        new ShardRecord(shard.shard(), shard.epoch() + 1, owner, replicas, List.of()));
+                        new ShardRecord(shard.shard(), shard.epoch() + 1, owner, replicas, List.of(), 0));
             }
         }
         maxHandoversInOneSecond = Math.max(maxHandoversInOneSecond, handoverCount - previousHandoverCount);

@@ -141,7 +141,7 @@ class PlacementTest {
             cluster.coordinator.putRecord(
                     MetadataTable.SHARDS,
                     Integer.toString(shard.shard()),
-                    new ShardRecord(shard.shard(), shard.epoch() + 1, "n0", List.of("n0"), List.of()));
+                    new ShardRecord(shard.shard(), shard.epoch() + 1, "n0", List.of("n0"), List.of(), 0));
         }
 
         cluster.runSeconds(3);

@@ -125,7 +125,7 @@ class ZooKeeperMetadataStoreTest {
     }
 
     private static ShardRecord createRecord(long epoch) {
-        return new ShardRecord(0, epoch, "a", List.of("a", "b", "c"), List.of());
+        return new ShardRecord(0, epoch, "a", List.of("a", "b", "c"), List.of(), 0);
     }
 
     private static Optional<Map<String, Versioned<ShardRecord>>> readRecord(BlockingMetadataStore store, String key) {

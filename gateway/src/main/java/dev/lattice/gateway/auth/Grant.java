@@ -21,11 +21,6 @@ public record Grant(
         long issuedAtMillis) {
     public static final String ALL_DOCUMENTS = Revocation.ALL_DOCUMENTS;
 
-    /** Creates the grant of a token without an issue time. */
-    public Grant(String user, String name, String documentId, Role role, boolean history, long expiresAtMillis) {
-        this(user, name, documentId, role, history, expiresAtMillis, 0);
-    }
-
     public boolean canReadHistory() {
         return history || role == Role.ADMIN;
     }

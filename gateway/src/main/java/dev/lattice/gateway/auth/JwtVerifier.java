@@ -138,13 +138,7 @@ public final class JwtVerifier implements TokenVerifier {
     }
 
     private static String requireText(String claim, @Nullable String value) throws BadJWTException {
-        // UTF-8 encodes every lone surrogate as '?', which would give different users one identity.
-        if (value == null
-                || value.isEmpty()
-                || value.length() > Limits.MAX_USER_LENGTH
-                || value.codePoints()
-                        .anyMatch(point ->
-                                Character.isISOControl(point) || Character.getType(point) == Character.SURROGATE)) {
+        if (value == null || !Limits.isValidName(value, Limits.MAX_USER_LENGTH)) {
             throw new BadJWTException("claim %s must be 1 to %d characters without control characters"
                     .formatted(claim, Limits.MAX_USER_LENGTH));
         }

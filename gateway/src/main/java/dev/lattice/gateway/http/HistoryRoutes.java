@@ -2,6 +2,7 @@ package dev.lattice.gateway.http;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import dev.lattice.gateway.auth.Role;
+import dev.lattice.protocol.Limits;
 import dev.lattice.protocol.codec.DeltaJson;
 import dev.lattice.protocol.history.Passage;
 import dev.lattice.protocol.history.Version;
@@ -115,11 +116,7 @@ final class HistoryRoutes {
             }
             name.append(Json.readString(field, parser));
         });
-        if (name.toString().isBlank()
-                || name.length() > MAX_NAME_LENGTH
-                || name.codePoints()
-                        .anyMatch(point ->
-                                Character.isISOControl(point) || Character.getType(point) == Character.SURROGATE)) {
+        if (name.toString().isBlank() || !Limits.isValidName(name.toString(), MAX_NAME_LENGTH)) {
             throw Json.createMalformed(
                     "Field name must be 1 to " + MAX_NAME_LENGTH + " characters of text without control characters");
         }

@@ -40,7 +40,7 @@ final class RevocationRoutes {
             }
             user[0] = Json.readString(name, parser);
         });
-        if (!Revocation.isValidUser(user[0])) {
+        if (!Limits.isValidName(user[0], Limits.MAX_USER_LENGTH)) {
             throw Json.createMalformed(
                     "Field user must be 1 to " + Limits.MAX_USER_LENGTH + " characters without control characters");
         }

@@ -12,6 +12,7 @@ import dev.lattice.loadgen.workload.FaultSpec;
 import dev.lattice.loadgen.workload.FaultSpec.Action;
 import dev.lattice.loadgen.workload.RunPlan;
 import dev.lattice.loadgen.workload.Workload;
+import dev.lattice.runtime.disk.FileOperations;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -98,7 +99,7 @@ public final class FaultInjector {
             case STOP -> interruptNodes(spec, nodes, cluster::stopNode, cluster::startNode);
             case EMPTY_DISK ->
                 interruptNodes(spec, nodes, cluster::killNode, nodeId -> {
-                    DataDirectories.deleteTree(findNode(nodeId).dataDirectory());
+                    FileOperations.deleteTree(findNode(nodeId).dataDirectory());
                     cluster.startNode(nodeId);
                 });
             case OLD_DISK -> restoreOldDisks(spec, nodes);
@@ -112,14 +113,14 @@ public final class FaultInjector {
 
     private void restoreOldDisks(FaultSpec spec, List<Node> nodes) throws IOException, InterruptedException {
         interruptNodes(spec, nodes, cluster::killNode, nodeId -> {
-            DataDirectories.deleteTree(getCopyDirectory(nodeId));
-            DataDirectories.copyTree(findNode(nodeId).dataDirectory(), getCopyDirectory(nodeId));
+            FileOperations.deleteTree(getCopyDirectory(nodeId));
+            FileOperations.copyTree(findNode(nodeId).dataDirectory(), getCopyDirectory(nodeId));
             cluster.startNode(nodeId);
         });
         // The copy becomes old as the node catches up and acknowledges new edits.
         clock.sleepUntilSecond(clock.getElapsedSeconds() + 5);
         interruptNodes(spec, nodes, cluster::killNode, nodeId -> {
-            DataDirectories.deleteTree(findNode(nodeId).dataDirectory());
+            FileOperations.deleteTree(findNode(nodeId).dataDirectory());
             Files.move(getCopyDirectory(nodeId), findNode(nodeId).dataDirectory());
             cluster.startNode(nodeId);
         });

@@ -1,10 +1,10 @@
 package dev.lattice.log.disk;
 
 import dev.lattice.log.disk.JournalSegment.StoredRecord;
+import dev.lattice.runtime.disk.FileOperations;
 import dev.lattice.runtime.storage.Journal;
 import dev.lattice.runtime.storage.StorageException;
 import java.io.IOException;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -50,7 +50,7 @@ public final class SegmentJournal implements Journal, AutoCloseable {
         this.segmentBytes = segmentBytes;
         runOperation("open", () -> {
             Files.createDirectories(directory);
-            syncDirectory(directory.resolve(".."));
+            FileOperations.syncPath(directory.resolve(".."));
             try (var files = Files.newDirectoryStream(directory, "*" + FILE_SUFFIX)) {
                 files.forEach(file -> segmentFiles.put(
                         Long.parseLong(file.getFileName().toString().replace(FILE_SUFFIX, "")), file));
@@ -139,7 +139,7 @@ public final class SegmentJournal implements Journal, AutoCloseable {
         Files.move(spareFile, file, StandardCopyOption.ATOMIC_MOVE);
         segmentFiles.put(firstRecordNumber, file);
         prepareSpareFile();
-        syncDirectory(directory);
+        FileOperations.syncPath(directory);
         activeSinceNanos = System.nanoTime();
         activeSegment = new JournalSegment(file);
         return activeSegment;
@@ -164,7 +164,7 @@ public final class SegmentJournal implements Journal, AutoCloseable {
     private void deleteSegments(NavigableMap<Long, Path> segments) throws IOException {
         while (!segments.isEmpty()) {
             Files.deleteIfExists(segments.firstEntry().getValue());
-            syncDirectory(directory);
+            FileOperations.syncPath(directory);
             segments.pollFirstEntry();
         }
     }
@@ -172,12 +172,6 @@ public final class SegmentJournal implements Journal, AutoCloseable {
     private void prepareSpareFile() {
         spareFileReady = CompletableFuture.runAsync(() ->
                 runOperation("preallocation", () -> JournalSegment.createZeroFilledFile(spareFile, segmentBytes)));
-    }
-
-    private static void syncDirectory(Path directory) throws IOException {
-        try (var channel = FileChannel.open(directory)) {
-            channel.force(true);
-        }
     }
 
     private void runOperation(String name, FileOperation operation) {

@@ -79,7 +79,7 @@ public final class AppendBenchmark {
         var metadata = new MemoryMetadata();
         for (int shard = 0; shard < SHARD_COUNT; shard++) {
             String key = Integer.toString(shard);
-            metadata.createRecord(MetadataTable.SHARDS, key, new ShardRecord(shard, 0, "", NODE_IDS, List.of()));
+            metadata.createRecord(MetadataTable.SHARDS, key, new ShardRecord(shard, 0, "", NODE_IDS, List.of(), 0));
             metadata.createRecord(
                     MetadataTable.PLANS, key, new ShardPlan(shard, NODE_IDS.get(shard % NODE_IDS.size()), NODE_IDS));
         }

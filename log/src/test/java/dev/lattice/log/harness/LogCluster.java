@@ -50,7 +50,7 @@ public final class LogCluster {
         List<TestNode> replicas = nodes.subList(0, Math.min(3, nodeCount));
         for (int shard = 0; shard < shardCount; shard++) {
             histories.add(new ShardHistory(shard));
-            var record = new ShardRecord(shard, 0, "", listNodeIds(replicas), List.of());
+            var record = new ShardRecord(shard, 0, "", listNodeIds(replicas), List.of(), 0);
             coordinator.putRecord(MetadataTable.SHARDS, Integer.toString(shard), record);
             setPlan(shard, replicas.get(shard % replicas.size()), replicas);
         }

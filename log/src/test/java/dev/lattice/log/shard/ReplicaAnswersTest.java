@@ -12,7 +12,7 @@ import org.junit.jupiter.api.Test;
 
 class ReplicaAnswersTest {
     private static final ShardRecord RECORD =
-            new ShardRecord(0, 2, "lagging", List.of("lagging", "copying", "current"), List.of());
+            new ShardRecord(0, 2, "lagging", List.of("lagging", "copying", "current"), List.of(), 0);
     private static final LogPosition ACKNOWLEDGED = new LogPosition(1, 9);
 
     @Test

@@ -1,6 +1,5 @@
 package dev.lattice.protocol.cluster;
 
-import dev.lattice.protocol.Limits;
 import dev.lattice.protocol.codec.ByteReader;
 import dev.lattice.protocol.codec.ByteWriter;
 import dev.lattice.protocol.codec.Encodable;
@@ -15,12 +14,6 @@ public record Revocation(String user, String documentId, long issuedBeforeMillis
 
     public static Revocation readFrom(ByteReader reader) {
         return new Revocation(reader.readString(), reader.readString(), reader.readVarint());
-    }
-
-    public static boolean isValidUser(String user) {
-        return !user.isEmpty()
-                && user.length() <= Limits.MAX_USER_LENGTH
-                && user.chars().noneMatch(Character::isISOControl);
     }
 
     /** Returns whether this revocation refuses everything that {@code other} refuses. */

@@ -13,11 +13,6 @@ import java.util.List;
  */
 public record ShardRecord(
         int shard, long epoch, String owner, List<String> replicas, List<String> nextReplicas, long recoveryEpoch) {
-    /** Creates the record of a shard that has had no forced recovery. */
-    public ShardRecord(int shard, long epoch, String owner, List<String> replicas, List<String> nextReplicas) {
-        this(shard, epoch, owner, replicas, nextReplicas, 0);
-    }
-
     /** Returns whether this epoch's takeover may proceed without a verified quorum. */
     public boolean permitsForcedTakeover() {
         return recoveryEpoch == epoch;

@@ -9,6 +9,8 @@ import dev.lattice.protocol.link.DocumentRequest;
 import dev.lattice.protocol.link.DocumentResponse;
 import dev.lattice.protocol.link.GatewayMessage;
 import dev.lattice.protocol.link.OwnerMessage;
+import java.lang.reflect.ParameterizedType;
+import java.lang.reflect.Type;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
@@ -93,8 +95,8 @@ class MessageCodecTest {
                         : Stream.of(new Sample((Encodable) createValue(type, 1), decoder)));
     }
 
-    private static Object createValue(java.lang.reflect.Type type, int fieldNumber) {
-        if (type instanceof java.lang.reflect.ParameterizedType list) {
+    private static Object createValue(Type type, int fieldNumber) {
+        if (type instanceof ParameterizedType list) {
             return List.of(
                     createValue(list.getActualTypeArguments()[0], fieldNumber),
                     createValue(list.getActualTypeArguments()[0], 99));

@@ -7,6 +7,7 @@ import dev.lattice.runtime.Link;
 import dev.lattice.runtime.LinkListener;
 import dev.lattice.runtime.Network.Service;
 import java.io.IOException;
+import java.net.Socket;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -69,7 +70,7 @@ class NettyNetworkTest {
 
     @Test
     void closesConnectionThatSpeaksAnotherProtocol() throws IOException {
-        try (var socket = new java.net.Socket("127.0.0.1", network.bind("127.0.0.1", 0))) {
+        try (var socket = new Socket("127.0.0.1", network.bind("127.0.0.1", 0))) {
             socket.setSoTimeout(20_000);
             socket.getOutputStream().write("GET / HTTP/1.1\r\n\r\n".getBytes(StandardCharsets.US_ASCII));
 

@@ -5,6 +5,7 @@ import dev.lattice.gateway.GatewayEnvironment;
 import dev.lattice.gateway.GatewaySettings;
 import dev.lattice.gateway.auth.Grant;
 import dev.lattice.gateway.auth.Role;
+import dev.lattice.gateway.common.GatewayMetrics;
 import dev.lattice.protocol.link.DocumentRequest;
 import dev.lattice.protocol.link.DocumentResponse;
 import dev.lattice.testkit.SimulatedProcess;
@@ -42,11 +43,11 @@ public final class GatewayHost extends Host {
                         process,
                         cluster.getNetwork().attachProcess(process),
                         process.createExecutor(),
-                        cluster.getContext().getMetrics()),
+                        new GatewayMetrics(cluster.getContext().getMetrics())),
                 new GatewaySettings(
                         getName(),
                         cluster.getSequencers().stream().map(Host::getName).toList(),
-                        user -> new Grant(user, user, Grant.ALL_DOCUMENTS, Role.EDITOR, false, Long.MAX_VALUE),
+                        user -> new Grant(user, user, Grant.ALL_DOCUMENTS, Role.EDITOR, false, Long.MAX_VALUE, 0),
                         RESUME_SECRET,
                         cluster.getSettings().userLimits()));
         core = newCore;

@@ -1,15 +1,23 @@
-package dev.lattice.loadgen.cluster;
+package dev.lattice.runtime.disk;
 
 import java.io.IOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.List;
 import java.util.stream.Stream;
 
-/** Copies and deletes the directory trees of stopped nodes. */
-public final class DataDirectories {
-    private DataDirectories() {}
+/** Blocking file operations that {@link Files} lacks. A tree that does not exist counts as empty. */
+public final class FileOperations {
+    private FileOperations() {}
+
+    /** Makes the content of a file, or the entries of a directory, durable. */
+    public static void syncPath(Path path) throws IOException {
+        try (var channel = FileChannel.open(path)) {
+            channel.force(true);
+        }
+    }
 
     public static void deleteTree(Path root) throws IOException {
         List<Path> paths = listTree(root);
@@ -18,7 +26,7 @@ public final class DataDirectories {
         }
     }
 
-    static void copyTree(Path source, Path destination) throws IOException {
+    public static void copyTree(Path source, Path destination) throws IOException {
         for (Path path : listTree(source)) {
             Files.copy(path, destination.resolve(source.relativize(path)), StandardCopyOption.COPY_ATTRIBUTES);
         }
