@@ -9,6 +9,7 @@ metadata:
 data:
   LATTICE_BIND: 0.0.0.0
   LATTICE_CREDENTIALS: /credentials
+  LATTICE_JIT_WARMUP: 10s
   LATTICE_COORDINATORS: lattice-coordinator-0.lattice-coordinator:7200,lattice-coordinator-1.lattice-coordinator:7200,lattice-coordinator-2.lattice-coordinator:7200
   LATTICE_JWKS_URL: https://login.example.com/.well-known/jwks.json
   LATTICE_JWT_ISSUER: https://login.example.com
@@ -50,7 +51,8 @@ spec:
     spec:
       # Service variables would start with LATTICE_, which the program reads as options.
       enableServiceLinks: false
-      securityContext: {runAsNonRoot: true, fsGroup: 10001}
+      automountServiceAccountToken: false
+      securityContext: {runAsNonRoot: true, fsGroup: 10001, seccompProfile: {type: RuntimeDefault}}
       topologySpreadConstraints:
         - maxSkew: 1
           topologyKey: kubernetes.io/hostname
@@ -60,12 +62,13 @@ spec:
       containers:
         - name: coordinator
           image: lattice:0.1.0
+          securityContext: {allowPrivilegeEscalation: false, capabilities: {drop: [ALL]}}
           args: [coordinator, --data-dir=/data, "--address=$(POD_NAME).lattice-coordinator:7200"]
           envFrom: [{configMapRef: {name: lattice}}]
           env:
             - {name: POD_NAME, valueFrom: {fieldRef: {fieldPath: metadata.name}}}
-          readinessProbe: {httpGet: {path: /readyz, port: 9090}, periodSeconds: 2}
-          livenessProbe: {httpGet: {path: /healthz, port: 9090}, initialDelaySeconds: 30}
+          readinessProbe: {httpGet: {path: /readyz, port: 9090}, periodSeconds: 2, timeoutSeconds: 2}
+          livenessProbe: {httpGet: {path: /healthz, port: 9090}, initialDelaySeconds: 30, timeoutSeconds: 5}
           resources:
             requests: {cpu: 250m, memory: 1Gi}
             limits: {memory: 1Gi}
@@ -117,7 +120,8 @@ spec:
     spec:
       # Service variables would start with LATTICE_, which the program reads as options.
       enableServiceLinks: false
-      securityContext: {runAsNonRoot: true, fsGroup: 10001}
+      automountServiceAccountToken: false
+      securityContext: {runAsNonRoot: true, fsGroup: 10001, seccompProfile: {type: RuntimeDefault}}
       topologySpreadConstraints:
         - maxSkew: 1
           topologyKey: kubernetes.io/hostname
@@ -127,13 +131,14 @@ spec:
       containers:
         - name: sequencer
           image: lattice:0.1.0
+          securityContext: {allowPrivilegeEscalation: false, capabilities: {drop: [ALL]}}
           args: [sequencer, --data-dir=/data, "--id=$(POD_NAME)", "--advertise=$(POD_NAME).lattice-sequencer", "--zone=$(HOST_NAME)"]
           envFrom: [{configMapRef: {name: lattice}}]
           env:
             - {name: POD_NAME, valueFrom: {fieldRef: {fieldPath: metadata.name}}}
             - {name: HOST_NAME, valueFrom: {fieldRef: {fieldPath: spec.nodeName}}}
-          readinessProbe: {httpGet: {path: /readyz, port: 9090}, periodSeconds: 2}
-          livenessProbe: {httpGet: {path: /healthz, port: 9090}, initialDelaySeconds: 30}
+          readinessProbe: {httpGet: {path: /readyz, port: 9090}, periodSeconds: 2, timeoutSeconds: 2}
+          livenessProbe: {httpGet: {path: /healthz, port: 9090}, initialDelaySeconds: 30, timeoutSeconds: 5}
           resources:
             requests: {cpu: "2", memory: 8Gi}
             limits: {memory: 8Gi}
@@ -180,7 +185,8 @@ spec:
     spec:
       # Service variables would start with LATTICE_, which the program reads as options.
       enableServiceLinks: false
-      securityContext: {runAsNonRoot: true, fsGroup: 10001}
+      automountServiceAccountToken: false
+      securityContext: {runAsNonRoot: true, fsGroup: 10001, seccompProfile: {type: RuntimeDefault}}
       topologySpreadConstraints:
         - maxSkew: 1
           topologyKey: kubernetes.io/hostname
@@ -190,12 +196,13 @@ spec:
       containers:
         - name: gateway
           image: lattice:0.1.0
+          securityContext: {allowPrivilegeEscalation: false, capabilities: {drop: [ALL]}}
           args: [gateway, "--id=$(POD_NAME)", "--sequencers=lattice-sequencer-0.lattice-sequencer:7100,lattice-sequencer-1.lattice-sequencer:7100,lattice-sequencer-2.lattice-sequencer:7100"]
           envFrom: [{configMapRef: {name: lattice}}]
           env:
             - {name: POD_NAME, valueFrom: {fieldRef: {fieldPath: metadata.name}}}
-          readinessProbe: {httpGet: {path: /readyz, port: 9090}, periodSeconds: 2}
-          livenessProbe: {httpGet: {path: /healthz, port: 9090}, initialDelaySeconds: 30}
+          readinessProbe: {httpGet: {path: /readyz, port: 9090}, periodSeconds: 2, timeoutSeconds: 2}
+          livenessProbe: {httpGet: {path: /healthz, port: 9090}, initialDelaySeconds: 30, timeoutSeconds: 5}
           resources:
             requests: {cpu: "1", memory: 2Gi}
             limits: {memory: 2Gi}
