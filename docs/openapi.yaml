@@ -47,6 +47,10 @@ paths:
       responses:
         "200":
           description: The content.
+          headers:
+            Lattice-Generation:
+              description: Changes when the document's numbers may have been reused.
+              schema: { type: integer, format: int64 }
           content:
             application/json:
               schema:
@@ -75,6 +79,7 @@ paths:
   /v1/documents/{id}/edits:
     parameters:
       - $ref: "#/components/parameters/DocumentId"
+      - $ref: "#/components/parameters/Generation"
     post:
       operationId: submitEdit
       summary: Saves an edit. A repeated request returns the original seq.
@@ -124,6 +129,7 @@ paths:
   /v1/documents/{id}/versions:
     parameters:
       - $ref: "#/components/parameters/DocumentId"
+      - $ref: "#/components/parameters/Generation"
     get:
       operationId: listVersions
       summary: Lists versions, latest first. Needs the history permission.
@@ -146,6 +152,7 @@ paths:
   /v1/documents/{id}/versions/{seq}/name:
     parameters:
       - $ref: "#/components/parameters/DocumentId"
+      - $ref: "#/components/parameters/Generation"
       - { name: seq, in: path, required: true, schema: { $ref: "#/components/schemas/Seq" } }
     put:
       operationId: nameVersion
@@ -190,6 +197,7 @@ paths:
   /v1/documents/{id}/redline:
     parameters:
       - $ref: "#/components/parameters/DocumentId"
+      - $ref: "#/components/parameters/Generation"
     get:
       operationId: readRedline
       summary: Compares two versions. Needs the history permission.
@@ -213,6 +221,7 @@ paths:
   /v1/documents/{id}/restore:
     parameters:
       - $ref: "#/components/parameters/DocumentId"
+      - $ref: "#/components/parameters/Generation"
     post:
       operationId: restoreVersion
       summary: Saves the edit that turns version baseSeq into version seq. Needs the history permission.
@@ -242,6 +251,7 @@ paths:
   /v1/documents/{id}/export:
     parameters:
       - $ref: "#/components/parameters/DocumentId"
+      - $ref: "#/components/parameters/Generation"
     get:
       operationId: exportDocument
       summary: Renders the current or a past version with clause numbers.
@@ -260,6 +270,7 @@ paths:
   /v1/documents/{id}/freeze:
     parameters:
       - $ref: "#/components/parameters/DocumentId"
+      - $ref: "#/components/parameters/Generation"
     post:
       operationId: freezeDocument
       summary: Freezes the document permanently if seq is its current version. Safe to repeat.
@@ -374,6 +385,11 @@ components:
       in: path
       required: true
       schema: { type: string, pattern: "^[A-Za-z0-9][A-Za-z0-9_.:-]{0,127}$" }
+    Generation:
+      name: generation
+      in: query
+      description: Fails the request with generation_mismatch unless the document still has this Lattice-Generation.
+      schema: { type: integer, format: int64, minimum: 1 }
     VersionSeq:
       name: seq
       in: query

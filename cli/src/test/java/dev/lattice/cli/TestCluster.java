@@ -1,5 +1,6 @@
 package dev.lattice.cli;
 
+import java.util.function.Consumer;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -41,9 +42,15 @@ public final class TestCluster implements AutoCloseable {
 
     public TestCluster(Path dataDirectory, int coordinatorCount, int shardCount)
             throws IOException, InterruptedException {
+this(dataDirectory, coordinatorCount, shardCount, stoppedCluster -> {});
+}
+
+/** Calls {@code prepareCluster} before the nodes are started. */
+public TestCluster(Path dataDirectory, int coordinatorCount, int shardCount, Consumer<LocalCluster> prepareCluster) throws IOException, InterruptedException {
         cluster = LocalCluster.create(
                 dataDirectory, new LocalClusterSpec(2, 3, coordinatorCount, ports.getBasePort(), shardCount));
-        cluster.start();
+        prepareCluster.accept(cluster);
+cluster.start();
         token = cluster.createTokenIssuer().issueToken("tester", "Tester", "*", Role.ADMIN, true, Duration.ofHours(1));
     }
 

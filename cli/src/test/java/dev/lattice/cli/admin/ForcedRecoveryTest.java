@@ -18,6 +18,7 @@ class ForcedRecoveryTest {
             LocalCluster nodes = cluster.getCluster();
             cluster.sendRequest("PUT", "deal", "{\"text\":\"kept\"}");
             cluster.runAdmin("verify").assertSuccess("VERIFIED");
+            String oldGeneration = readGeneration(cluster);
             nodes.killNode("sequencer-3");
             try (var editor =
                     new TestEditor(nodes.getGatewayUrls().subList(1, 2), cluster.createEditorToken("ann"), "deal")) {
@@ -37,8 +38,24 @@ class ForcedRecoveryTest {
 
                 assertThat(editor.waitForErrorCode()).isEqualTo("generation_mismatch");
                 assertThat(editor.getText()).isEqualTo("lost kept\n");
+                String edit = "{\"clientId\":\"c\",\"clientSeq\":1,\"baseSeq\":2,\"delta\":{\"ops\":[{\"delete\":5}]}}";
+                assertThat(cluster.sendRequest("POST", "deal/edits?generation=" + oldGeneration, edit)
+                                .body()
+                                .path("code")
+                                .asText())
+                        .isEqualTo("generation_mismatch");
                 assertThat(cluster.readText("deal")).isEqualTo("otherkept\n");
+                assertThat(cluster.sendRequest("POST", "deal/edits?generation=" + readGeneration(cluster), edit)
+                                .status())
+                        .isEqualTo(200);
             }
         }
+    }
+
+    private static String readGeneration(TestCluster cluster) throws Exception {
+        return cluster.sendRequestAs(cluster.createEditorToken("bob"), "GET", "deal", "")
+                .headers()
+                .firstValue("Lattice-Generation")
+                .orElseThrow();
     }
 }

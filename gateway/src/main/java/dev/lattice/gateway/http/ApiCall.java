@@ -115,7 +115,11 @@ public final class ApiCall {
     public <T extends DocumentResponse> CompletableFuture<T> requestOwner(
             DocumentRequest request, Class<T> responseType) {
         var result = new CompletableFuture<DocumentResponse>();
-        if (request instanceof DocumentRequest.ReadContent read && read.seq() == 0) {
+        OptionalLong generation = findQueryNumber("generation", 1);
+        if (generation.isPresent()) {
+            var conditionalRequest = new DocumentRequest.IfGeneration(generation.getAsLong(), request.toBytes());
+            requests.send(getDocumentId(), conditionalRequest, result::complete);
+        } else if (request instanceof DocumentRequest.ReadContent read && read.seq() == 0) {
             contentReads.readContent(getDocumentId(), result::complete);
         } else {
             requests.send(getDocumentId(), request, result::complete);

@@ -45,11 +45,12 @@ final class DocumentRoutes {
                 .thenCompose(content -> call.convert(
                         content.content().length,
                         () -> ApiResponse.createJson(200, json -> {
-                            json.writeStringField("id", call.getDocumentId());
-                            json.writeNumberField("seq", content.seq());
-                            json.writeFieldName("content");
-                            DeltaJson.writeDelta(json, DeltaCodec.decode(content.content()));
-                        })));
+                                    json.writeStringField("id", call.getDocumentId());
+                                    json.writeNumberField("seq", content.seq());
+                                    json.writeFieldName("content");
+                                    DeltaJson.writeDelta(json, DeltaCodec.decode(content.content()));
+                                })
+                                .withHeader("Lattice-Generation", Long.toString(content.generation()))));
     }
 
     private static CompletableFuture<ApiResponse> submitEdit(ApiCall call) {

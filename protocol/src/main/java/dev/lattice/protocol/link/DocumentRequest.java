@@ -34,6 +34,7 @@ public sealed interface DocumentRequest extends TypedMessage {
             case ReadFreeze.TYPE -> new ReadFreeze();
             case Delete.TYPE -> new Delete();
             case Revoke.TYPE -> new Revoke(Revocation.readFrom(fields));
+            case IfGeneration.TYPE -> new IfGeneration(fields.readVarint(), fields.readBytes());
             default -> throw new MalformedDataException("Unknown message type=" + type);
         };
     }
@@ -244,6 +245,21 @@ public sealed interface DocumentRequest extends TypedMessage {
         @Override
         public void writeFields(ByteWriter writer) {
             revocation.writeTo(writer);
+        }
+    }
+
+    /** Answered like the encoded {@code request} if the document has {@code generation}, else by {@code GENERATION_MISMATCH}. */
+    record IfGeneration(long generation, byte[] request) implements DocumentRequest {
+        public static final int TYPE = 7;
+
+        @Override
+        public int getType() {
+            return TYPE;
+        }
+
+        @Override
+        public void writeFields(ByteWriter writer) {
+            writer.writeVarint(generation).writeBytes(request);
         }
     }
 }

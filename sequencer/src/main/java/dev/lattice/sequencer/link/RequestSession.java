@@ -1,5 +1,6 @@
 package dev.lattice.sequencer.link;
 
+import dev.lattice.protocol.ErrorCode;
 import dev.lattice.protocol.codec.ByteReader;
 import dev.lattice.protocol.link.DocumentRequest;
 import dev.lattice.protocol.link.DocumentResponse;
@@ -43,7 +44,29 @@ public final class RequestSession implements LinkListener {
         };
         if (++unansweredCount > MAX_UNANSWERED_COUNT) {
             respond.accept(Failures.createOverloaded("the link has too many unanswered requests"));
-        } else if (request instanceof DocumentRequest.Create create) {
+        } else if (request instanceof DocumentRequest.IfGeneration conditional) {
+            DocumentRequest innerRequest = DocumentRequest.readFrom(new ByteReader(conditional.request()));
+            context.shards()
+                    .openExistingDocument(
+                            documentId,
+                            document -> {
+                                if (document.getGeneration() == conditional.generation()) {
+                                    handleRequest(documentId, innerRequest, respond);
+                                } else {
+                                    respond.accept(Failures.createPermanent(
+                                            ErrorCode.GENERATION_MISMATCH,
+                                            "Document " + documentId + " no longer has generation="
+                                                    + conditional.generation() + "; read it again"));
+                                }
+                            },
+                            respond::accept);
+        } else {
+            handleRequest(documentId, request, respond);
+        }
+    }
+
+    private void handleRequest(String documentId, DocumentRequest request, Consumer<DocumentResponse> respond) {
+        if (request instanceof DocumentRequest.Create create) {
             CreateRequest.handleRequest(context, documentId, create, respond);
         } else if (request instanceof DocumentRequest.SubmitEdit submit) {
             EditRequest.handleRequest(context, documentId, submit, respond);
