@@ -1,6 +1,5 @@
 package dev.lattice.cli;
 
-import java.util.function.Consumer;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -19,6 +18,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /** A local cluster on free ports, with an HTTP client that holds an admin token. */
@@ -42,15 +42,16 @@ public final class TestCluster implements AutoCloseable {
 
     public TestCluster(Path dataDirectory, int coordinatorCount, int shardCount)
             throws IOException, InterruptedException {
-this(dataDirectory, coordinatorCount, shardCount, stoppedCluster -> {});
-}
+        this(dataDirectory, coordinatorCount, shardCount, stoppedCluster -> {});
+    }
 
-/** Calls {@code prepareCluster} before the nodes are started. */
-public TestCluster(Path dataDirectory, int coordinatorCount, int shardCount, Consumer<LocalCluster> prepareCluster) throws IOException, InterruptedException {
+    /** Calls {@code prepareCluster} before the nodes are started. */
+    public TestCluster(Path dataDirectory, int coordinatorCount, int shardCount, Consumer<LocalCluster> prepareCluster)
+            throws IOException, InterruptedException {
         cluster = LocalCluster.create(
                 dataDirectory, new LocalClusterSpec(2, 3, coordinatorCount, ports.getBasePort(), shardCount));
         prepareCluster.accept(cluster);
-cluster.start();
+        cluster.start();
         token = cluster.createTokenIssuer().issueToken("tester", "Tester", "*", Role.ADMIN, true, Duration.ofHours(1));
     }
 
