@@ -159,6 +159,27 @@ class StorageTest {
     }
 
     @Test
+    void resumedCopyDoesNotBlameRepairedSourceForEarlierDamage() {
+        TestNode source = cluster.getNode(0);
+        TestNode receiver = cluster.getNode(2);
+        receiver.kill();
+        cluster.commitEntries(0, 200);
+        cluster.runFor(Duration.ofNanos(2 * LogCluster.COMPACTING.retentionNanos()));
+        source.getDisk().corruptStore();
+        receiver.start();
+        assertThat(cluster.getSimulation().runUntil(() -> receiver.getCount("copy.bytes") > 0, Duration.ofSeconds(5)))
+                .isTrue();
+        receiver.getProcess().pause();
+        source.getLog().reportCorruption(0);
+        cluster.waitUntil("the repair of the source", () -> source.getCount("copies") == 1);
+
+        receiver.getProcess().resume();
+
+        cluster.assertReplicasConverge();
+        assertThat(source.getCount("copies")).isEqualTo(1);
+    }
+
+    @Test
     void repairsDamagedFollowerOfIdleShard() {
         cluster.commitEntries(0, 5);
         cluster.runFor(Duration.ofSeconds(1));

@@ -9,19 +9,26 @@ import java.util.ArrayList;
 final class CopySnapshot {
     private final long id;
     private final int shard;
+    private final long resetCount;
     private final KeyValueStore.Snapshot snapshot;
     private long lastUsedNanos;
     private int readCount;
     private boolean released;
 
-    CopySnapshot(long id, int shard, KeyValueStore.Snapshot snapshot) {
+    CopySnapshot(long id, int shard, long resetCount, KeyValueStore.Snapshot snapshot) {
         this.id = id;
         this.shard = shard;
+        this.resetCount = resetCount;
         this.snapshot = snapshot;
     }
 
     long getId() {
         return id;
+    }
+
+    /** Returns the replica's reset count when the snapshot was opened. */
+    long getResetCount() {
+        return resetCount;
     }
 
     long getLastUsedNanos() {

@@ -122,13 +122,16 @@ public final class TransferServer {
     /** Returns the snapshot with {@code snapshotId} if it is still open, and otherwise a new one. */
     private CopySnapshot getSnapshot(SnapshotKey key, long snapshotId) {
         CopySnapshot previous = snapshots.get(key);
-        if (previous != null && previous.getId() == snapshotId) {
+        long resetCount = storage.getReplica(key.shard()).getResetCount();
+        // A snapshot from before a repair still holds the damage, which would be blamed on the repaired replica.
+        if (previous != null && previous.getId() == snapshotId && previous.getResetCount() == resetCount) {
             return previous;
         }
         releaseSnapshots(snapshot -> snapshot == previous);
         var snapshot = new CopySnapshot(
                 context.getLoop().getRandom().nextLong(1, Long.MAX_VALUE),
                 key.shard(),
+                resetCount,
                 context.environment().store().openSnapshot());
         snapshots.put(key, snapshot);
         snapshotCounts[key.shard()]++;
