@@ -1,0 +1,85 @@
+# The whole-cluster simulator
+
+## Problem
+
+Each module had a randomized test against fakes of its neighbors. Nothing ran log, sequencer, gateway, placement and client together under
+faults, and every check had been written by the author of the code that it checks. docs/guarantees.md describes the result.
+
+## Choices
+
+- **The reference log is built from the owners' commit callbacks,** not from what clients see. Clients see it with gaps (snapshots, HTTP answers), and later.
+  Each commit is first compared with the journal records that were really fsynced, so the reference does not trust the product's idea of "committed".
+- **The final text is checked without transformation.** Inserted characters are unique, so the expected set and order follow from what the authors saw.
+  Client and server share the transformation code, and agree with each other even when it is wrong.
+- **Time bounds get schedules of their own,** with one fault and fast hardware. Overlapping faults on 32 ms disks have no meaningful bound.
+
+## The first version was too weak
+
+It passed 6,000 seeds, so I removed rules from the product to see what it would notice. It missed six removals of the log's rules in 1,500 seeds
+each. Removing such a rule loses an edit only after two or three further faults in a narrow window. Two changes helped, and I made them together:
+`ReplicaCheck`, which checks what each replica vouches for after every fsync, and injecting half of the faults just after a step of a recovery. That caught four of the six.
+Three failed in `ReplicaCheck`, and one as a black-box violation.
+
+## Defects that it found
+
+Seeds are those of the simulator at the time. Each regression test fails without its fix.
+
+| Seeds | Defect | Regression test |
+|---|---|---|
+| 17845, 32773 | The highest log was on a replica with a corrupt store. The claimant could not fetch from it and handed the shard to it, which it cannot own. Epochs rose without end, although two replicas were intact. It now counts like an empty disk after a failed fetch | `StorageTest.takesOverFromIntactReplicasWhenHighestLogIsDamaged` |
+| 42530 | A shard copy resumed from a snapshot that predated the source's repair. The corrupt value in it took the repaired source out of service again. With one more damaged replica the shard stopped for good | `StorageTest.resumedCopyDoesNotBlameRepairedSourceForEarlierDamage` |
+| 9467, 61927 | Just after an outage, a reconnect that the Java client itself requested inherited up to 3.2 s of backoff, so its copy had not converged after 2 s | `ClientConnectionTest.requestedReconnectIsPromptAlsoAfterShortConnections` |
+| 3458 | A freeze that committed together with a deletion was answered `not_found` | `DeletionTest.freezeThatCommitsTogetherWithDeletionReportsTheDeletion` |
+
+None of them lost, duplicated or reordered an edit.
+
+## Failures that were the simulator's own
+
+- It waited 60 s for a lost machine to be replaced, with placement set to wait 5 minutes.
+- It counted its own HTTP user's retry timeout of 2 s as the cluster's delay.
+- The end of an earlier fault restarted a machine that had been destroyed.
+- A paused gateway never delayed an edit by more than 2.1 s in 100 runs, so I tightened that bound from 10 s to 3 s. Seed 30604 exceeded it: the client's document was idle, where
+  heartbeats come every 4 s by design. The bound is the promised 10 s again.
+
+## Does a test catch each rule's removal?
+
+These are the rules that the design marks as necessary. "Cited" removals were made by the module's author, and are recorded in java-client.md, sequencer-test-strength.md and
+log-storage-and-repair.md. The simulator column gives the first failing seed, or the number of seeds that passed.
+
+| Rule removed | Test that fails | Simulator |
+|---|---|---|
+| A non-canonical delta is rejected, not normalized | `DeltaTest.strictFactoryRejectsWhatTheBuilderNormalizes`, `DeltaCodecTest`, `DeltaJsonTest` | Not run: it sends none |
+| An edit that transforms to nothing is logged | Cited | Seed 0 |
+| The age rule | Cited | Missed (1,500): it has no CPU to overload |
+| A sent edit is never merged | Cited | Seed 0 |
+| Entries are transformed one by one | Cited | Seed 54, by `IntentCheck` |
+| Only the stream acknowledges | Not applicable: the protocol has no other acknowledgement. Recognizing an own entry by `clientId` alone is cited | Not run |
+| A `RESEND` for another attempt is ignored | Cited, with the other resend rules | Missed (1,500) |
+| A takeover discards bridges | Not applicable: they end with their epoch's objects. Transforming without a missing bridge fails `asksForResendWhenBridgeStartsAfterBaseSeq` | That variant is missed (1,500) |
+| A ZooKeeper session is not the lease | Not applicable: the log cannot see sessions. `commitsWithoutCoordinatorsEvenWhileHandoverIsPlanned` covers the effect | Not run |
+| The fetched log ends at the reported position | Cited | Seed 234 |
+| A restart marks replicas unverified | Cited | Seed 237; seed 7 if only a disk of unknown age goes unmarked |
+| The marks are fsynced before the incarnation is raised | Cited | Seed 1, but only as a lack of progress |
+| A replica without state is unverified | Cited | Seed 595 |
+| Unverified acknowledgements do not count | Cited | Missed (2,500) |
+| The coordinator's epoch is promised at startup | Cited | Seed 1 |
+| The verification target includes uncommitted entries | Cited | Missed (2,500) |
+| Only evidence of the latest incarnation counts | Cited | Seed 1007 |
+| A coordinator never votes from its own disk unasked | `CoordinatorRestartTest.keepsWriteWhoseOtherCopyReturnsEmptyOrOld`, both cases | Not run: it has no ZooKeeper |
+| Only an owner that committed under the joint quorum finalizes | Cited | Seed 50 |
+
+Further removals, to calibrate the simulator:
+
+| Rule removed | Simulator | Other test |
+|---|---|---|
+| A replica acknowledges after its fsync | Seed 0 | Not run |
+| A replica answers a fence after its fsync | Seed 5, once `CommitCheck` checked promises | None of the log's 59 scripted tests |
+| A replica checks the epoch of an append | Seed 691 | Not run |
+| A commit needs the joint quorum | Seed 497 | Not run |
+| A rejection waits for its closure's commit | Seed 1 | Cited |
+| Deduplication sees unapplied entries | Seed 2 | Cited |
+| A read confirms the epoch | Missed (2,000) | Cited |
+| A replica that discarded its log supports no lower one | Missed (2,000) | None; I added `ReplicaAnswersTest` |
+| An earlier epoch's entry commits only with the epoch-start entry | Missed (2,500), although `CommitCheck` checks it | **None** |
+
+For the last one, my explanation is that the epoch-start entry nearly always travels in the same batch as its predecessor.
