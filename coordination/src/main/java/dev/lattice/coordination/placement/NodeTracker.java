@@ -13,11 +13,13 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** Judges each sequencer's liveness by when its status changes, on the observer's monotonic clock. */
 final class NodeTracker {
     private static final long SILENCE_TIMEOUT_NANOS = NodeView.SILENCE_TIMEOUT.toNanos();
+    private static final long SLOW_START_NANOS = TimeUnit.SECONDS.toNanos(30);
 
     private static final class Node {
         @Nullable
@@ -32,6 +34,7 @@ final class NodeTracker {
         long lastReportNanos;
         long lastHealthyNanos;
         long recoveryEndNanos;
+        long slowStartEndNanos;
     }
 
     private final EventLoop loop;
@@ -63,6 +66,11 @@ final class NodeTracker {
             }
         }
         return views;
+    }
+
+    /** Returns whether the node has been taking shards for under 30 s, so that its code may not be compiled yet. */
+    boolean isInSlowStart(String nodeId) {
+        return loop.getNanoTime() < getNode(nodeId).slowStartEndNanos;
     }
 
     private Liveness getLiveness(Node node, long contactStartNanos) {
@@ -100,6 +108,7 @@ final class NodeTracker {
 
     private void startRecovery(Node node) {
         node.recoveryEndNanos = loop.getNanoTime() + settings.recoveryPeriod().toNanos();
+        node.slowStartEndNanos = node.recoveryEndNanos + SLOW_START_NANOS;
     }
 
     private Node getNode(String nodeId) {

@@ -27,6 +27,9 @@ final class OwnerPlanner {
 
     private static final double CONTINUING_LOAD_RATIO = 0.9;
 
+    /** A larger shard, as the first load of a restarted node, stalls for seconds (journal/peak-on-real-machines.md). */
+    private static final double SLOW_START_EDITS_PER_SECOND = 500;
+
     private record Handover(ShardView shard, String source, String destination) {}
 
     private final ClusterView cluster;
@@ -46,12 +49,16 @@ final class OwnerPlanner {
 
     /** Returns the preferred owner of every shard, which is one of its {@code targets}. */
     static Map<Integer, String> planOwners(
-            ClusterView cluster, Map<Integer, List<String>> targets, ShardLoads loads, int maxHandovers) {
+            ClusterView cluster,
+            Map<Integer, List<String>> targets,
+            ShardLoads loads,
+            Predicate<String> isInSlowStart,
+            int maxHandovers) {
         var planner = new OwnerPlanner(cluster, targets, loads, maxHandovers);
         cluster.shards()
                 .forEach(shard -> planner.assignOwner(shard, shard.plan().preferredOwner()));
         cluster.shards().forEach(planner::replaceUnsuitableOwner);
-        planner.balanceLoad();
+        planner.balanceLoad(isInSlowStart);
         planner.balanceCounts();
         return planner.owners;
     }
@@ -78,10 +85,12 @@ final class OwnerPlanner {
     }
 
     /** Starts at most one move, because loads are measured with a delay. It picks the largest drop in a node's load. */
-    private void balanceLoad() {
+    private void balanceLoad(Predicate<String> isInSlowStart) {
         double maxRatio = loads.isRebalancing() ? CONTINUING_LOAD_RATIO : STARTING_LOAD_RATIO;
         findHandovers(shard -> loads.isHot(shard) && !loads.isCoolingDown(shard))
                 .filter(handover -> getNodeLoad(handover.source()) >= BUSY_NODE_EDITS_PER_SECOND)
+                .filter(handover -> !isInSlowStart.test(handover.destination())
+                        || loads.getEditsPerSecond(handover.shard()) < SLOW_START_EDITS_PER_SECOND)
                 .filter(handover -> getDestinationLoad(handover) < maxRatio * getNodeLoad(handover.source()))
                 .max(Comparator.comparingDouble(handover -> Math.min(
                         loads.getEditsPerSecond(handover.shard()),

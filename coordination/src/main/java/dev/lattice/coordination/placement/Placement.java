@@ -107,8 +107,8 @@ public final class Placement {
         gauges.setView(cluster);
         loads.recordRound(cluster);
         Map<Integer, List<String>> targets = ReplicaPlanner.planReplicas(cluster, settings);
-        Map<Integer, String> owners =
-                OwnerPlanner.planOwners(cluster, targets, loads, settings.maxHandoversPerSecond());
+        Map<Integer, String> owners = OwnerPlanner.planOwners(
+                cluster, targets, loads, nodeTracker::isInSlowStart, settings.maxHandoversPerSecond());
         for (ShardView shard : cluster.shards()) {
             var plan = new ShardPlan(
                     shard.getShard(),

@@ -195,6 +195,21 @@ class PlacementTest {
     }
 
     @Test
+    void givesRestartedNodeSmallShardsBeforeHotRooms() {
+        ModelCluster cluster = createCluster(60, "abc");
+        for (int shard = 0; shard < 60; shard++) {
+            cluster.shardLoads.put(shard, shard < 6 ? 1500 : 120);
+        }
+        cluster.stopNode("n0");
+        cluster.runSeconds(20);
+
+        cluster.startNode("n0", "a");
+        cluster.runSeconds(20);
+
+        assertThat(cluster.getOwnedShards("n0")).isNotEmpty().allMatch(shard -> shard >= 6);
+    }
+
+    @Test
     void changesNothingAfterLongCoordinatorOutage() {
         ModelCluster cluster = createCluster(64, "abcd");
 
