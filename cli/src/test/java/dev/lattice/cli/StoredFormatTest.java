@@ -1,0 +1,156 @@
+package dev.lattice.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.lattice.cli.local.LocalCluster;
+import dev.lattice.coordination.zookeeper.ClusterAdmin;
+import dev.lattice.coordination.zookeeper.Ensemble;
+import dev.lattice.protocol.cluster.MetadataTable;
+import dev.lattice.protocol.cluster.NodeRecord;
+import java.io.IOException;
+import java.nio.file.FileSystem;
+import java.nio.file.FileSystems;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Opens the data directories and a backup that release 0.1.0 wrote. Never regenerate a fixture to make this pass. */
+class StoredFormatTest {
+    private static final Path FIXTURE = Path.of("src", "test", "resources", "format-1.zip");
+    private static final int SHARD_COUNT = 2;
+    private static final List<String> DATA_PATHS =
+            List.of("created", "backup", "coordinator-1", "sequencer-1", "sequencer-2", "sequencer-3");
+    private static final String CLAUSE = "The Seller shall deliver §1 😀. ".repeat(600);
+    private static final String CONTRACT_TEXT = "Pay " + CLAUSE + "100\n";
+
+    @TempDir
+    Path directory;
+
+    @Test
+    void opensClusterOfFormatVersion1() throws Exception {
+        extractFixture(DATA_PATHS);
+        try (var cluster = new TestCluster(directory, 1, SHARD_COUNT, StoredFormatTest::replaceStoredAddresses)) {
+            assertFixtureContent(cluster);
+            assertThat(cluster.readText("journaled")).isEqualTo("not yet applied\n");
+            cluster.runAdmin("verify").assertSuccess("VERIFIED: 4 documents");
+        }
+    }
+
+    @Test
+    void restoresBackupOfFormatVersion1() throws Exception {
+        extractFixture(List.of("backup"));
+        try (var cluster = new TestCluster(directory, 1, SHARD_COUNT)) {
+            cluster.runAdmin("restore", directory.resolve("backup").toString()).assertSuccess("Restored 3 documents");
+            assertFixtureContent(cluster);
+        }
+    }
+
+    /** Writes the fixture of a new format version to the file that the property names. */
+    @Test
+    @EnabledIfSystemProperty(named = "lattice.fixture", matches = ".+")
+    void writeFixture() throws Exception {
+        try (var cluster = new TestCluster(directory, 1, SHARD_COUNT)) {
+            cluster.sendRequest("PUT", "contract", "{\"text\":\"Pay 100\"}");
+            cluster.submitEdit("contract", "a", 1, 1, "[{\"retain\":3,\"attributes\":{\"bold\":true}}]");
+            cluster.submitEdit("contract", "a", 2, 2, "[{\"retain\":4},{\"insert\":\"" + CLAUSE + "\"}]");
+            cluster.submitEdit("contract", "closed", 1, 1, "[{\"retain\":99},{\"insert\":\"x\"}]");
+            cluster.sendRequest("PUT", "contract/versions/2/name", "{\"name\":\"First draft\"}");
+            cluster.sendRequest("PUT", "signed", "");
+            cluster.sendRequest("POST", "signed/freeze", "{\"seq\":1}");
+            cluster.sendRequest("PUT", "deleted", "");
+            cluster.sendRequest("DELETE", "deleted", "");
+            cluster.runAdmin("revoke", "former").assertSuccess("Revoked");
+            cluster.runAdmin("backup", directory.resolve("backup").toString()).assertSuccess("Backed up");
+            cluster.getCluster().stop();
+            cluster.getCluster().start();
+            assertFixtureContent(cluster);
+            assertThat(cluster.sendRequest("PUT", "journaled", "{\"text\":\"not yet applied\"}")
+                            .status())
+                    .isEqualTo(201);
+        }
+        try (FileSystem archive =
+                FileSystems.newFileSystem(Path.of(System.getProperty("lattice.fixture")), Map.of("create", "true"))) {
+            copyFiles(directory, archive.getPath("/"), DATA_PATHS);
+        }
+    }
+
+    private static void assertFixtureContent(TestCluster cluster) throws Exception {
+        assertThat(cluster.readText("contract")).isEqualTo(CONTRACT_TEXT);
+        assertThat(cluster.readText("contract?seq=1")).isEqualTo("Pay 100\n");
+        assertThat(cluster.sendRequest("GET", "contract?seq=2", "")
+                        .body()
+                        .at("/content/ops/0/attributes/bold")
+                        .asBoolean())
+                .isTrue();
+        assertThat(cluster.sendRequest("GET", "contract/edits", "").body().findValuesAsText("clientSeq"))
+                .containsExactly("0", "1", "2");
+        assertThat(cluster.sendRequest("GET", "contract/versions", "").body().findValuesAsText("name"))
+                .contains("First draft");
+        assertThat(cluster.submitEdit("contract", "a", 2, 2, "[]")
+                        .body()
+                        .path("seq")
+                        .asLong())
+                .isEqualTo(3);
+        assertThat(cluster.submitEdit("contract", "closed", 1, 1, "[]")
+                        .body()
+                        .path("code")
+                        .asText())
+                .isEqualTo("client_closed");
+        assertThat(cluster.sendRequest("GET", "signed/freeze", "")
+                        .body()
+                        .path("seq")
+                        .asLong())
+                .isEqualTo(1);
+        assertThat(cluster.sendRequest("GET", "deleted", "").status()).isEqualTo(410);
+    }
+
+    /** The fixture's ports may belong to another process now, so no node may try them. */
+    private static void replaceStoredAddresses(LocalCluster cluster) {
+        int basePort = cluster.getSpec().basePort();
+        cluster.startNode("coordinator-1");
+        try (var admin = new ClusterAdmin(Ensemble.parse("127.0.0.1:" + (basePort + 80), null))) {
+            cluster.waitUntilReady(List.of(cluster.getNode("coordinator-1")));
+            int port = basePort + 40;
+            for (var stored : admin.readTable(MetadataTable.NODES).values()) {
+                NodeRecord node = stored.value();
+                admin.putRecord(
+                        MetadataTable.NODES,
+                        node.nodeId(),
+                        new NodeRecord(
+                                node.nodeId(),
+                                "127.0.0.1:" + port++,
+                                node.zone(),
+                                node.incarnation(),
+                                node.shutdownWriteCounter()));
+            }
+        } catch (InterruptedException | RuntimeException exception) {
+            cluster.killAllNodes();
+            throw new IllegalStateException("Cannot open the fixture's coordinator", exception);
+        }
+    }
+
+    private void extractFixture(List<String> paths) throws IOException {
+        try (FileSystem archive = FileSystems.newFileSystem(FIXTURE)) {
+            copyFiles(archive.getPath("/"), directory, paths);
+        }
+    }
+
+    /** Omits RocksDB's diagnostic logs and native library, which are not data. */
+    private static void copyFiles(Path sourceRoot, Path targetRoot, List<String> paths) throws IOException {
+        for (String path : paths) {
+            try (Stream<Path> files = Files.walk(sourceRoot.resolve(path))) {
+                for (Path file : files.filter(
+                                each -> !each.getFileName().toString().matches("LOG.*|librocksdbjni.*"))
+                        .toList()) {
+                    Files.copy(
+                            file, targetRoot.resolve(sourceRoot.relativize(file).toString()));
+                }
+            }
+        }
+    }
+}
