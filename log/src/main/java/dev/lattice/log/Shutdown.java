@@ -19,7 +19,6 @@ final class Shutdown {
     private final Registration.Result registration;
     private final Runnable onStopped;
     private long phaseStartNanos;
-    private long lowestPendingCount = Long.MAX_VALUE;
     private boolean hostClosed;
     private boolean finished;
 
@@ -33,19 +32,13 @@ final class Shutdown {
     }
 
     void handleTick() {
-        long pendingCount = hostClosed ? 0 : host.countPendingHandovers();
-        // Handovers are paced, so their timeout runs from the last progress.
-        if (pendingCount > 0 && pendingCount < lowestPendingCount) {
-            lowestPendingCount = pendingCount;
-            phaseStartNanos = context.clock().getNanos();
-        }
         boolean timedOut = context.clock().getNanosSince(phaseStartNanos)
                 > PHASE_LEASE_TIMEOUTS * context.settings().leaseTimeoutNanos();
         if (hostClosed) {
             if (timedOut) {
                 finish();
             }
-        } else if (!timedOut && pendingCount > 0) {
+        } else if (!timedOut && host.isHandoverPending()) {
             host.handleTick();
         } else {
             hostClosed = true;

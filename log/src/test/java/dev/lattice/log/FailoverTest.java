@@ -72,7 +72,7 @@ class FailoverTest {
     void handsOverEveryShardBeforeStopping() {
         owner.stop();
 
-        assertThat(cluster.measureLongestPause(Duration.ofSeconds(3))).isLessThan(Duration.ofMillis(200));
+        assertThat(cluster.measureLongestPause(Duration.ofSeconds(2))).isLessThan(Duration.ofMillis(200));
         assertThat(owner.isRunning()).isFalse();
         assertThat(cluster.listEpochs()).filteredOn(epoch -> epoch == 2).hasSize(86);
     }

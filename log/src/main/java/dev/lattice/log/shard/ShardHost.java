@@ -165,8 +165,8 @@ public final class ShardHost {
         services.scheduler().scheduleReview();
     }
 
-    public long countPendingHandovers() {
-        return countShards(Shard::isHandoverPending);
+    public boolean isHandoverPending() {
+        return shards.stream().anyMatch(Shard::isHandoverPending);
     }
 
     /** Ends every role and link. Afterwards the node acknowledges nothing. */

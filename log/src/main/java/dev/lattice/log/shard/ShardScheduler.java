@@ -9,10 +9,7 @@ import java.util.function.IntPredicate;
 /** Tracks which shards have work, so that an idle shard costs nothing per tick or per flush. */
 final class ShardScheduler {
     /** Planned changes are spread over ticks, because each one makes the new owner load documents. */
-    private static final int MIN_PLANNED_CHANGES_PER_TICK = 4;
-
-    /** With many shards, each holds fewer documents, and more may change per tick. */
-    private static final int MAX_TICKS_FOR_ALL_SHARDS = 64;
+    private static final int MAX_PLANNED_CHANGES_PER_TICK = 16;
 
     private final EventLoop loop;
     private final GroupCommit groupCommit;
@@ -58,7 +55,7 @@ final class ShardScheduler {
     }
 
     boolean tryAcquirePlannedChange() {
-        return plannedChangeCount++ < Math.max(MIN_PLANNED_CHANGES_PER_TICK, shardCount / MAX_TICKS_FOR_ALL_SHARDS);
+        return plannedChangeCount++ < MAX_PLANNED_CHANGES_PER_TICK;
     }
 
     void handleTick() {
