@@ -11,6 +11,7 @@ import dev.lattice.runtime.netty.NettyEventLoop;
 import dev.lattice.runtime.netty.NettyNetwork;
 import dev.lattice.sequencer.SequencerNode;
 import dev.lattice.sequencer.SequencerSettings;
+import dev.lattice.sequencer.shard.TaskClass;
 import dev.lattice.sequencer.store.DocumentApplier;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -34,9 +35,8 @@ import picocli.CommandLine.Option;
         description = "Runs one sequencer: it stores replicas and orders the edits of the shards that it owns.")
 public final class SequencerCommand implements Callable<Integer> {
     private static final Logger LOGGER = LoggerFactory.getLogger(SequencerCommand.class);
-    private static final int STOP_TIMEOUT_SECONDS = 10;
+    private static final int STOP_TIMEOUT_SECONDS = 15;
     private static final int WARMUP_SEQUENCER_COUNT = 3;
-    private static final int READ_THREAD_COUNT = 4;
 
     @Mixin
     private NodeOptions options;
@@ -107,7 +107,7 @@ public final class SequencerCommand implements Callable<Integer> {
                 disk.crashMarker,
                 loop.createExecutor("journal", 1),
                 loop.createExecutor("apply", 1),
-                loop.createExecutor("read", READ_THREAD_COUNT),
+                loop.createExecutor("read", TaskClass.READ_THREAD_COUNT),
                 process.getMetrics());
         SequencerNode node = callOnLoop(
                 loop,

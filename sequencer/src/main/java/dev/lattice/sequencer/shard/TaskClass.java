@@ -8,11 +8,14 @@ public enum TaskClass {
     /** A point read or one page of history. */
     LOOKUP(64, 65_536),
     /** Work in proportion to the size of a document or an edit. */
-    CONTENT(6, 65_536),
+    CONTENT(4, 65_536),
     /** Work in proportion to a span of history. */
     HISTORY(1, 1024),
     /** A past version, a list of versions or a comparison. No edit waits for these. */
     VERSIONS(1, 256);
+
+    /** The size of the read executor at which the slow classes together leave one thread for {@link #LOOKUP}. */
+    public static final int READ_THREAD_COUNT = CONTENT.maxRunningCount + HISTORY.maxRunningCount + 1;
 
     final int maxRunningCount;
     final int maxQueuedCount;
