@@ -28,6 +28,8 @@ public final class WorkloadBuilder {
             "faults-short",
             "slow-readers",
             "frozen-gateway",
+            "large-pastes",
+            "large-opens",
             "reconnect-storm",
             "rolling-restart",
             "overload",
