@@ -97,6 +97,10 @@ async function runConformanceTest(): Promise<boolean> {
     console.log(USAGE);
     return true;
   }
+  if (options.durationMillis === undefined) {
+    // The optimizing compilers of eight short-lived JVMs would take much of a small CI machine.
+    process.env.LATTICE_JAVA_OPTS ??= "-XX:TieredStopAtLevel=1";
+  }
   const directory = await mkdtemp(join(tmpdir(), "lattice-conformance-"));
   const cluster = await Cluster.allocateHosts({ ...options, directory });
   process.on("exit", () => cluster.nodes.forEach((node) => node.sendSignal("SIGKILL")));
