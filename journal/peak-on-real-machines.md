@@ -1,0 +1,54 @@
+# The peak on real machines: what broke at each size
+
+The machines are small virtual machines whose traffic runs through a user-space tunnel on their own cores, so a packet costs far more
+than on a real network. Reports are in `bench/results/cluster`; docs/performance.md has the layouts.
+
+## A tenth of the peak (15 machines)
+
+It passed at the first attempt, with p99 62 ms. Cutting the power of every machine then lost no edit, but found a defect that no
+simulation could: the former ZooKeeper leader had no readable snapshot. A new leader takes a snapshot without a sync, and when no transaction
+has happened since the last one it overwrites that file in place. One such coordinator is repaired from the others; two would have needed an operator.
+`DurableSnapshotLog` now syncs and renames every snapshot. A unit test shows the rename; the power cut of all machines was not repeated.
+
+## The peak: packets, not CPU
+
+The first full run (layout A) passed every promise with p99 156 ms, against a target of 50. Lattice's processes used 18 cores of 110, but each
+gateway machine was busy 1.3 of its 2 cores, and the host counted it as saturated.
+
+| Guess | Test | Result |
+|---|---|---|
+| The gateways' event loops are the limit | Process CPU | Wrong: 0.28 cores each |
+| The network adds the latency | A bare TCP handshake between machines during a run | Right: p50 17–25 ms and p95 59–71 ms to a gateway in layout A, against 3 ms between idle machines. A keystroke makes three round trips |
+| Fewer, larger machines let the tunnel batch | Layout B: two gateways per 4-core machine, 16 generator machines | Handshake p50 7–17 ms, p95 14–34 ms |
+| Fewer packets help | Layout B, with the commit tick at 24 ms and extended to rooms of 8 clients and 48 edits/s, and a flush interval of 6 ms | p99 124 ms |
+| The same without the longer intervals | Layout B, extended tick at 15 ms, flush interval 2 ms | p99 184 ms, in a run that was invalid because opens were still queued |
+
+These are single runs that change several things at once, so they do not say what each change gains by itself. The extended tick became the default on
+arithmetic: rooms of 5 to 100 typists have only one or two readers on each of 40 gateways, so the gateway's own batching, which depends on its reader count, never applied to them,
+and they caused more than half of all socket writes. The longer intervals stayed options, because on a fast network they only add latency.
+
+## An open storm that never ended
+
+Two runs that opened 14,000 to 16,000 documents a second never recovered: 300,000 clients stayed offline, while established editors carried on. I first took
+the earlier of the two for JIT warm-up and discarded it. The second had counters: one gateway had started 66,278 snapshot loads and sent 20,443 snapshots. Its queue of
+loads had grown past the client's 5.5 s silence timeout, so each load reached the front just as its client left to queue again elsewhere.
+
+| Option | Verdict |
+|---|---|
+| Refuse an open that has waited 2 s | Not built: 300,000 clients would reconnect every few seconds |
+| Serve the newest open first | Not built: unfair, and the same churn |
+| Tell a waiting client that it is queued, and refuse it at 20 s, before a load starts and well before the client's own 30 s | Chosen (`QUEUED`) |
+
+At 16,000 opens a second, one gateway then started 10,014 loads and sent 10,350 snapshots, and the backlog drained, with the longest open at 10 s after the warm-up.
+Nine 3-core sequencers serve about 7,000 to 8,000 cold opens a second.
+
+## Faults at the peak
+
+No edit was lost, duplicated or reordered, and every pause was under 10 s. Promise 5 failed between the faults, for two reasons that the logs show.
+
+- Ten seconds after a sequencer restarted, placement gave it the shard with the largest load first: a room of 300. On uncompiled code and a saturated machine that room stalled for 4 s; the
+  same happened after the power loss. A restarted node now gets only shards under 500 edits/s for 30 s.
+- Each failover unbalances the load, and placement then moves one shard a second for half a minute. At the peak each move holds that shard's 230 edits/s for up to a second. This is not fixed:
+  the new owner should load the shard's active documents, and gateways should subscribe to it, before the handover.
+
+Detection takes the same 1.5 s as on an idle cluster. The rest of the 3 to 5.6 s was not profiled; 45,000 subscriptions and 450 active documents move at once, onto machines that are already saturated.
