@@ -15,7 +15,7 @@ faults, and every check had been written by the author of the code that it check
 
 ## The first version was too weak
 
-It passed 6,000 seeds, so I removed rules from the product to see what it would notice. It missed six removals of the log's rules in 1,500 seeds
+It passed 6,000 seeds, so I removed rules from the product to see what it would notice. It missed six of the log's necessary rules in 1,500 seeds
 each. Removing such a rule loses an edit only after two or three further faults in a narrow window. Two changes helped, and I made them together:
 `ReplicaCheck`, which checks what each replica vouches for after every fsync, and injecting half of the faults just after a step of a recovery. That caught four of the six.
 Three failed in `ReplicaCheck`, and one as a black-box violation.
@@ -44,7 +44,8 @@ None of them lost, duplicated or reordered an edit.
 ## Does a test catch each rule's removal?
 
 These are the rules that the design marks as necessary. "Cited" removals were made by the module's author, and are recorded in java-client.md, sequencer-test-strength.md and
-log-storage-and-repair.md. The simulator column gives the first failing seed, or the number of seeds that passed.
+log-storage-and-repair.md. The simulator column gives the first failing seed, or the number of seeds that passed, in the version of the
+simulator that I had at the time.
 
 | Rule removed | Test that fails | Simulator |
 |---|---|---|
@@ -80,6 +81,7 @@ Further removals, to calibrate the simulator:
 | Deduplication sees unapplied entries | Seed 2 | Cited |
 | A read confirms the epoch | Missed (2,000) | Cited |
 | A replica that discarded its log supports no lower one | Missed (2,000) | None; I added `ReplicaAnswersTest` |
-| An earlier epoch's entry commits only with the epoch-start entry | Missed (2,500), although `CommitCheck` checks it | **None** |
+| An earlier epoch's entry commits only with the epoch-start entry | Missed (2,500), although `CommitCheck` checks it | None; I added `entriesOfEarlierEpochCommitOnlyWithEpochStartEntry` |
 
-For the last one, my explanation is that the epoch-start entry nearly always travels in the same batch as its predecessor.
+Both added tests fail with their rule removed. The last needs an entry that fills a 256 KiB frame, so that it is acknowledged before the epoch-start entry is
+sent. The simulator's entries are at most a few kB, which probably also explains the two missed verification rules.

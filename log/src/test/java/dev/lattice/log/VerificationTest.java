@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.lattice.log.harness.LogCluster;
 import dev.lattice.log.harness.TestNode;
+import dev.lattice.log.storage.LogPosition;
 import dev.lattice.log.storage.Verification;
 import dev.lattice.protocol.cluster.ForcedRecovery;
 import dev.lattice.protocol.cluster.MetadataTable;
@@ -12,6 +13,7 @@ import dev.lattice.testkit.SimulatedCoordinator;
 import dev.lattice.testkit.SimulatedDisk;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -127,6 +129,36 @@ class VerificationTest {
         cluster.waitUntil("the failover", () -> cluster.isServed(0));
 
         assertThat(cluster.getHistory(0).getEntryCount()).isEqualTo(100);
+    }
+
+    @Test
+    void entriesOfEarlierEpochCommitOnlyWithEpochStartEntry() {
+        lagging.kill();
+        cluster.isolateNode(owner);
+        assertThat(owner.getUser().tryAppend(0, 1 << 20)).isPresent();
+        cluster.runFor(Duration.ofMillis(20));
+        owner.kill();
+        cluster.getNetwork().resetConnections(owner.getNodeId(), 1);
+        cluster.getNetwork().healPartitions();
+        // The large entry fills the link, so it is acknowledged before the epoch-start entry is sent.
+        cluster.getNetwork().setSendBufferBytes(500);
+        cluster.getNetwork().setDelayRange(Duration.ofMillis(10), Duration.ofMillis(10));
+        cluster.getNetwork().partitionHosts(follower.getNodeId(), SimulatedCoordinator.HOST);
+        owner.start();
+        Supplier<LogPosition> readFollowerPosition =
+                () -> follower.readDisk().replicas().get(0).tail().getLastPosition();
+        assertThat(cluster.getSimulation()
+                        .runUntil(() -> readFollowerPosition.get().index() > 1, Duration.ofSeconds(5)))
+                .isTrue();
+        follower.getDisk().setStalled(true);
+        cluster.runFor(Duration.ofMillis(500));
+
+        assertThat(readFollowerPosition.get()).isEqualTo(new LogPosition(1, 2));
+        assertThat(owner.isServing(0)).isFalse();
+
+        follower.getDisk().setStalled(false);
+        cluster.waitUntil("the takeover", () -> owner.isServing(0));
+        assertThat(cluster.getHistory(0).getEntryCount()).isEqualTo(1);
     }
 
     /** Erases the source at each moment of a takeover, including between its answer and the fetch of its log. */
