@@ -12,6 +12,7 @@ public final class DocumentExport {
     /** Markup can be many times larger than the content, as for millions of empty clauses. */
     private static final int MAX_EXPORT_LENGTH = 32_000_000;
 
+    private static final int ESCAPE_CHUNK_LENGTH = 1 << 16;
     private static final String TEXT_INDENT = "    ";
     private static final String PAGE_HEAD = """
             <!doctype html>
@@ -62,13 +63,14 @@ public final class DocumentExport {
         if (!line.marker().isEmpty()) {
             html.append("<span class=\"marker\">").append(line.marker()).append("</span> ");
         }
-        line.runs().forEach(run -> html.append(renderRun(run)));
+        line.runs().forEach(run -> appendRun(html, run));
         html.append(line.runs().isEmpty() ? "<br></" : "</").append(tag).append('>');
         finishLine(html);
     }
 
-    private static String renderRun(Component run) {
-        String html = escapeHtml(run.text());
+    private static void appendRun(StringBuilder html, Component run) {
+        String startTags = "";
+        var endTags = new StringBuilder();
         for (Map.Entry<String, @Nullable Object> attribute :
                 run.attributes().toMap().entrySet()) {
             String value = String.valueOf(attribute.getValue());
@@ -83,9 +85,17 @@ public final class DocumentExport {
             };
             // The schema restricts links to http:, https: and mailto:.
             String tagAttributes = tag.equals("a") ? " href=\"" + escapeHtml(value) + "\"" : "";
-            html = "<" + tag + tagAttributes + ">" + html + "</" + tag + ">";
+            startTags = "<" + tag + tagAttributes + ">" + startTags;
+            endTags.append("</").append(tag).append('>');
         }
-        return html;
+        html.append(startTags);
+        // In chunks, because one run may escape to three times the limit.
+        String text = run.text();
+        for (int start = 0; start < text.length(); start += ESCAPE_CHUNK_LENGTH) {
+            html.append(escapeHtml(text.substring(start, Math.min(text.length(), start + ESCAPE_CHUNK_LENGTH))));
+            requireWithinLimit(html);
+        }
+        html.append(endTags);
     }
 
     private static String escapeHtml(String text) {
@@ -96,7 +106,11 @@ public final class DocumentExport {
     }
 
     private static void finishLine(StringBuilder output) {
-        if (output.append('\n').length() > MAX_EXPORT_LENGTH) {
+        requireWithinLimit(output.append('\n'));
+    }
+
+    private static void requireWithinLimit(StringBuilder output) {
+        if (output.length() > MAX_EXPORT_LENGTH) {
             throw new RefusalException(
                     ErrorCode.DOCUMENT_TOO_LARGE, "The export exceeds " + MAX_EXPORT_LENGTH + " characters");
         }

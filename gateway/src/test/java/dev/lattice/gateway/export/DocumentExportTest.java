@@ -3,9 +3,11 @@ package dev.lattice.gateway.export;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.sun.management.ThreadMXBean;
 import dev.lattice.ot.Attributes;
 import dev.lattice.ot.Delta;
 import dev.lattice.ot.DeltaBuilder;
+import java.lang.management.ManagementFactory;
 import org.junit.jupiter.api.Test;
 
 class DocumentExportTest {
@@ -69,5 +71,16 @@ class DocumentExportTest {
         Delta content = Delta.insertAt(0, "\n".repeat(2_000_000), CLAUSE);
 
         assertThatThrownBy(() -> DocumentExport.renderHtml("deal", content)).hasMessageContaining("exceeds");
+    }
+
+    @Test
+    void refusesOneLongLineWithoutEscapingAllOfIt() {
+        Delta content = Delta.insertAt(0, "条" + "\"".repeat(15_000_000) + "\n");
+        var threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+        long startBytes = threads.getCurrentThreadAllocatedBytes();
+
+        assertThatThrownBy(() -> DocumentExport.renderHtml("deal", content)).hasMessageContaining("exceeds");
+
+        assertThat(threads.getCurrentThreadAllocatedBytes() - startBytes).isLessThan(400_000_000);
     }
 }
