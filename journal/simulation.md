@@ -32,6 +32,7 @@ Seeds are those of the simulator at the time. Each regression test fails without
 | 3458 | A freeze that committed together with a deletion was answered `not_found` | `DeletionTest.freezeThatCommitsTogetherWithDeletionReportsTheDeletion` |
 
 None of them lost, duplicated or reordered an edit.
+After the last fix, at commit 99b25d1, seeds 100,000 to 139,999 all passed (260 simulated hours).
 
 ## Failures that were the simulator's own
 
