@@ -48,7 +48,7 @@ export class Run {
       await sleep(isLongForm ? RECOVERY_BOUND_MILLIS : 0);
       workload.stopDisruptions();
       await sleep(isLongForm ? STEADY_STATE_MILLIS : 1000);
-      convergenceMillis = await workload.stopAndConverge(this.faults.at(-1)?.endedAt ?? 0);
+      convergenceMillis = await workload.stopAndConverge(this.faults);
     } catch (error) {
       // The record is still checked, because a safety violation may be the cause.
       this.#violations.push({ rule: "the cluster recovers", detail: String(error) });

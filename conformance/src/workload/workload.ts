@@ -1,4 +1,4 @@
-import { DocumentRecord } from "../check/record.js";
+import { DocumentRecord, type FaultInterval } from "../check/record.js";
 import { HttpClient } from "../client/http-client.js";
 import type { Service } from "../client/service.js";
 import type { Random } from "../random.js";
@@ -95,8 +95,8 @@ export class Workload {
     }
   }
 
-  /** Stops typing, and returns the milliseconds from the last edit or `recoveredAt` until every copy was current. */
-  async stopAndConverge(recoveredAt: number): Promise<number> {
+  /** Stops typing, and returns the milliseconds until every copy was current. */
+  async stopAndConverge(faults: readonly FaultInterval[]): Promise<number> {
     this.#isRunning = false;
     await Promise.all(this.#loops);
     if (this.#failure) {
@@ -114,7 +114,7 @@ export class Workload {
       );
     }
     clients.forEach((client) => client.recordCopy());
-    return Math.max(...records.map((record) => measureConvergenceMillis(record, recoveredAt)));
+    return Math.max(...records.map((record) => measureConvergenceMillis(record, faults)));
   }
 
   /** Disconnects the typists and reads every stored log. */
@@ -177,11 +177,10 @@ export class Workload {
   }
 }
 
-/** The time from the last edit's typing, or from `recoveredAt` if that is later, to the last delivery. */
-function measureConvergenceMillis({ sentEdits, streams }: DocumentRecord, recoveredAt: number): number {
-  const typedAt = sentEdits.reduce(
-    (latest, edit) => Math.max(latest, edit.isForbidden ? 0 : edit.typedAt),
-    recoveredAt,
-  );
-  return streams.reduce((longest, { batches }) => Math.max(longest, (batches.at(-1)?.at ?? 0) - typedAt), 0);
+/** The time to the last delivery, from the last edit's typing or the end of a fault that began before that delivery. */
+function measureConvergenceMillis({ sentEdits, streams }: DocumentRecord, faults: readonly FaultInterval[]): number {
+  const typedAt = sentEdits.reduce((latest, edit) => Math.max(latest, edit.isForbidden ? 0 : edit.typedAt), 0);
+  const deliveredAt = streams.reduce((latest, { batches }) => Math.max(latest, batches.at(-1)?.at ?? 0), 0);
+  const recoveredAt = faults.findLast(({ startedAt }) => startedAt < deliveredAt)?.endedAt ?? 0;
+  return Math.max(0, deliveredAt - Math.max(typedAt, recoveredAt));
 }
