@@ -35,6 +35,7 @@ export class Scenario {
   readonly #clients: LatticeClient[] = [];
   readonly #operator = this.createClient("operator");
   readonly #pageErrors: Error[] = [];
+  #remote: LatticeDocument | undefined;
 
   constructor(browser: Browser) {
     this.#browser = browser;
@@ -50,6 +51,7 @@ export class Scenario {
       this.openWindow(options),
       this.createClient("bob").openDocument(this.documentId),
     ]);
+    this.#remote = remote;
     return { editor, remote };
   }
 
@@ -102,12 +104,14 @@ export class Scenario {
     return (await this.#operator.requestJson<{ edits: LogEntry[] }>(path)).edits;
   }
 
-  /** Waits until the screen and the stored document both have `expected`. A string ignores formats. */
+  /** Waits until the screen, the stored document and bob's copy have `expected`. A string ignores formats. */
   async expectConvergence(editor: EditorWindow, expected: string | Delta): Promise<void> {
     await editor.waitForText(getText(toDelta(expected)));
     await editor.waitForStatus("Saved");
     const readStored = () => (typeof expected === "string" ? this.readText() : this.readContents());
     await expect.poll(readStored, POLL_OPTIONS).toEqual(expected);
+    const remote = this.#remote;
+    if (remote) await expect.poll(() => remote.getText(), POLL_OPTIONS).toBe(getText(toDelta(expected)));
   }
 
   /** Fails if a page has thrown an exception. */
