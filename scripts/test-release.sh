@@ -1,9 +1,15 @@
 #!/usr/bin/env bash
 # Installs the release archive outside the checkout, deploys it on loopback as docs/runbook.md describes, with mutual
-# TLS and behind nginx, and runs a hot room through it while a gateway restarts. Uses 200 ports from $1 (default 19000).
+# TLS and behind nginx, and runs a hot room through it while a gateway restarts.
 set -euo pipefail
 
-readonly BASE_PORT=${1:-19000}
+# Reserves 200 ports as dev.lattice.runtime.netty.PortRange does, by listening on the last one until this script ends.
+read -r BASE_PORT < <(exec node -e '
+  const reserveRange = (basePort) =>
+    net.createServer().on("error", () => reserveRange(basePort + 200))
+      .listen(basePort + 199, "127.0.0.1", () => console.log(String(basePort)));
+  reserveRange(20000);')
+readonly BASE_PORT port_holder_pid=$!
 readonly PROXY_PORT=$((BASE_PORT + 99))
 readonly MONITORING_PORT_OFFSET=100
 readonly TIMEOUT_SECONDS=120
@@ -14,7 +20,7 @@ cd "$work_directory"
 
 clean_up() {
   local exit_code=$?
-  for pid in $(jobs -p); do
+  for pid in "$port_holder_pid" $(jobs -p); do
     kill -KILL "$pid" 2>/dev/null || true
   done
   wait 2>/dev/null
