@@ -74,7 +74,7 @@ public record DocumentGroup(
         Ranges.require("slowReaders", slowReaders, 0, 1e5);
         Ranges.require("keysPerSecond", keysPerSecond, 0.001, 1e5);
         Ranges.require("pasteShare", pasteShare, 0, 0.5);
-        Ranges.require("pasteCharacters", pasteCharacters, 1, 1e6);
+        Ranges.require("pasteCharacters", pasteCharacters, 1, 2e6);
         Ranges.require("overloadStartSecond", overloadStartSecond, 0, overloadEndSecond);
     }
 
