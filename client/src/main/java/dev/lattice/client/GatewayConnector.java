@@ -6,6 +6,7 @@ import dev.lattice.protocol.client.ServerMessage;
 import dev.lattice.protocol.codec.ByteReader;
 import dev.lattice.protocol.codec.MalformedDataException;
 import dev.lattice.runtime.EventLoop;
+import java.math.BigInteger;
 import java.net.URI;
 import java.util.List;
 import java.util.Objects;
@@ -62,6 +63,7 @@ final class GatewayConnector implements GatewayConnection.Handler {
     private boolean tokenExpiredBefore;
     private boolean hasOpened;
     private int gatewayIndex;
+    private int gatewayStride;
     private int failureCount;
     private long upgradeTimeoutNanos = MIN_UPGRADE_TIMEOUT_NANOS;
     private long openedNanos;
@@ -238,14 +240,27 @@ final class GatewayConnector implements GatewayConnection.Handler {
         }
         List<URI> urls = getGatewayUrls();
         if (urls.size() > 1) {
-            // The first step is random, to spread a failed gateway's clients. Later steps reach every gateway.
-            int step = failureCount == 0 ? loop.getRandom().nextInt(1, urls.size()) : 1;
-            gatewayIndex = (gatewayIndex + step) % urls.size();
+            if (failureCount == 0 || gatewayStride == 0) {
+                gatewayStride = selectStride(urls.size());
+            }
+            gatewayIndex = (gatewayIndex + gatewayStride) % urls.size();
             if (active != null && urls.get(gatewayIndex).equals(active.getGatewayUrl())) {
                 gatewayIndex = (gatewayIndex + 1) % urls.size();
             }
         }
         scheduleConnect(minDelayNanos);
+    }
+
+    /**
+     * Returns a random stride that reaches every gateway. With one stride for all clients, those who find several
+     * adjacent gateways down, as in a rolling restart, would all land on the next one.
+     */
+    private int selectStride(int gatewayCount) {
+        int stride;
+        do {
+            stride = loop.getRandom().nextInt(1, gatewayCount);
+        } while (!BigInteger.valueOf(stride).gcd(BigInteger.valueOf(gatewayCount)).equals(BigInteger.ONE));
+        return stride;
     }
 
     private void scheduleConnect(long minDelayNanos) {
