@@ -259,7 +259,9 @@ final class GatewayConnector implements GatewayConnection.Handler {
         int stride;
         do {
             stride = loop.getRandom().nextInt(1, gatewayCount);
-        } while (!BigInteger.valueOf(stride).gcd(BigInteger.valueOf(gatewayCount)).equals(BigInteger.ONE));
+        } while (!BigInteger.valueOf(stride)
+                .gcd(BigInteger.valueOf(gatewayCount))
+                .equals(BigInteger.ONE));
         return stride;
     }
 

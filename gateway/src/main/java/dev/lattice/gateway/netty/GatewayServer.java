@@ -135,7 +135,9 @@ public final class GatewayServer implements AutoCloseable {
     }
 
     private void bindPort() {
-        serverChannel.pipeline().addLast(new ConnectionAcceptor(List.copyOf(workers), tls));
+        serverChannel
+                .pipeline()
+                .addLast(new ConnectionAcceptor(List.copyOf(workers), tls, ConnectionAcceptor.getMaxConnections()));
         workers.get(0).loop().getNettyLoop().register(serverChannel).syncUninterruptibly();
         ChannelFuture binding = serverChannel.bind(config.bindAddress()).awaitUninterruptibly();
         if (!binding.isSuccess()) {

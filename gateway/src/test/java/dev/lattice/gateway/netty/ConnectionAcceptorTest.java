@@ -27,7 +27,7 @@ class ConnectionAcceptorTest {
                     new ReflectiveChannelFactory<>(NettyTransport.getServerChannelClass()).newChannel();
             var counter = new AcceptCounter();
             server.config().setAutoRead(false);
-            server.pipeline().addLast(counter, new ConnectionAcceptor(List.of(), null));
+            server.pipeline().addLast(counter, new ConnectionAcceptor(List.of(), null, CONNECTION_COUNT));
             loop.getNettyLoop().register(server).sync();
             server.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0))
                     .sync();
@@ -41,6 +41,25 @@ class ConnectionAcceptorTest {
             server.config().setAutoRead(true);
 
             assertThat(counter.firstTurnCount.get(30, TimeUnit.SECONDS)).isEqualTo(CONNECTION_COUNT);
+        }
+    }
+
+    @Test
+    void closesConnectionBeyondLimitAtOnce() throws Exception {
+        try (var loop = new NettyEventLoop("acceptor")) {
+            ServerSocketChannel server =
+                    new ReflectiveChannelFactory<>(NettyTransport.getServerChannelClass()).newChannel();
+            server.pipeline().addLast(new ConnectionAcceptor(List.of(), null, 0));
+            loop.getNettyLoop().register(server).sync();
+            server.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0))
+                    .sync();
+
+            try (var socket = new Socket(
+                    InetAddress.getLoopbackAddress(), server.localAddress().getPort())) {
+                socket.setSoTimeout(30_000);
+
+                assertThat(socket.getInputStream().read()).isEqualTo(-1);
+            }
         }
     }
 
