@@ -52,3 +52,12 @@ No edit was lost, duplicated or reordered, and every pause was under 10 s. Promi
   the new owner should load the shard's active documents, and gateways should subscribe to it, before the handover.
 
 Detection takes the same 1.5 s as on an idle cluster. The rest of the 3 to 5.6 s was not profiled; 45,000 subscriptions and 450 active documents move at once, onto machines that are already saturated.
+
+## A rolling restart ran gateways out of file descriptors
+
+In the first rolling restart at the peak, gateways logged `Too many open files` throughout, and the generators had not finished two minutes after typing stopped. I released the
+machines before fetching their results, so that run has no latency figures.
+
+The Java client picked a random gateway after `MOVE`, but after a failed attempt it tried the next one in the list. With about four adjacent gateways down, the one after them got five times its share. Each client now
+has its own stride through the list; the SDK already shuffled it. Even an even spread leaves the first restarted gateway with 1.7 times the mean, so a gateway
+now closes new connections at 95% of its limit on open files, and those clients move on at once.
