@@ -1,6 +1,7 @@
 package dev.lattice.gateway.netty;
 
 import com.sun.management.UnixOperatingSystemMXBean;
+import dev.lattice.runtime.netty.NettyTransport;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
@@ -28,6 +29,9 @@ final class ConnectionAcceptor extends ChannelInboundHandlerAdapter {
     private static final int REGISTRATIONS_PER_TURN = 128;
     private static final long TURN_INTERVAL_MICROS = 200;
     private static final long TLS_BACKLOG_INTERVAL_MICROS = 5_000;
+    /** By default, Linux would queue up to 4 MiB for each reader that has stalled. */
+    private static final long MAX_UNSENT_BYTES = 128 << 10;
+
     /** Few reads per turn, so that one flooding client cannot hold the event loop. */
     private static final RecvByteBufAllocator READ_ALLOCATOR =
             new AdaptiveRecvByteBufAllocator(256, 1_024, 64 << 10).maxMessagesPerRead(2);
@@ -118,6 +122,7 @@ final class ConnectionAcceptor extends ChannelInboundHandlerAdapter {
         Worker worker = workers.get(nextWorkerIndex);
         nextWorkerIndex = (nextWorkerIndex + 1) % workers.size();
         accepted.config().setRecvByteBufAllocator(READ_ALLOCATOR);
+        NettyTransport.limitUnsentBytes(accepted, MAX_UNSENT_BYTES);
         accepted.pipeline().addLast("initializer", new ChannelInitializer<SocketChannel>() {
             @Override
             protected void initChannel(SocketChannel channel) {

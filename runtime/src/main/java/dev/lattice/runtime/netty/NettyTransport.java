@@ -4,6 +4,7 @@ import io.netty.channel.DefaultSelectStrategyFactory;
 import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.SelectStrategyFactory;
 import io.netty.channel.epoll.Epoll;
+import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.channel.epoll.EpollSocketChannel;
@@ -38,5 +39,13 @@ public final class NettyTransport {
         return isEpoll()
                 ? EpollIoHandler.newFactory(0, strategies)
                 : NioIoHandler.newFactory(SelectorProvider.provider(), strategies);
+    }
+
+    /**
+     * Makes writes wait while the kernel holds {@code maxBytes} that it has not yet sent. Unlike a small send buffer, this
+     * does not limit the bytes in flight. Only the epoll transport has the option.
+     */
+    public static void limitUnsentBytes(SocketChannel channel, long maxBytes) {
+        channel.config().setOption(EpollChannelOption.TCP_NOTSENT_LOWAT, maxBytes);
     }
 }
