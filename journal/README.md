@@ -1,0 +1,68 @@
+# Journal
+
+One entry for each design decision: the problem, the options with their measurements, what failed, and the choice. Figures are those of the
+time of writing; [docs/](../README.md#documentation) has the current ones.
+
+## Replicated log
+
+| Entry | Subject |
+|---|---|
+| [log-and-lease-choice](log-and-lease-choice.md) | Ratis, JRaft, BookKeeper and ZooKeeper sessions, measured against a purpose-built log with leases granted by replicas |
+| [log-leases-and-handover](log-leases-and-handover.md) | Fast failover without spurious owner changes: the lease clock, handover and membership changes |
+| [log-storage-and-repair](log-storage-and-repair.md) | Journal compaction, catch-up, shard copies, and detecting old disks |
+| [log-flush-interval](log-flush-interval.md) | The interval between group commits: latency against CPU |
+| [segment-journal](segment-journal.md) | Preallocated segment files instead of RocksDB for the journal |
+
+## Coordination and operations
+
+| Entry | Subject |
+|---|---|
+| [coordinator-client](coordinator-client.md) | A new ZooKeeper session after each failure, instead of reconnection |
+| [coordinator-disks](coordinator-disks.md) | Preventing a coordinator with an old or empty disk from losing a write |
+| [placement](placement.md) | Balancing replicas, ownership and load, with hysteresis |
+| [backup](backup.md) | Online backup, restore, replica verification and generations |
+
+## Transformation, sequencing and history
+
+| Entry | Subject |
+|---|---|
+| [transform-fast-path](transform-fast-path.md) | Transforming keystrokes as packed integers |
+| [lazy-bridges](lazy-bridges.md) | Eager or lazy bridges for pipelined edits |
+| [document-rope](document-rope.md) | The immutable rope, and the limit on formatting |
+| [sequencer-hot-path](sequencer-hot-path.md) | The owner's CPU per edit: garbage collection, rope copies and cache misses |
+| [document-storage](document-storage.md) | History chunks and two tiers of snapshots |
+| [history](history.md) | Redlines, versions by time, freezing, and purging deleted text |
+
+## Gateway
+
+| Entry | Subject |
+|---|---|
+| [flush-tick](flush-tick.md) | Batching a hot document's edits at the gateway or at the owner |
+| [reconnect-storm](reconnect-storm.md) | Admitting 10,000 reconnecting clients, with and without TLS |
+
+## Clients and editor
+
+| Entry | Subject |
+|---|---|
+| [java-client](java-client.md) | One Java client for applications, the simulator and the load generator |
+| [sdk-entry-cost](sdk-entry-cost.md) | The TypeScript SDK's CPU per received entry |
+| [sdk-unsaved-edits](sdk-unsaved-edits.md) | Applying unsaved edits exactly once after a reload or a crash |
+| [editor-binding](editor-binding.md) | The caret and input method composition under remote edits |
+| [editor-frame-cost](editor-frame-cost.md) | Keystroke-to-paint latency with 300 typists |
+
+## Performance measurement
+
+| Entry | Subject |
+|---|---|
+| [baseline](baseline.md) | The first complete version, against which later ones are measured |
+| [load-generator](load-generator.md) | Simulated typists, and a checker that is independent of the transformation code |
+| [peak-on-real-machines](peak-on-real-machines.md) | Peak load on a cluster: packet cost, open storms, faults and a rolling restart |
+
+## Verification
+
+| Entry | Subject |
+|---|---|
+| [simulation](simulation.md) | The deterministic cluster simulator, the defects that it found, and mutation tests of it |
+| [sequencer-test-strength](sequencer-test-strength.md) | Mutation tests of the sequencer's rules |
+| [code-review](code-review.md) | Defects in the adapters and resource limits that the simulator cannot reach |
+| [promise-check](promise-check.md) | The independent black-box check of the promises, and its runs |
