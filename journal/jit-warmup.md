@@ -1,0 +1,22 @@
+# Warming up before joining
+
+**Problem.** A fresh node compiles while it serves. With the first JVM settings, a fresh cluster had a p99 of 877 ms at 30,000 edits/s, a load that it carries at 95 ms when warm.
+
+**Design.** `--jit-warmup` starts a private cluster inside the process, types into it with the load generator, and deletes it before the real node starts. It uses the production
+socket, journal and RocksDB adapters, since compiled code is specific to the classes that it saw. Only the coordinators are replaced. One of its two gateways is closed early, so
+that resumes are compiled. I did not build a version that warms up while serving: it would compete with real edits for the same cores.
+
+| 300 typists, 4 server cores | µs per delivery | C2 in the 10 s window |
+|---|---|---|
+| Default compiler flags, cold | 2.28 | 3.3 s |
+| Default compiler flags, 15 s | 2.25 | 3.0 s |
+| [Chosen flags](jvm-settings.md), cold | 2.35 | 2.3 s |
+| Chosen flags, 10 s | 1.48 | 0.7 s |
+| Chosen flags, 15 s | 1.28 | 0.2 s |
+
+One run each, over three commits. Neither the flags nor the warm-up helps this room alone. The warm-up also compiles the client and the other role, which is wasted work.
+
+**Cost.** Five nodes that warm up for 10 s on four shared cores start in 25 to 30 s instead of 9 s. An empty node then holds 60 to 100 MB more, and a cluster's peak
+resident memory is about 2 GB higher. A node that is killed during the warm-up leaves its `lattice-warmup-*` directory behind.
+
+**Choice.** Off by default. With the chosen flags a cold cluster keeps the promise at 1,200 typists and at 30,000 edits/s, and after a crash a replica should return at once.

@@ -1,0 +1,53 @@
+# JVM settings of gateways and sequencers
+
+**Problem.** The first peer comparisons were far off. CPU time per thread showed why: on a fresh cluster the C2 compiler took 3.3 of
+10.2 CPU seconds with 300 typists, and on a busy machine 12.6 of 22 with many documents. An idle connection added 161 kB of resident memory for 4.5 kB of live heap.
+
+**Method.** The peer harness, 4 server cores, JDK 17, a 10 s window, one run per cell. Two or three variants ran at once on different cores of an otherwise idle
+machine. Differences under about 10% mean nothing.
+
+## Compiler
+
+"Less inlining" is `FreqInlineSize=70`, `InlineSmallCode=600` and `MaxInlineLevel=6`. "No traps" is `PerMethodTrapLimit=0` and `PerBytecodeTrapLimit=0`.
+
+| Variant | 300 typists: µs per delivery | C2, s | 30,000 edits/s: p99, ms | C2, s |
+|---|---|---|---|---|
+| Defaults, cold | 2.28 | 3.3 | 877 | 6.8 |
+| C1 only, cold | 1.47 | 0 | 172 | 0 |
+| Defaults, 15 s of [warm-up](jit-warmup.md) | 2.25 | 3.0 | | |
+| Less inlining, 15 s of warm-up | | | 95 | 0.4 |
+| Less inlining and no traps, 15 s of warm-up | 1.28 | 0.2 | 95 | 0.2 |
+| Defaults, after 35 s of the load | | | 305 | 2.6 |
+| Less inlining and no traps, after 35 s of the load | | | 247 | 0.2 |
+
+I expected a warm-up alone to suffice. It gained nothing with the default flags: five JVMs on four cores were still compiling afterwards.
+In the last two rows the event loops used 7.7 and 9.3 s of user time, so the flags cost a fifth of that, or 5% of all CPU. Both rows missed 200 ms, with 3.6 to 4.9 s of RocksDB
+compaction in the window. C1 alone is best for the first seconds, but its loops took 13.1 s of user time against 10.4 s. I chose less inlining and no traps. No traps gained little by
+itself here; it is meant to prevent recompilation when a failover takes new branches, which I did not measure.
+
+## Heap and native memory
+
+| Change, cumulative | kB per idle connection, cold |
+|---|---|
+| First version | 161 |
+| A 16 GB heap limit; block cache 128 to 16 MB; memtable 32 to 16 MB; sampling 1.5 s after the collection, because G1 uncommits in the background | 139 |
+| A small initial heap, lower free ratios, `MALLOC_ARENA_MAX=2` and a fixed mmap threshold | 48 |
+| A young generation of at most 96 MB, huge pages, the compiler flags | 40 |
+| Block cache 8 MB, 4 MB regions, slower heap growth | 36 |
+
+`TrimNativeHeapInterval=1000` gave 46 against 40, and was dropped. The changes within a row were not measured separately.
+
+**A mistake.** Capping the young generation made collections more frequent, and G1 answers those by growing the heap. It committed 10 GB for 200 MB of live
+data, in pauses of 410 to 650 ms on the busy machine. `G1ExpandByPercentOfAvailable=1` held the heap at 1.5 GB. `GCTimeRatio=1` followed; peak resident memory of the cluster at 45,000 edits/s
+then fell from 8.0 to 5.1 GB.
+
+## RocksDB
+
+At 45,000 edits/s, compacting the newly created documents took 4.9 of 35 CPU seconds. Zstandard level 1 and compacting level 0 at 10 files instead of 4 gave 3.3 s. The cost
+in disk space and read time was not measured. Compaction threads are also set to low CPU priority, which has no figure of its own.
+
+## Not adopted or not tried
+
+- JDK 25 with compact object headers: p99 238 ms at 45,000 edits/s, against 247 ms on JDK 17 a few commits later.
+- Two event loops in each of two gateways: p99 696 ms, against 451 ms with one. Three gateways with one loop each were best.
+- Parallel and Serial were not run, because a full collection of a large heap could outlast the 1.5 s lease. ZGC and class data sharing were not run for lack of time.

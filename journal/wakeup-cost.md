@@ -1,0 +1,35 @@
+# Wakeups and socket writes
+
+**Problem.** With compilation out of the way, a room of 300 still cost 1.3 µs per delivery, as much as Hocuspocus. Over half was the gateways' kernel time: about 12 µs per
+system call, not the 5 µs that I had assumed. On loopback a `send` also runs the receiver's TCP input and wakes its core. The rest was about 1,500 wakeups a second in each role, each
+for one keystroke on cold caches.
+
+| 300 typists, 4 server cores, warm | p99, ms | µs per delivery |
+|---|---|---|
+| Commit tick 15 ms, two gateways (the default) | 26 | 1.28 to 1.48 |
+| Tick 50 ms, the room on one gateway | 64 | 0.90 |
+| The same, with a poll interval of 5 ms | 74 | 0.63 |
+| The same, with 15 s instead of 10 s of warm-up | 66 | 0.59 |
+| Tick 55 ms, poll interval 7 ms (three runs) | 82 to 85 | 0.57 to 0.58 |
+
+The poll interval makes an idle gateway loop sleep before it polls, so it reads and forwards several keystrokes at once. By itself it took the gateway loop from 1.39 to 0.84 s, and the
+sequencer loops from 0.74 to 0.51 s. The last row was my guess at more margin. It saved almost nothing, and its p99 was worse than the peer's.
+
+**Choice.** The defaults keep the low latency, since p99 is what the product is judged by. Both settings are options.
+
+## Many small documents
+
+In a profile at 24,000 edits/s, `send` was 59% of a gateway loop, `recv` 5%, and system call entry about 1%. io_uring saves mostly the last, so I did not try it. The sequencer's profile was flat,
+with no Java method above 5%. One idea is left: under load, hold back a message that contains only the reader's own edits. I estimate a fifth fewer writes, which is
+not enough for 60,000 edits/s on four cores, and it delays acknowledgements. It was not built.
+
+## The client's window at an 80 ms round trip
+
+100 documents with two typists each, through a proxy that delays 40 ms each way, in alternating 15 s runs at a load average of about 100.
+
+| Edits in flight | p50, ms | p99, ms |
+|---|---|---|
+| 8 | 92, 86, 85, 88 | 137, 97, 95, 181 |
+| 1 | 88, 92, 90 | 170, 273, 177 |
+
+With one edit in flight, a keystroke in a burst waits up to a round trip for the previous acknowledgement. The best runs differ by 75 ms, which fits. The window stays at 8.
