@@ -58,6 +58,10 @@ Detection takes the same 1.5 s as on an idle cluster. The rest of the 3 to 5.6 s
 In the first rolling restart at the peak, gateways logged `Too many open files` throughout, and the generators had not finished two minutes after typing stopped. I released the
 machines before fetching their results, so that run has no latency figures.
 
-The Java client picked a random gateway after `MOVE`, but after a failed attempt it tried the next one in the list. With about four adjacent gateways down, the one after them got five times its share. Each client now
-has its own stride through the list; the SDK already shuffled it. Even an even spread leaves the first restarted gateway with 1.7 times the mean, so a gateway
-now closes new connections at 95% of its limit on open files, and those clients move on at once.
+| Guess | Change | Result |
+|---|---|---|
+| The Java client funnels: after a failed attempt it tried the next gateway in the list, and several adjacent ones were down | Each client has its own stride through the list; the SDK already shuffled it | Not enough. In layout C, with the gateways still on the old code, the last nine to restart ran out of descriptors |
+| An even spread is enough to overflow: each restart adds to every gateway that has yet to restart, so the last ones hold over twice the mean | A gateway closes new connections at 95% of its limit on open files | See docs/performance.md |
+
+The overflow did more than refuse clients. From the moment that shards were handed back to a restarted sequencer, some edits waited for up to 63 s, which broke promise 4. The likely cause is that a gateway
+without a free descriptor cannot open its link to that sequencer; the stall ended when the last such gateway restarted.
