@@ -12,6 +12,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class TransformBuffer {
     private static final int MIN_CAPACITY = 4;
+    private static final int MIN_LARGE_COMPONENT_COUNT = 256;
+    /** A step of a {@link ComponentBuffer} scans and moves this many components in the time of transforming one. */
+    private static final int MOVED_COMPONENTS_PER_COST = 16;
 
     private long[] seqs = new long[0];
     private long[] shapes = new long[0];
@@ -66,12 +69,45 @@ public final class TransformBuffer {
 
     /** Returns {@code edit} transformed through the entries after {@code baseSeq}, which have priority. */
     public Delta transformAfter(long baseSeq, Delta edit) {
-        return transformFrom(findIndexAfter(baseSeq), edit, false);
+        int firstIndex = findIndexAfter(baseSeq);
+        return edit.getComponentCount() < MIN_LARGE_COMPONENT_COUNT
+                ? transformFrom(firstIndex, edit, false)
+                : transformLargeEdit(firstIndex, edit);
+    }
+
+    /** Returns the work of {@link #transformAfter} on the edit's components, in transformed components. */
+    public long estimateEditCost(long baseSeq, int editComponentCount) {
+        int firstIndex = findIndexAfter(baseSeq);
+        if (editComponentCount < MIN_LARGE_COMPONENT_COUNT) {
+            return (long) (end - firstIndex) * editComponentCount;
+        }
+        long cost = 0;
+        for (int index = firstIndex; index < end; index++) {
+            cost += generalEntries[index] == null ? editComponentCount / MOVED_COMPONENTS_PER_COST : editComponentCount;
+        }
+        return cost;
     }
 
     /** Like {@link #transformAfter}, and also transforms those entries in place, so that they follow {@code edit}. */
     public Delta transformBothAfter(long baseSeq, Delta edit) {
         return transformFrom(findIndexAfter(baseSeq), edit, true);
+    }
+
+    private Delta transformLargeEdit(int firstIndex, Delta edit) {
+        Delta currentEdit = edit;
+        int index = firstIndex;
+        while (index < end) {
+            if (generalEntries[index] != null) {
+                currentEdit = getEntry(index++).transform(currentEdit, true);
+                continue;
+            }
+            var buffer = new ComponentBuffer(currentEdit);
+            while (index < end && generalEntries[index] == null) {
+                buffer.transformPast(getEntry(index++));
+            }
+            currentEdit = buffer.toDelta();
+        }
+        return currentEdit;
     }
 
     private Delta transformFrom(int firstIndex, Delta edit, boolean updatesEntries) {

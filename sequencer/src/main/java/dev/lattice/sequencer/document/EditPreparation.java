@@ -69,7 +69,7 @@ record EditPreparation(
     private long estimateCost(Delta edit) {
         int componentCount = edit.getComponentCount();
         long transformCost = bridge == null
-                ? recentEntries.estimateCost(submission.baseSeq(), componentCount)
+                ? recentEntries.estimateCostToHead(submission.baseSeq(), componentCount)
                 : bridge.estimateCost(submission.baseSeq(), componentCount, recentEntries);
         return submission.delta().length
                 + transformCost

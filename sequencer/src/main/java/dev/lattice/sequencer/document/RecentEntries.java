@@ -45,13 +45,25 @@ final class RecentEntries {
         target.addEntriesInRange(entries, afterSeq, lastSeq);
     }
 
-    /** Returns the work of transforming a delta of {@code editComponentCount} components past the entries after {@code seq}. */
+    /** Returns the work of {@link #transformToHead} for a delta of {@code editComponentCount} components. */
+    long estimateCostToHead(long seq, int editComponentCount) {
+        return editComponentCount <= MAX_SMALL_COMPONENT_COUNT
+                ? estimateCost(seq, editComponentCount)
+                : entries.estimateEditCost(seq, editComponentCount) + sumLargeEntryCosts(seq);
+    }
+
+    /** Returns the work of transforming all {@code editComponentCount} components past each entry after {@code seq}. */
     long estimateCost(long seq, int editComponentCount) {
         if (seq == headSeq) {
             return 0;
         }
         // A step between two keystrokes reads one long, and is several times cheaper than one between components.
         long cost = (headSeq - seq) * (editComponentCount <= MAX_SMALL_COMPONENT_COUNT ? 1 : editComponentCount);
+        return cost + sumLargeEntryCosts(seq);
+    }
+
+    private long sumLargeEntryCosts(long seq) {
+        long cost = 0;
         for (var iterator = largeEntries.descendingIterator(); iterator.hasNext(); ) {
             LargeEntry entry = iterator.next();
             if (entry.seq() <= seq) {
