@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.lattice.gateway.auth.Role;
 import dev.lattice.gateway.auth.UserLimits;
 import dev.lattice.ot.Delta;
+import dev.lattice.protocol.Participant;
 import dev.lattice.protocol.client.ClientMessage;
 import dev.lattice.protocol.client.ServerMessage;
 import dev.lattice.protocol.codec.ByteReader;
@@ -147,6 +148,44 @@ class SessionRulesTest {
         limited.runMillis(50);
 
         assertThat(limited.getStoredText()).isEqualTo("cb" + "a".repeat(21) + "hello\n");
+    }
+
+    @Test
+    void dropsExcessPresenceWithoutDelayingEdits() {
+        var limited = new GatewayFixture(1, new UserLimits(10, 10));
+        FakeConnection alice = limited.openEditor("alice");
+        FakeConnection bob = limited.openEditor("bob");
+
+        IntStream.range(0, 1_000).forEach(index -> alice.sendToGateway(new ClientMessage.SetPresence(1, index, index)));
+        alice.submitInsert(1, 0, "a");
+        limited.runMillis(1_000);
+
+        assertThat(limited.getStoredText()).isEqualTo("ahello\n");
+        assertThat(getLastAnchor(bob)).isEqualTo(20);
+        alice.sendToGateway(new ClientMessage.SetPresence(1, 3, 3));
+        limited.runMillis(1_000);
+        assertThat(getLastAnchor(bob)).isEqualTo(3);
+    }
+
+    private static long getLastAnchor(FakeConnection connection) {
+        byte[] participant = connection
+                .received
+                .getLast(ServerMessage.Presence.class)
+                .participants()
+                .get(0);
+        return Participant.readFrom(new ByteReader(participant)).anchor();
+    }
+
+    @Test
+    void closesConnectionThatExceedsPingRate() {
+        var limited = new GatewayFixture(1, new UserLimits(10, 1));
+        FakeConnection alice = limited.openEditor("alice");
+
+        IntStream.range(0, 21).forEach(index -> alice.sendToGateway(new ClientMessage.Ping()));
+        assertThat(alice.closed).isFalse();
+        alice.sendToGateway(new ClientMessage.Ping());
+
+        assertThat(alice.received.getErrorCode()).isEqualTo("rate_limited");
     }
 
     @Test

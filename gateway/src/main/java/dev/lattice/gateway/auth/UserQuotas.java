@@ -17,6 +17,7 @@ public final class UserQuotas {
     private final TimerWheel wheel;
     private final UserLimits limits;
     private final long nanosPerEdit;
+    private final long nanosPerPing;
     private final Map<String, Quota> quotas = new HashMap<>();
 
     public UserQuotas(EventLoop loop, TimerWheel wheel, UserLimits limits) {
@@ -24,6 +25,8 @@ public final class UserQuotas {
         this.wheel = wheel;
         this.limits = limits;
         this.nanosPerEdit = TimeUnit.SECONDS.toNanos(1) / limits.editsPerSecond();
+        // A low edit rate must still leave every permitted connection its pings.
+        this.nanosPerPing = TimeUnit.SECONDS.toNanos(1) / Math.max(limits.editsPerSecond(), limits.maxConnections());
     }
 
     /** Returns the user's quota, which stays valid only while it counts a connection. */
@@ -43,6 +46,10 @@ public final class UserQuotas {
         private int connectionCount;
         /** When the edits so far would have ended at the permitted rate. */
         private long paidUntilNanos;
+        /** Separate from the edits, so that excess presence or pings never delay an edit. */
+        private long presencePaidUntilNanos;
+
+        private long pingsPaidUntilNanos;
 
         private Quota(String user) {
             this.user = user;
@@ -75,13 +82,33 @@ public final class UserQuotas {
             return 0;
         }
 
+        /** Charges a presence update, or returns false if it exceeds the rate. */
+        public boolean tryChargePresence() {
+            long nowNanos = loop.getNanoTime();
+            if (presencePaidUntilNanos - nowNanos > BURST_NANOS) {
+                return false;
+            }
+            presencePaidUntilNanos = Math.max(presencePaidUntilNanos, nowNanos) + nanosPerEdit;
+            return true;
+        }
+
+        /** Charges a ping, or throws if it exceeds the rate. A ping has no answer, so dropping it would save nothing. */
+        public void chargePing() {
+            long nowNanos = loop.getNanoTime();
+            if (pingsPaidUntilNanos - nowNanos > BURST_NANOS) {
+                throw new RefusalException(ErrorCode.RATE_LIMITED, "The user exceeds the rate of PING messages", 2_000);
+            }
+            pingsPaidUntilNanos = Math.max(pingsPaidUntilNanos, nowNanos) + nanosPerPing;
+        }
+
         @Override
         protected void handleTimer(long nowNanos) {
             if (connectionCount > 0) {
                 return;
             }
-            if (paidUntilNanos > nowNanos) {
-                wheel.schedule(this, paidUntilNanos);
+            long idleAtNanos = Math.max(paidUntilNanos, Math.max(presencePaidUntilNanos, pingsPaidUntilNanos));
+            if (idleAtNanos > nowNanos) {
+                wheel.schedule(this, idleAtNanos);
             } else {
                 quotas.remove(user, this);
             }

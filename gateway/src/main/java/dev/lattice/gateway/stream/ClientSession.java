@@ -251,13 +251,17 @@ final class ClientSession extends TimerWheel.Task implements ConnectionListener 
         } else if (state == State.OPEN && message instanceof ClientMessage.Submit submit) {
             handleSubmit(submit);
         } else if (state == State.OPEN && message instanceof ClientMessage.SetPresence selection) {
-            hasPresence = true;
-            publishPresence(true, selection);
+            if (Objects.requireNonNull(quota).tryChargePresence()) {
+                hasPresence = true;
+                publishPresence(true, selection);
+            }
         } else if (state == State.OPEN && message instanceof ClientMessage.RefreshToken refresh) {
             handleRefresh(refresh.token());
         } else if (!(message instanceof ClientMessage.Ping)) {
             throw new MalformedDataException("type=" + message.getType()
                     + " is out of order: send OPEN first and once, and anything else but PING after OPENED");
+        } else if (quota != null) {
+            quota.chargePing();
         }
     }
 
