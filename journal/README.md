@@ -28,6 +28,7 @@ time of writing; [docs/](../README.md#documentation) has the current ones.
 |---|---|
 | [transform-fast-path](transform-fast-path.md) | Transforming keystrokes as packed integers |
 | [lazy-bridges](lazy-bridges.md) | Eager or lazy bridges for pipelined edits |
+| [large-edits](large-edits.md) | Transforming an edit of 200,000 components in a hot document |
 | [document-rope](document-rope.md) | The immutable rope, and the limit on formatting |
 | [sequencer-hot-path](sequencer-hot-path.md) | The owner's CPU per edit: garbage collection, rope copies and cache misses |
 | [document-storage](document-storage.md) | History chunks and two tiers of snapshots |
@@ -66,4 +67,5 @@ time of writing; [docs/](../README.md#documentation) has the current ones.
 | [simulation](simulation.md) | The deterministic cluster simulator, the defects that it found, and mutation tests of it |
 | [sequencer-test-strength](sequencer-test-strength.md) | Mutation tests of the sequencer's rules |
 | [code-review](code-review.md) | Defects in the adapters and resource limits that the simulator cannot reach |
+| [large-creations](large-creations.md) | The copies that a creation of tens of megabytes makes on the event loop |
 | [promise-check](promise-check.md) | The independent black-box check of the promises, and its runs |

@@ -29,3 +29,4 @@ adapters, the gateway, the sequencer and the TypeScript SDK, and then sent extre
 Creating a document of 48 MB silenced its owner in three of four runs. In two measured runs, the sequencers' event loops spent 0.7 to 2.7 s in
 the kernel and 0.1 to 0.4 s in user code, so page faults on fresh buffers are the likely cause. Padding `ByteWriter`'s growth, so that a length
 prefix does not double a large buffer, showed no gain in one noisy run and was dropped. Splitting large entries into parts would remove the copies.
+A later attempt reduced them: [large-creations](large-creations.md).

@@ -131,7 +131,9 @@ public final class ByteWriter {
 
     private void reserveBytes(int byteCount) {
         if (buffer.length - size < byteCount) {
-            buffer = Arrays.copyOf(buffer, Math.max(Math.addExact(size, byteCount), buffer.length * 2));
+            // Without the padding, the few bytes that follow a large value would double the buffer.
+            int paddedSize = Math.addExact(Math.addExact(size, byteCount), byteCount / 64);
+            buffer = Arrays.copyOf(buffer, Math.max(paddedSize, buffer.length * 2));
         }
     }
 }

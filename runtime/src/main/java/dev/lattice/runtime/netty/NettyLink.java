@@ -13,6 +13,8 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.handler.codec.DecoderException;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -21,6 +23,7 @@ import org.slf4j.LoggerFactory;
 final class NettyLink extends ChannelInboundHandlerAdapter implements Link {
     private static final Logger LOGGER = LoggerFactory.getLogger(NettyLink.class);
     private static final int HIGH_WATER_BYTES = 2 << 20;
+    private static final int CHUNK_BYTES = 256 << 10;
 
     /** A sender that ignores {@link #isWritable} loses the link at this backlog. */
     private static final long MAX_BACKLOG_BYTES = 2L * MAX_FRAME_BYTES;
@@ -28,6 +31,10 @@ final class NettyLink extends ChannelInboundHandlerAdapter implements Link {
     private final NettyEventLoop loop;
     private final FrameAccumulator input = new FrameAccumulator();
     private final Runnable flushTask = this::flushFrames;
+    /** Large output, which is copied to pooled buffers only as the socket drains. See journal/large-creations.md. */
+    private final ArrayDeque<ByteBuffer> deferredOutput = new ArrayDeque<>(1);
+
+    private long deferredBytes;
     private LinkListener listener;
     private int maxFrameBytes;
     private ByteWriter output = new ByteWriter();
@@ -57,12 +64,17 @@ final class NettyLink extends ChannelInboundHandlerAdapter implements Link {
 
     @Override
     public boolean isWritable() {
-        return !closed && channel != null && channel.isWritable() && output.size() < HIGH_WATER_BYTES;
+        return !closed
+                && channel != null
+                && channel.isWritable()
+                && deferredBytes == 0
+                && output.size() < HIGH_WATER_BYTES;
     }
 
     @Override
     public void close() {
         closed = true;
+        deferredOutput.clear();
         if (channel != null) {
             channel.close();
         }
@@ -144,24 +156,51 @@ final class NettyLink extends ChannelInboundHandlerAdapter implements Link {
             return;
         }
         // A closed channel reports an infinite backlog.
-        if (channel.isActive() && channel.bytesBeforeWritable() > MAX_BACKLOG_BYTES) {
+        if (channel.isActive() && channel.bytesBeforeWritable() + deferredBytes > MAX_BACKLOG_BYTES) {
             LOGGER.warn(
                     "Closing the link to {}: its backlog exceeds {} bytes", channel.remoteAddress(), MAX_BACKLOG_BYTES);
             notifyClose();
             return;
         }
-        ByteBuf bytes = channel.alloc().directBuffer(output.size()).writeBytes(output.getBuffer(), 0, output.size());
-        if (output.getBuffer().length > HIGH_WATER_BYTES) {
+        if (deferredBytes > 0 || output.size() > HIGH_WATER_BYTES) {
+            deferredOutput.add(ByteBuffer.wrap(output.getBuffer(), 0, output.size()));
+            deferredBytes += output.size();
             output = new ByteWriter();
+            wasFull = true;
+        } else {
+            ByteBuf bytes = copyToDirectBuffer(channel, output.getBuffer(), 0, output.size());
+            if (output.getBuffer().length > HIGH_WATER_BYTES) {
+                output = new ByteWriter();
+            }
+            output.clear();
+            channel.writeAndFlush(bytes, channel.voidPromise());
         }
-        output.clear();
-        channel.writeAndFlush(bytes, channel.voidPromise());
         if (wasFull) {
             loop.execute(this::notifyWritable);
         }
     }
 
+    private void writeDeferredOutput() {
+        while (channel != null && channel.isWritable() && !deferredOutput.isEmpty()) {
+            ByteBuffer source = deferredOutput.element();
+            int byteCount = Math.min(source.remaining(), CHUNK_BYTES);
+            ByteBuf bytes =
+                    copyToDirectBuffer(channel, source.array(), source.arrayOffset() + source.position(), byteCount);
+            source.position(source.position() + byteCount);
+            deferredBytes -= byteCount;
+            if (!source.hasRemaining()) {
+                deferredOutput.remove();
+            }
+            channel.writeAndFlush(bytes, channel.voidPromise());
+        }
+    }
+
+    private static ByteBuf copyToDirectBuffer(Channel channel, byte[] source, int offset, int byteCount) {
+        return channel.alloc().directBuffer(byteCount).writeBytes(source, offset, byteCount);
+    }
+
     private void notifyWritable() {
+        writeDeferredOutput();
         if (wasFull && isWritable()) {
             wasFull = false;
             listener.onWritable(this);

@@ -60,6 +60,40 @@ class NettyNetworkTest {
     }
 
     @Test
+    void keepsOrderOfFramesSentDuringLargeFrameAndThenReportsWritable() throws InterruptedException {
+        var largeFrame = new byte[30_000_000];
+        new SplittableRandom(1).nextBytes(largeFrame);
+        String address = "127.0.0.1:" + network.bind("127.0.0.1", 0);
+        var sender = new LinkListener() {
+            @Override
+            public void onOpen(Link link) {
+                link.send(writer -> writer.writeRaw(largeFrame));
+                loop.execute(() -> link.send(writer -> writer.writeByte(1)));
+            }
+
+            @Override
+            public void onWritable(Link link) {
+                link.send(writer -> writer.writeByte(2));
+            }
+
+            @Override
+            public void onFrame(Link link, ByteReader frame) {}
+
+            @Override
+            public void onClose(Link link) {}
+        };
+
+        loop.execute(() -> {
+            network.listen(Service.LIVE, link -> recordingListener);
+            network.connect(address, Service.LIVE, sender);
+        });
+
+        for (byte[] expectedFrame : List.of(largeFrame, new byte[] {1}, new byte[] {2})) {
+            assertThat(events.poll(20, TimeUnit.SECONDS)).isEqualTo(expectedFrame);
+        }
+    }
+
+    @Test
     void closesLinkToServiceThatNobodyListensFor() throws InterruptedException {
         String address = "127.0.0.1:" + network.bind("127.0.0.1", 0);
 

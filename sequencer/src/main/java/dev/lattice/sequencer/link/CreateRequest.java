@@ -49,11 +49,12 @@ record CreateRequest(ServiceContext context, DocumentLog document, Consumer<Docu
 
     private void validateContent(DocumentRequest.Create request) {
         long timeMillis = Math.max(0, context.loop().getWallClockMillis());
+        var entry = new Entry(request.user(), "", 0, timeMillis, request.content());
+        record Prepared(Optional<Failure> violation, byte[] entry) {}
         document.runInBackground(
                 TaskClass.CONTENT,
-                () -> findViolation(request.content()),
-                violation -> violation.ifPresentOrElse(
-                        respond, () -> appendCreation(new Entry(request.user(), "", 0, timeMillis, request.content()))),
+                () -> new Prepared(findViolation(request.content()), entry.toBytes()),
+                prepared -> prepared.violation().ifPresentOrElse(respond, () -> appendCreation(prepared.entry())),
                 respond::accept);
     }
 
@@ -67,7 +68,7 @@ record CreateRequest(ServiceContext context, DocumentLog document, Consumer<Docu
         }
     }
 
-    private void appendCreation(Entry entry) {
+    private void appendCreation(byte[] entry) {
         String documentId = document.getDocumentId();
         if (document.getAssignedSeq() > 0) {
             // The other creation may yet be lost in a failover.
@@ -78,7 +79,7 @@ record CreateRequest(ServiceContext context, DocumentLog document, Consumer<Docu
             respond.accept(Failures.createBacklogFull());
         } else {
             document.appendRecord(new LogRecord.Creation(
-                    documentId, context.loop().getRandom().nextLong(), entry.toBytes()));
+                    documentId, context.loop().getRandom().nextLong(), entry));
             document.awaitCommit(() -> respond.accept(new DocumentResponse.Committed(1)), respond::accept);
         }
     }
