@@ -101,9 +101,16 @@ export class Run {
     };
 
     printProgress(`${name} (the owner is ${owner.id})`);
-    const interval = { name, isOutage: fault.isOutage ?? false, startedAt: getNowMillis(), endedAt: Infinity };
+    const interval = {
+      name,
+      isOutage: fault.isOutage ?? false,
+      startedAt: getNowMillis(),
+      removedAt: Infinity,
+      endedAt: Infinity,
+    };
     this.faults.push(interval);
     await fault.inject({ cluster, random, owner, followers, expectNewOwner });
+    interval.removedAt = getNowMillis();
     await cluster.waitUntilReady();
     interval.endedAt = getNowMillis();
   }

@@ -2,7 +2,7 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { DocumentRecord } from "../src/check/record.js";
 import { checkSafety } from "../src/check/safety.js";
-import { checkTiming } from "../src/check/timing.js";
+import { checkTiming, measureConvergenceMillis } from "../src/check/timing.js";
 import { computeDigest, Delta } from "../src/protocol/delta.js";
 
 const START_MILLIS = 20_000;
@@ -96,7 +96,30 @@ await test("reports each missed time bound", () => {
 await test("excuses a wait during an outage, but not during a single failure", () => {
   const record = createCorrectRecord();
   record.acknowledgements[0]!.at += 15_000;
-  const fault = { name: "kill", startedAt: START_MILLIS, endedAt: START_MILLIS + 14_000 };
+  const fault = {
+    name: "kill",
+    startedAt: START_MILLIS,
+    removedAt: START_MILLIS + 1000,
+    endedAt: START_MILLIS + 14_000,
+  };
   assert.equal(checkTiming([record], [{ ...fault, isOutage: true }], 0).violations.length, 0);
   assert.equal(checkTiming([record], [{ ...fault, isOutage: false }], 0).violations.length, 1);
+});
+
+await test("reports a delivery over 12 s after a fault that left a quorum, however late the nodes were ready", () => {
+  const removedAt = START_MILLIS + 1000;
+  const isReported = (isOutage: boolean, readyDelayMillis: number, deliveryDelayMillis: number) => {
+    const record = createCorrectRecord();
+    record.streams[0]!.batches[0]!.at = removedAt + deliveryDelayMillis;
+    const faults = [
+      { name: "kill", isOutage, startedAt: START_MILLIS, removedAt, endedAt: removedAt + readyDelayMillis },
+    ];
+    const { violations } = checkTiming([record], faults, measureConvergenceMillis(record, faults));
+    return violations.some(({ rule }) => rule === "copies match within 2 s");
+  };
+  assert.equal(isReported(false, 60_000, 12_000), false);
+  assert.equal(isReported(false, 60_000, 12_001), true);
+  assert.equal(isReported(false, 3000, 5001), true);
+  assert.equal(isReported(true, 60_000, 62_000), false);
+  assert.equal(isReported(true, 60_000, 62_001), true);
 });

@@ -76,6 +76,9 @@ export interface FaultInterval {
   /** More than a minority is down, so edits may wait until `endedAt`. */
   isOutage: boolean;
   startedAt: number;
+  /** When the injection ended: processes were started or resumed, and links were restored. */
+  removedAt: number;
+  /** When every node was ready again. */
   endedAt: number;
 }
 

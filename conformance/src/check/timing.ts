@@ -44,6 +44,22 @@ export function checkTiming(
   return result;
 }
 
+/** The time to the last delivery, from the last edit's typing or the recovery from a fault that began before that delivery. */
+export function measureConvergenceMillis(
+  { sentEdits, streams }: DocumentRecord,
+  faults: readonly FaultInterval[],
+): number {
+  const typedAt = sentEdits.reduce((latest, edit) => Math.max(latest, edit.isForbidden ? 0 : edit.typedAt), 0);
+  const deliveredAt = streams.reduce((latest, { batches }) => Math.max(latest, batches.at(-1)?.at ?? 0), 0);
+  const fault = faults.findLast(({ startedAt }) => startedAt < deliveredAt);
+  return Math.max(0, deliveredAt - Math.max(typedAt, fault ? getRecoveryTime(fault) : 0));
+}
+
+/** Promise 4 bounds the recovery from a fault that leaves a quorum, however late the nodes report readiness. */
+function getRecoveryTime({ isOutage, removedAt, endedAt }: FaultInterval): number {
+  return isOutage ? endedAt : Math.min(endedAt, removedAt + RECOVERY_BOUND_MILLIS);
+}
+
 function getTimedEdits(record: DocumentRecord): Map<string, SentEdit> {
   return new Map(record.sentEdits.filter((edit) => !edit.isDelayed).map((edit) => [formatEditId(edit), edit]));
 }

@@ -1,4 +1,5 @@
 import { DocumentRecord, type FaultInterval } from "../check/record.js";
+import { measureConvergenceMillis } from "../check/timing.js";
 import { HttpClient } from "../client/http-client.js";
 import type { Service } from "../client/service.js";
 import type { Random } from "../random.js";
@@ -175,12 +176,4 @@ export class Workload {
     };
     this.#loops.push(runLoop().catch((error: unknown) => void (this.#failure ??= error as Error)));
   }
-}
-
-/** The time to the last delivery, from the last edit's typing or the end of a fault that began before that delivery. */
-function measureConvergenceMillis({ sentEdits, streams }: DocumentRecord, faults: readonly FaultInterval[]): number {
-  const typedAt = sentEdits.reduce((latest, edit) => Math.max(latest, edit.isForbidden ? 0 : edit.typedAt), 0);
-  const deliveredAt = streams.reduce((latest, { batches }) => Math.max(latest, batches.at(-1)?.at ?? 0), 0);
-  const recoveredAt = faults.findLast(({ startedAt }) => startedAt < deliveredAt)?.endedAt ?? 0;
-  return Math.max(0, deliveredAt - Math.max(typedAt, recoveredAt));
 }
