@@ -30,6 +30,9 @@ time of writing; [docs/](../README.md#documentation) has the current ones.
 | [lazy-bridges](lazy-bridges.md) | Eager or lazy bridges for pipelined edits |
 | [large-edits](large-edits.md) | Transforming an edit of 200,000 components in a hot document |
 | [document-rope](document-rope.md) | The immutable rope, and the limit on formatting |
+| [jvm-settings](jvm-settings.md) | Compiler, heap and allocator flags |
+| [jit-warmup](jit-warmup.md) | Compiling the edit path before a node joins |
+| [wakeup-cost](wakeup-cost.md) | Latency against CPU in a room, and the client's window |
 | [sequencer-hot-path](sequencer-hot-path.md) | The owner's CPU per edit: garbage collection, rope copies and cache misses |
 | [document-storage](document-storage.md) | History chunks and two tiers of snapshots |
 | [history](history.md) | Redlines, versions by time, freezing, and purging deleted text |

@@ -14,6 +14,7 @@ for one keystroke on cold caches.
 
 The poll interval makes an idle gateway loop sleep before it polls, so it reads and forwards several keystrokes at once. By itself it took the gateway loop from 1.39 to 0.84 s, and the
 sequencer loops from 0.74 to 0.51 s. The last row was my guess at more margin. It saved almost nothing, and its p99 was worse than the peer's.
+Three more runs at 50 ms and 5 ms then gave 0.53 to 0.66 µs at 64 to 69 ms.
 
 **Choice.** The defaults keep the low latency, since p99 is what the product is judged by. Both settings are options.
 

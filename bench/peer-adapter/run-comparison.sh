@@ -50,14 +50,14 @@ for scenario in "${scenarios[@]}"; do
       run_harness hot-room 300 --adapter hocuspocus --option flushDelay=50
       run_harness hot-room 300 "${lattice[@]}"
       run_harness hot-room 300 "${lattice[@]}" --option jitWarmup=15s --option routing=document \
-        --option commitTick=55ms --option pollInterval=7ms
+        --option commitTick=50ms --option pollInterval=5ms
       ;;
     largest-room)
       run_harness hot-room 400,500,600 --adapter hocuspocus --option flushDelay=50
       run_harness hot-room 1200,1500,2000 "${lattice[@]}"
       ;;
     many-documents)
-      run_harness many-documents 24000,30000,36000 --adapter y-websocket
+      run_harness many-documents 20000,24000,30000,36000 --adapter y-websocket
       run_harness many-documents 30000 "${lattice[@]}"
       run_harness many-documents 40000,45000,60000 "${lattice[@]}" "${warm[@]}" --option routing=document --option gateways=3
       ;;
