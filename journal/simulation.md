@@ -37,7 +37,7 @@ After the last fix, at commit 99b25d1, seeds 100,000 to 139,999 all passed (260 
 ## Failures that were the simulator's own
 
 - It waited 60 s for a lost machine to be replaced, with placement set to wait 5 minutes.
-- It counted its own HTTP user's retry timeout of 2 s as the cluster's delay.
+- It counted its own HTTP user's retry timeout of 2 s as the cluster's delay. Exempting HTTP edits from the bound was too loose, a second reader found; they now get the bound plus that timeout. Seed 224 then failed because the user retried on the same dead gateway twice, so a retry now picks another one.
 - The end of an earlier fault restarted a machine that had been destroyed.
 - A paused gateway never delayed an edit by more than 2.1 s in 100 runs, so I tightened that bound from 10 s to 3 s. Seed 30604 exceeded it: the client's document was idle, where
   heartbeats come every 4 s by design. The bound is the promised 10 s again.

@@ -14,7 +14,10 @@ const PANELS = [
   { scenario: "many-documents", title: "edits/s over three-person documents", maxLoad: 50_000, loadStep: 10_000 },
 ];
 
-const [header, ...records] = readFileSync(process.argv[2], "utf8").trim().split("\n").map((line) => line.split(","));
+const [header, ...records] = readFileSync(process.argv[2], "utf8")
+  .trim()
+  .split("\n")
+  .map((line) => line.split(","));
 const rows = records.map((cells) => Object.fromEntries(header.map((name, index) => [name, cells[index]])));
 
 /** A latency above the axis, such as that of a missing delivery, is drawn at its top. */
@@ -36,7 +39,9 @@ function drawPanel({ scenario, title, maxLoad, loadStep }, panelIndex) {
   for (let load = 0; load <= maxLoad; load += loadStep) {
     elements.push(`<text x="${toX(load)}" y="${PLOT.bottom + 16}" text-anchor="middle">${load}</text>`);
   }
-  const scenarioRows = rows.filter((row) => row.scenario === scenario).sort((first, second) => first.load - second.load);
+  const scenarioRows = rows
+    .filter((row) => row.scenario === scenario)
+    .sort((first, second) => first.load - second.load);
   [...new Set(scenarioRows.map((row) => row.product))].forEach((product, index) => {
     const color = COLORS[index % COLORS.length];
     const points = scenarioRows

@@ -85,7 +85,7 @@ public final class DocumentHistory {
     /**
      * Records an edit before it is sent. Edits that a client composes share one {@code editId}.
      *
-     * @param startNanos when it was typed, or {@code Long.MAX_VALUE} to measure its delay from its commit
+     * @param startNanos the time from which its delay is measured, unless it commits earlier
      */
     public void recordSubmission(EditId editId, EditIntent intent, long startNanos) {
         submittedEdits

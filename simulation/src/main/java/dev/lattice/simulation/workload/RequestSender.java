@@ -4,16 +4,18 @@ import dev.lattice.protocol.link.DocumentRequest;
 import dev.lattice.protocol.link.DocumentResponse;
 import dev.lattice.simulation.ScheduleContext;
 import dev.lattice.simulation.check.DocumentHistory;
+import dev.lattice.simulation.cluster.GatewayHost;
 import dev.lattice.simulation.cluster.SimulatedCluster;
 import java.time.Duration;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 
 /** Sends requests through random gateways, and repeats each until it has a definite answer, as an HTTP client would. */
 final class RequestSender {
     /** Shorter than the gateway's own timeout, so that two transmissions of one request overlap. */
-    private static final Duration RETRY_TIMEOUT = Duration.ofSeconds(2);
+    static final Duration RETRY_TIMEOUT = Duration.ofSeconds(2);
 
     private final SimulatedCluster cluster;
     private final ScheduleContext context;
@@ -53,6 +55,7 @@ final class RequestSender {
         final DocumentRequest request;
         final Consumer<DocumentResponse> callback;
         final long startNanos = context.getNanoTime();
+        int gatewayIndex = -1;
 
         Call(DocumentHistory history, DocumentRequest request, Consumer<DocumentResponse> callback) {
             this.history = history;
@@ -65,9 +68,16 @@ final class RequestSender {
                 return;
             }
             var check = new RequestCheck(history, request);
-            context.pickElement(cluster.getGateways())
-                    .sendRequest(history.getDocumentId(), request, response -> handleResponse(check, response));
+            selectGateway().sendRequest(history.getDocumentId(), request, response -> handleResponse(check, response));
             context.getSimulation().schedule(RETRY_TIMEOUT.toNanos(), this::transmit);
+        }
+
+        /** Never repeats the previous gateway: each transmission to a dead one adds a whole {@code RETRY_TIMEOUT}. */
+        GatewayHost selectGateway() {
+            List<GatewayHost> gateways = cluster.getGateways();
+            int index = gateways.indexOf(context.pickElement(gateways));
+            gatewayIndex = index == gatewayIndex ? (index + 1) % gateways.size() : index;
+            return gateways.get(gatewayIndex);
         }
 
         void handleResponse(RequestCheck check, DocumentResponse response) {

@@ -76,8 +76,9 @@ final class RequestUser {
                 ? generator.createInvalidEdit()
                 : generator.createEdit(history.getContent(baseSeq));
         var client = new ClientKey(user, "client-" + clientNumber);
-        // The time until the commit includes this user's own retry timeout, which is not the cluster's delay.
-        history.recordSubmission(new EditId(client, ++lastClientSeq), edit.intent(), Long.MAX_VALUE);
+        // After the cluster recovers, up to one RETRY_TIMEOUT passes before this user retransmits.
+        long startNanos = context.getNanoTime() + RequestSender.RETRY_TIMEOUT.toNanos();
+        history.recordSubmission(new EditId(client, ++lastClientSeq), edit.intent(), startNanos);
         var request = new DocumentRequest.SubmitEdit(
                 user, client.clientId(), lastClientSeq, baseSeq, DeltaCodec.encode(edit.delta()));
         sender.sendRequest(history, request, response -> {
