@@ -128,7 +128,10 @@ final class FanOut extends TimerWheel.Task {
             byte[] message = drainPresence();
             readers.forEach(reader -> reader.offerMessage(message));
         }
-        if (nowNanos >= nextHeartbeatNanos) {
+        if (readers.isEmpty()) {
+            // A timer that renewed itself would retain a closed document forever.
+            nextHeartbeatNanos = Long.MAX_VALUE;
+        } else if (nowNanos >= nextHeartbeatNanos) {
             // Silence makes the clients of a gateway that is cut off leave, even if MOVE does not reach them.
             if (!stream.isCutOff()) {
                 sendHeartbeats(nowNanos);
