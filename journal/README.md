@@ -29,10 +29,8 @@ time of writing; [docs/](../README.md#documentation) has the current ones.
 | [transform-fast-path](transform-fast-path.md) | Transforming keystrokes as packed integers |
 | [lazy-bridges](lazy-bridges.md) | Eager or lazy bridges for pipelined edits |
 | [large-edits](large-edits.md) | Transforming an edit of 200,000 components in a hot document |
+| [large-creations](large-creations.md) | The copies that a creation of tens of megabytes makes on the event loop |
 | [document-rope](document-rope.md) | The immutable rope, and the limit on formatting |
-| [jvm-settings](jvm-settings.md) | Compiler, heap and allocator flags |
-| [jit-warmup](jit-warmup.md) | Compiling the edit path before a node joins |
-| [wakeup-cost](wakeup-cost.md) | Latency against CPU in a room, and the client's window |
 | [sequencer-hot-path](sequencer-hot-path.md) | The owner's CPU per edit: garbage collection, rope copies and cache misses |
 | [document-storage](document-storage.md) | History chunks and two tiers of snapshots |
 | [history](history.md) | Redlines, versions by time, freezing, and purging deleted text |
@@ -55,12 +53,15 @@ time of writing; [docs/](../README.md#documentation) has the current ones.
 | [editor-binding](editor-binding.md) | The caret and input method composition under remote edits |
 | [editor-frame-cost](editor-frame-cost.md) | Keystroke-to-paint latency with 300 typists |
 
-## Performance measurement
+## Performance
 
 | Entry | Subject |
 |---|---|
 | [baseline](baseline.md) | The first complete version, against which later ones are measured |
 | [load-generator](load-generator.md) | Simulated typists, and a checker that is independent of the transformation code |
+| [jvm-settings](jvm-settings.md) | Compiler, heap and allocator flags |
+| [jit-warmup](jit-warmup.md) | Compiling the edit path before a node joins |
+| [wakeup-cost](wakeup-cost.md) | Latency against CPU in a room, and the client's window |
 | [peak-on-real-machines](peak-on-real-machines.md) | Peak load on a cluster: packet cost, open storms, faults and a rolling restart |
 
 ## Verification
@@ -70,5 +71,4 @@ time of writing; [docs/](../README.md#documentation) has the current ones.
 | [simulation](simulation.md) | The deterministic cluster simulator, the defects that it found, and mutation tests of it |
 | [sequencer-test-strength](sequencer-test-strength.md) | Mutation tests of the sequencer's rules |
 | [code-review](code-review.md) | Defects in the adapters and resource limits that the simulator cannot reach |
-| [large-creations](large-creations.md) | The copies that a creation of tens of megabytes makes on the event loop |
 | [promise-check](promise-check.md) | The independent black-box check of the promises, and its runs |

@@ -16,7 +16,7 @@ source until its client and checker had passed a first run. It had seen the desi
 | Targets 4 | A failover or network cut delays edits for at most 10 s; no number is given twice | yes |
 | Targets 5 | Steady p99 from edit to screen is under 200 ms | yes, at this test's small load |
 | protocol.md | The server transforms as `quill-delta` does; snapshots and checksums are those of the stored content | yes |
-| protocol.md | A heartbeat's `seq` is the last entry sent; nothing but `ERROR` precedes `OPENED`; a resume sends no snapshot | yes |
+| protocol.md | A heartbeat's `seq` is the last entry sent; nothing but `ERROR` precedes `OPENED` (the later `QUEUED` is ignored as an unknown type); a resume sends no snapshot | yes |
 | protocol.md | After `REJECTED`, edits through `lastClientSeq` are saved and no later one ever is | yes |
 | http-api.md | `GET` includes every edit acknowledged before it; past versions and log pages are exact | yes |
 | http-api.md | A repeated edit gets its original `seq`; a document is created once; a 4xx changes nothing | yes |
@@ -80,3 +80,34 @@ Defects of the test itself:
    The kill now waits for the drain's first progress line.
 2. Convergence counted from the last keystroke even if that fell into an outage, which gave 16 s in a short run. Promise 3 runs from
    recovery, so it now counts from the later of the two.
+
+## Final check
+
+Another model, which wrote neither the product nor the test, ran the unchanged test on new seeds. Seeds 201 and 202 ran concurrently on 32 cores at a load
+average of about 15, each with `conformance/run.sh --namespaces --sequencers 4 --seed N --duration 420`.
+
+| Seed | Commit | Faults | Entries | Wait | Copies matched | Steady p99 | Slowest delivery | Result |
+|---|---|---|---|---|---|---|---|---|
+| 201 | d9c494c | 26 | 129,094 | 4.3 s | 21 ms | 33 ms | 5.1 s | passed |
+| 202 | d9c494c | 26 | 123,153 | 4.2 s | 22 ms | 29 ms | 6.5 s | passed |
+
+Together they injected 31 of the 34 faults, omitting `kill-follower`, `pause-follower` and `stale-majority-with-empty-disk`. The steady p99 rests on about
+27,000 deliveries per run, 6 to 7% of all, because faults follow each other closely. One product change, 32f4375 (the gateway releases a document
+when its last client has left), landed after these runs began.
+
+An earlier 20 s trial of the setup (seed 1, dcdf652) **failed the p99 bound** with 208 ms, and had no other violation. The load average was 100 and the
+test's own event loop had a p99 delay of 124 ms, against about 20 ms in the runs above, which is the likely cause. It was not repeated.
+
+### Documented behavior without a test
+
+Found by searching the tests' names and sources, so the list may be incomplete.
+
+| Source | Statement | Gap |
+|---|---|---|
+| guarantees.md | An edit is fsynced before anyone learns its number | Checked only on simulated disks. No repeatable test drops unsynced writes of the real journal and RocksDB |
+| guarantees.md | Promise 5 at peak load | Benchmarks only. It failed during the rebalancing after failovers (peak-on-real-machines.md) |
+| history.md | Deleted text leaves the journal within 5.5 minutes | No test reaches the maximum segment age |
+| security.md | A revocation applies within 1 s; a removed key within 10 minutes; known keys last an hour without the provider | The effects are tested, but not these times |
+| security.md | No token in logs, and no user text in metrics | No assertion |
+| protocol.md | A client keeps waiting while it receives `QUEUED` | Only the gateway's side is tested |
+| runbook.md | A rolling upgrade works; a damaged store moves to `damaged-<time>` on restart | No mixed cluster has run; the move was checked once, outside the test suite |
