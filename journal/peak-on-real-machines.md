@@ -61,7 +61,25 @@ machines before fetching their results, so that run has no latency figures.
 | Guess | Change | Result |
 |---|---|---|
 | The Java client funnels: after a failed attempt it tried the next gateway in the list, and several adjacent ones were down | Each client has its own stride through the list; the SDK already shuffled it | Not enough. In layout C, with the gateways still on the old code, the last nine to restart ran out of descriptors |
-| An even spread is enough to overflow: each restart adds to every gateway that has yet to restart, so the last ones hold over twice the mean | A gateway closes new connections at 95% of its limit on open files | See docs/performance.md |
+| An even spread is enough to overflow: each restart adds to every gateway that has yet to restart, so the last ones hold over twice the mean | A gateway closes new connections at 95% of its limit on open files | No gateway ran out, and the longest pause fell from 63 s to 10.7 s. Not enough: p99 was 232 ms, on machines that were noisier than before |
 
 The overflow did more than refuse clients. From the moment that shards were handed back to a restarted sequencer, some edits waited for up to 63 s, which broke promise 4. The likely cause is that a gateway
 without a free descriptor cannot open its link to that sequencer; the stall ended when the last such gateway restarted.
+
+With the slow start, and in layout C, the faults at the peak passed all five promises.
+
+## A leak that the soak hinted at
+
+The soak's gateway heap grew steadily, and the first guess was uncollected garbage and caches filling. Sampling the live heap under 1,000 opens a second disproved it: 44, 64, 76, 88, 99, 112 and 123 MiB at
+intervals of 40 s. A class histogram showed 16,439 document streams for 3,114 open documents. The heartbeat timer renewed itself without readers. After the fix the same samples were 34, 47 and 48 MiB.
+
+## Not run, and what would break next
+
+The run on 1,000 machines was to follow a peak that meets its targets, and it does not. Growth from 3 to 24 sequencers was not measured either.
+
+At ten times the peak I expect these to break, in this order:
+
+1. **Packets from owners to gateways.** Clients pick gateways at random, so each group commit writes to nearly every gateway, and the count grows with sequencers times gateways. Routing a document's clients to a few gateways
+   would cut it, and the writes to clients with it.
+2. **Cold opens.** A sequencer serves about 800 a second, so 4 million clients returning without a local copy would need minutes.
+3. **Failover.** A node's share of subscriptions moves at once, and every document loads cold on its new owner.
