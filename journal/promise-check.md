@@ -90,10 +90,11 @@ average of about 15, each with `conformance/run.sh --namespaces --sequencers 4 -
 |---|---|---|---|---|---|---|---|---|
 | 201 | d9c494c | 26 | 129,094 | 4.3 s | 21 ms | 33 ms | 5.1 s | passed |
 | 202 | d9c494c | 26 | 123,153 | 4.2 s | 22 ms | 29 ms | 6.5 s | passed |
+| 203 | 32f4375 | 3 | 23,703 | 1.5 s | 21 ms | 34 ms | 1.5 s | passed |
 
-Together they injected 31 of the 34 faults, omitting `kill-follower`, `pause-follower` and `stale-majority-with-empty-disk`. The steady p99 rests on about
+Seeds 201 and 202 injected 31 of the 34 faults, omitting `kill-follower`, `pause-follower` and `stale-majority-with-empty-disk`. The steady p99 rests on about
 27,000 deliveries per run, 6 to 7% of all, because faults follow each other closely. One product change, 32f4375 (the gateway releases a document
-when its last client has left), landed after these runs began.
+when its last client has left), landed after these runs began. Seed 203 then ran the three omitted faults on that commit, with `--duration 45 --faults`.
 
 An earlier 20 s trial of the setup (seed 1, dcdf652) **failed the p99 bound** with 208 ms, and had no other violation. The load average was 100 and the
 test's own event loop had a p99 delay of 124 ms, against about 20 ms in the runs above, which is the likely cause. It was not repeated.
