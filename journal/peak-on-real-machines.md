@@ -73,6 +73,11 @@ With the slow start, and in layout C, the faults at the peak passed all five pro
 The soak's gateway heap grew steadily, and the first guess was uncollected garbage and caches filling. Sampling the live heap under 1,000 opens a second disproved it: 44, 64, 76, 88, 99, 112 and 123 MiB at
 intervals of 40 s. A class histogram showed 16,439 document streams for 3,114 open documents. The heartbeat timer renewed itself without readers. After the fix the same samples were 34, 47 and 48 MiB.
 
+## A million connections
+
+Layout C held 999,868 connections on 80 gateways at the peak's keystroke rate, and every safety check passed. Keystrokes of the first seconds waited up to 18 s, and p99 afterwards was 333 ms. The generators, three to a
+4-core machine, lagged by up to 6 s themselves, so the run is invalid and does not say how much of that is the servers'.
+
 ## Not run, and what would break next
 
 The run on 1,000 machines was to follow a peak that meets its targets, and it does not. Growth from 3 to 24 sequencers was not measured either.

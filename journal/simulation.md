@@ -32,7 +32,7 @@ Seeds are those of the simulator at the time. Each regression test fails without
 | 3458 | A freeze that committed together with a deletion was answered `not_found` | `DeletionTest.freezeThatCommitsTogetherWithDeletionReportsTheDeletion` |
 
 None of them lost, duplicated or reordered an edit.
-After the last fix, at commit 99b25d1, seeds 100,000 to 139,999 all passed (260 simulated hours).
+At commit 99b25d1, seeds 100,000 to 139,999 all passed (260 simulated hours). At 32f4375, with the bound on HTTP edits restored, so did the 104,000 new seeds from 1,000,000 (about 675 hours).
 
 ## Failures that were the simulator's own
 
