@@ -6,6 +6,8 @@ import dev.lattice.log.transport.Peer;
 import dev.lattice.log.transport.PeerRequest;
 import dev.lattice.log.transport.PeerResponse;
 import dev.lattice.protocol.cluster.ShardRecord;
+import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -122,6 +124,8 @@ final class Shard {
     void handleLinkReset(Peer peer) {
         if (owner != null) {
             owner.ownership().handleLinkReset(peer);
+        } else if (takeover != null) {
+            takeover.handleLinkReset(peer);
         }
     }
 
@@ -176,7 +180,7 @@ final class Shard {
             owner.ownership().handleResponse(peer, response);
         } else if (takeover != null) {
             if (response instanceof PeerResponse.FenceReply reply) {
-                takeover.handleFenceReply(peer.getNodeId(), reply.summary());
+                takeover.handleFenceReply(peer, reply);
             }
         } else if (response instanceof PeerResponse.Vote vote) {
             claim.handleVote(peer.getNodeId(), vote);
@@ -201,6 +205,8 @@ final class Shard {
 
     private void beginOwnership() {
         ShardRecord record = getRecord();
+        Map<Peer, PeerResponse.FenceReply> replies =
+                Objects.requireNonNull(takeover).getReplies();
         takeover = null;
         // The fetched entries may be of a higher epoch, which this replica has then promised.
         if (replica.getState().promisedEpoch() != record.epoch()) {
@@ -211,6 +217,8 @@ final class Shard {
         services.context().incrementCounter("takeovers", 1);
         var ownership = new Ownership(services, replica);
         owner = new OwnerRole(ownership, new Reconfiguration(services, ownership, record));
+        // The epoch-start entry then follows the owner's probes at once, instead of a round trip later.
+        replies.forEach(ownership::handleResponse);
         services.scheduler().activateShard(shard);
     }
 

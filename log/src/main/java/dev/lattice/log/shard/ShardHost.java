@@ -161,6 +161,7 @@ public final class ShardHost {
     /** Starts handing over every shard. */
     public void beginShutdown() {
         services.health().beginShutdown();
+        services.scheduler().paceShutdown((int) countShards(Shard::hasRole));
         services.scheduler().activateAllShards();
         services.scheduler().scheduleReview();
     }

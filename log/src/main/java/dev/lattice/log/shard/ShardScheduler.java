@@ -11,12 +11,16 @@ final class ShardScheduler {
     /** Planned changes are spread over ticks, because each one makes the new owner load documents. */
     private static final int MAX_PLANNED_CHANGES_PER_TICK = 16;
 
+    /** A stopping node spreads its handovers over this many ticks, a third of its timeout with the default settings. */
+    private static final int SHUTDOWN_TICKS = 10;
+
     private final EventLoop loop;
     private final GroupCommit groupCommit;
     private final int shardCount;
     private final IntPredicate reviewShard;
     private final BitSet activeShards = new BitSet();
     private final BitSet dirtyShards = new BitSet();
+    private int plannedChangeLimit = MAX_PLANNED_CHANGES_PER_TICK;
     private int plannedChangeCount;
     private boolean reviewScheduled;
 
@@ -54,8 +58,13 @@ final class ShardScheduler {
         groupCommit.requestFlush();
     }
 
+    /** Sets the rate of planned changes to what a stopping node needs for {@code ownedShardCount} handovers. */
+    void paceShutdown(int ownedShardCount) {
+        plannedChangeLimit = ownedShardCount / SHUTDOWN_TICKS + 1;
+    }
+
     boolean tryAcquirePlannedChange() {
-        return plannedChangeCount++ < MAX_PLANNED_CHANGES_PER_TICK;
+        return plannedChangeCount++ < plannedChangeLimit;
     }
 
     void handleTick() {

@@ -6,8 +6,11 @@ import dev.lattice.log.storage.ReplicaSummary;
 import dev.lattice.log.transfer.TransferOutcome;
 import dev.lattice.log.transport.Peer;
 import dev.lattice.log.transport.PeerRequest;
+import dev.lattice.log.transport.PeerResponse;
 import dev.lattice.protocol.cluster.ShardRecord;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,6 +24,7 @@ final class Takeover {
     private final PeerRequest.Fence fence;
     private final Runnable onLogAdopted;
     private final ReplicaAnswers answers = new ReplicaAnswers();
+    private final Map<Peer, PeerResponse.FenceReply> replies = new LinkedHashMap<>();
     private final long startNanos;
     private long nextFenceNanos;
     private boolean promiseSynced;
@@ -71,7 +75,19 @@ final class Takeover {
         }
     }
 
-    void handleFenceReply(String nodeId, ReplicaSummary summary) {
+    /** Returns the replies that arrived on the current links. Each can serve the owner as the answer to a probe. */
+    Map<Peer, PeerResponse.FenceReply> getReplies() {
+        return replies;
+    }
+
+    void handleLinkReset(Peer peer) {
+        replies.remove(peer);
+    }
+
+    void handleFenceReply(Peer peer, PeerResponse.FenceReply reply) {
+        String nodeId = peer.getNodeId();
+        ReplicaSummary summary = reply.summary();
+        replies.put(peer, reply);
         answers.addAnswer(nodeId, nodeId.equals(unreadableNodeId) ? summary.withoutLog() : summary);
         adoptLogIfSufficient();
     }
@@ -133,5 +149,6 @@ final class Takeover {
     private void restart() {
         fetchSource = null;
         answers.clear();
+        replies.clear();
     }
 }
