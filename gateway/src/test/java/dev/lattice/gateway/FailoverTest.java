@@ -26,8 +26,10 @@ class FailoverTest {
     @Test
     void followsNewOwnerAndSendsResetWithMissedEntries() {
         FakeConnection alice = fixture.openEditor("alice");
+        FakeConnection reader = fixture.openEditor("reader");
         fixture.first.commitSilently(DOCUMENT, "a");
         fixture.firstProcess.kill();
+        alice.submitInsert(1, 0, "b");
         fixture.runMillis(200);
 
         fixture.second.announceOwner(2, "s2");
@@ -37,6 +39,8 @@ class FailoverTest {
 
         assertThat(alice.received.getAll(ServerMessage.Reset.class)).containsExactly(new ServerMessage.Reset(2));
         assertThat(alice.received.getText()).isEqualTo("bahello\n");
+        assertThat(reader.received.getAll(ServerMessage.Reset.class)).isEmpty();
+        assertThat(reader.received.getText()).isEqualTo("bahello\n");
     }
 
     @Test
@@ -96,6 +100,7 @@ class FailoverTest {
     @Test
     void retriesSubscriptionThatOwnerEndedTemporarily() {
         FakeConnection alice = fixture.openEditor("alice");
+        alice.submitInsert(1, 0, "x");
         fixture.first.publish(
                 DOCUMENT, id -> new OwnerMessage.SubscriptionEnded(id, ErrorCode.INTERNAL_ERROR, "Storage failed"));
         fixture.runMillis(300);

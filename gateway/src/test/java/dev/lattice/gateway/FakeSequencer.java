@@ -62,6 +62,10 @@ public final class FakeSequencer {
         liveLinks.forEach(this::sendShardMap);
     }
 
+    public void broadcast(OwnerMessage message) {
+        liveLinks.forEach(link -> link.send(message));
+    }
+
     public int getSubscriberCount() {
         return subscribers.size();
     }
@@ -97,7 +101,7 @@ public final class FakeSequencer {
     }
 
     private void sendHeartbeats() {
-        liveLinks.forEach(link -> link.send(new OwnerMessage.Heartbeat()));
+        broadcast(new OwnerMessage.Heartbeat());
         loop.schedule(TimeUnit.MILLISECONDS.toNanos(250), this::sendHeartbeats);
     }
 

@@ -57,6 +57,58 @@ class LiveLinkTest {
     }
 
     @Test
+    void resumesSubscriptionWithMissedEntriesAndWithoutQuorumRoundTrip() {
+        fixture.log.appliesEntries = false;
+        long generation = gateway.subscribe(DOCUMENT_ID).generation();
+        gateway.call(DOCUMENT_ID, createEdit("typist", 1, 1, Delta.insertAt(0, "x")));
+        fixture.log.failOver(0);
+        fixture.log.hasQuorum = false;
+
+        reader.sendMessage(new GatewayMessage.Subscribe(1, DOCUMENT_ID, generation, 1, true));
+
+        assertThat(reader.takeMessage(OwnerMessage.Subscribed.class).headSeq()).isEqualTo(2);
+        assertThat(reader.listStreamedEntries()).hasSize(1);
+        assertThat(fixture.getMetric("active.documents")).isOne();
+    }
+
+    @Test
+    void sendsNoEntriesToSubscriptionOfAnotherGeneration() {
+        fixture.log.appliesEntries = false;
+        long generation = gateway.subscribe(DOCUMENT_ID).generation();
+        gateway.call(DOCUMENT_ID, createEdit("typist", 1, 1, Delta.insertAt(0, "x")));
+
+        reader.sendMessage(new GatewayMessage.Subscribe(1, DOCUMENT_ID, generation + 1, 1, false));
+
+        assertThat(reader.takeMessage(OwnerMessage.Subscribed.class).generation())
+                .isEqualTo(generation);
+        assertThat(reader.listStreamedEntries()).isEmpty();
+    }
+
+    @Test
+    void acceptsSubscribeMessageOfFirstRelease() {
+        reader.sendMessage(writer -> writer.writeByte(GatewayMessage.Subscribe.TYPE)
+                .writeDelimited(fields -> fields.writeVarint(1).writeString(DOCUMENT_ID)));
+
+        assertThat(reader.takeMessage(OwnerMessage.Subscribed.class).headSeq()).isEqualTo(1);
+    }
+
+    @Test
+    void reportsEachDocumentOnceAtStartOfEpoch() {
+        fixture.log.failOver(0);
+        fixture.runForMillis(10);
+        reader.messages.clear();
+
+        gateway.call(DOCUMENT_ID, createEdit("typist", 1, 1, Delta.insertAt(0, "x")));
+        gateway.call(DOCUMENT_ID, createEdit("typist", 2, 2, Delta.insertAt(0, "x")));
+        fixture.runForMillis(OwnerMessage.DocumentChanged.PERIOD_MILLIS);
+        gateway.createDocument("later", "ab\n");
+        fixture.runForMillis(10);
+
+        assertThat(reader.listMessages(OwnerMessage.DocumentChanged.class))
+                .containsExactly(new OwnerMessage.DocumentChanged(DOCUMENT_ID));
+    }
+
+    @Test
     void refusesSubscriptionToAbsentDocument() {
         reader.requestSubscription("absent");
 

@@ -12,6 +12,7 @@ final class RouteTable {
         long highestEpoch = -1;
         String highestOwner = "";
         long servingEpoch = -1;
+        boolean epochStartSeen;
 
         @Nullable
         SequencerLink servingLink;
@@ -39,6 +40,10 @@ final class RouteTable {
         return routes.get(shard).servingLink;
     }
 
+    boolean hasSeenEpochStart(int shard) {
+        return getServingLink(shard) != null && routes.get(shard).epochStartSeen;
+    }
+
     /** Merges {@code update}, and returns whether the shard's serving link or epoch changed. */
     boolean applyRoute(SequencerLink source, ShardRoute update) {
         if (update.shard() >= routes.size()) {
@@ -57,6 +62,7 @@ final class RouteTable {
                 || (update.epoch() == route.servingEpoch && route.servingLink != null)) {
             return false;
         }
+        route.epochStartSeen = update.epoch() > route.servingEpoch && !source.isReadingFirstMap();
         route.servingEpoch = update.epoch();
         route.servingLink = source;
         return true;

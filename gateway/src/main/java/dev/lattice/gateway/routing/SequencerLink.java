@@ -52,6 +52,7 @@ final class SequencerLink implements LinkListener {
     private int ticksSinceSend;
     private int ticksInState;
     private int failureCount;
+    private boolean readingFirstMap;
 
     SequencerLink(Network network, String gatewayId, String address, Listener listener) {
         this.network = network;
@@ -77,6 +78,11 @@ final class SequencerLink implements LinkListener {
     /** Returns whether nothing has arrived for a second, on this connection or an earlier one. */
     boolean isSilent() {
         return ticksSinceReceive >= UNRESPONSIVE_TICKS;
+    }
+
+    /** Returns whether the shard map that is being delivered is the connection's first, which lists old routes too. */
+    boolean isReadingFirstMap() {
+        return readingFirstMap;
     }
 
     int getFailureCount() {
@@ -148,7 +154,8 @@ final class SequencerLink implements LinkListener {
     public void onFrame(Link source, ByteReader frame) {
         ticksSinceReceive = 0;
         OwnerMessage message = OwnerMessage.readFrom(frame);
-        if (nodeId == null && message instanceof OwnerMessage.ShardMap map) {
+        readingFirstMap = nodeId == null;
+        if (readingFirstMap && message instanceof OwnerMessage.ShardMap map) {
             nodeId = map.nodeId();
             failureCount = 0;
             LOGGER.info("Connected to sequencer {} at {}", nodeId, address);

@@ -98,6 +98,11 @@ public final class ShardRouter {
         return routes == null ? null : routes.getServingLink(shard);
     }
 
+    /** Returns whether the shard has an owner that started its epoch while the current link to it was open. */
+    boolean hasSeenEpochStart(int shard) {
+        return routes != null && routes.hasSeenEpochStart(shard);
+    }
+
     private void connectTo(String address) {
         linksByAddress
                 .computeIfAbsent(address, key -> new SequencerLink(network, gatewayId, key, linkEvents))

@@ -7,6 +7,9 @@ import org.jspecify.annotations.Nullable;
 
 /** One document's stream of committed entries, which follows the document's owner. */
 public final class Subscription {
+    private static final long IDLE_TICKS = 100;
+    private static final long NEVER = Long.MIN_VALUE / 2;
+
     private final Subscriptions subscriptions;
     final String documentId;
     final SubscriptionListener listener;
@@ -19,6 +22,17 @@ public final class Subscription {
     boolean accepted;
     int attemptCount;
 
+    /** What owners have announced, from which the next one resumes. Both are 0 until one has accepted. */
+    long generation;
+
+    long headSeq;
+
+    /** While the subscription is deferred, the tick at which it is sent. */
+    long dueTick;
+
+    private long lastUsedTick = NEVER;
+    private long lastEditTick = NEVER;
+
     Subscription(Subscriptions subscriptions, String documentId, SubscriptionListener listener) {
         this.subscriptions = subscriptions;
         this.documentId = documentId;
@@ -28,6 +42,11 @@ public final class Subscription {
     /** Returns whether a responsive owner has accepted the subscription. */
     public boolean isLive() {
         return accepted && link != null && link.isResponsive();
+    }
+
+    /** Returns whether the shard has a new owner, at which this idle subscription awaits its turn. */
+    public boolean isDeferred() {
+        return subscriptions.isDeferred(this);
     }
 
     /** Returns how many times {@code Subscribe} has been sent. */
@@ -42,6 +61,8 @@ public final class Subscription {
      * @return false if the link is overloaded, and the client must be asked to resend
      */
     public boolean submitEdit(long connectionId, String user, String clientId, ClientMessage.Submit edit) {
+        lastEditTick = subscriptions.getTick();
+        markUsed();
         if (!accepted || link == null) {
             return true;
         }
@@ -55,6 +76,7 @@ public final class Subscription {
 
     /** Forwards encoded participants, or drops them if the link is busy. */
     public void sendPresence(List<byte[]> participants) {
+        markUsed();
         if (accepted && link != null && link.isWritable()) {
             link.send(new GatewayMessage.Presence(id, participants));
         }
@@ -65,7 +87,24 @@ public final class Subscription {
         subscriptions.attach(this);
     }
 
+    /** Records that a client depends on the subscription now, which ends a deferral. */
+    public void markUsed() {
+        lastUsedTick = subscriptions.getTick();
+        if (link == null && isDeferred()) {
+            start();
+        }
+    }
+
     public void close() {
         subscriptions.remove(this);
+    }
+
+    boolean isIdle() {
+        return generation != 0 && subscriptions.getTick() - lastUsedTick > IDLE_TICKS;
+    }
+
+    GatewayMessage.Subscribe createRequest() {
+        boolean expectsEdits = subscriptions.getTick() - lastEditTick <= IDLE_TICKS;
+        return new GatewayMessage.Subscribe(id, documentId, generation, headSeq, expectsEdits);
     }
 }

@@ -3,6 +3,7 @@ package dev.lattice.gateway.routing;
 import dev.lattice.gateway.common.RefusalException;
 import dev.lattice.protocol.link.GatewayMessage;
 import dev.lattice.protocol.link.OwnerMessage;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -10,13 +11,25 @@ import java.util.Set;
 import java.util.TreeMap;
 import org.agrona.collections.Int2ObjectHashMap;
 
-/** Routes subscriptions to owners, and moves them when an owner, its epoch or its link changes. */
+/**
+ * Routes subscriptions to owners, and moves them when an owner, its epoch or its link changes.
+ *
+ * <p>Most subscriptions are idle, and each costs a new owner a read. They are <em>deferred</em>, so that the documents
+ * with waiting edits go first. A deferral ends early when a client uses the document, here or through another gateway.
+ */
 public final class Subscriptions {
+    /** Together under the 2 s in which copies must be current, and under {@link OwnerMessage.DocumentChanged#PERIOD_MILLIS}. */
+    private static final int MIN_DEFERRAL_TICKS = 3;
+
+    private static final int DEFERRAL_SPREAD_TICKS = 15;
+
     private final ShardRouter router;
     private final Map<Integer, Set<Subscription>> subscriptionsByShard = new TreeMap<>();
     private final Int2ObjectHashMap<Subscription> subscriptionsById = new Int2ObjectHashMap<>();
     private final Set<Subscription> pendingRetries = new LinkedHashSet<>();
+    private final Map<String, Subscription> deferredByDocumentId = new LinkedHashMap<>();
     private int lastId;
+    private long tick;
 
     public Subscriptions(ShardRouter router) {
         this.router = router;
@@ -28,6 +41,14 @@ public final class Subscriptions {
         var subscription = new Subscription(this, documentId, listener);
         addToShard(subscription);
         return subscription;
+    }
+
+    long getTick() {
+        return tick;
+    }
+
+    boolean isDeferred(Subscription subscription) {
+        return deferredByDocumentId.get(subscription.documentId) == subscription;
     }
 
     void remove(Subscription subscription) {
@@ -53,7 +74,13 @@ public final class Subscriptions {
         subscription.link = link;
         subscription.attemptCount++;
         subscriptionsById.put(lastId, subscription);
-        link.send(new GatewayMessage.Subscribe(lastId, subscription.documentId));
+        link.send(subscription.createRequest());
+    }
+
+    private void defer(Subscription subscription) {
+        detach(subscription);
+        subscription.dueTick = tick + MIN_DEFERRAL_TICKS + deferredByDocumentId.size() % DEFERRAL_SPREAD_TICKS;
+        deferredByDocumentId.put(subscription.documentId, subscription);
     }
 
     private void detach(Subscription subscription) {
@@ -70,6 +97,7 @@ public final class Subscriptions {
         subscription.link = null;
         subscription.accepted = false;
         pendingRetries.remove(subscription);
+        deferredByDocumentId.remove(subscription.documentId, subscription);
     }
 
     private void addToShard(Subscription subscription) {
@@ -88,9 +116,14 @@ public final class Subscriptions {
     private void dispatchMessage(Subscription subscription, OwnerMessage message) {
         SubscriptionListener listener = subscription.listener;
         if (message instanceof OwnerMessage.Entries entries) {
+            subscription.headSeq = Math.max(
+                    subscription.headSeq, entries.firstSeq() + entries.entries().size() - 1);
+            subscription.markUsed();
             listener.onEntries(entries.firstSeq(), entries.entries());
         } else if (message instanceof OwnerMessage.Subscribed subscribed) {
             subscription.accepted = true;
+            subscription.generation = subscribed.generation();
+            subscription.headSeq = subscribed.headSeq();
             listener.onSubscribed(subscribed.generation(), subscribed.headSeq());
         } else if (message instanceof OwnerMessage.SubscriptionEnded ended) {
             clearAttachment(subscription);
@@ -107,6 +140,7 @@ public final class Subscriptions {
         } else if (message instanceof OwnerMessage.Rejected rejected) {
             listener.onRejected(rejected);
         } else if (message instanceof OwnerMessage.Presence presence) {
+            subscription.markUsed();
             listener.onPresence(presence.participants());
         } else if (message instanceof OwnerMessage.Frozen) {
             listener.onFrozen();
@@ -123,8 +157,13 @@ public final class Subscriptions {
 
         @Override
         public void onRouteChanged(int shard) {
+            boolean reportsChanges = router.hasSeenEpochStart(shard);
             for (Subscription subscription : List.copyOf(getShardSubscriptions(shard))) {
-                attach(subscription);
+                if (reportsChanges && subscription.isIdle()) {
+                    defer(subscription);
+                } else {
+                    attach(subscription);
+                }
                 subscription.listener.onInterrupted();
             }
         }
@@ -136,6 +175,11 @@ public final class Subscriptions {
                 Subscription subscription = subscriptionsById.get(addressed.subscriptionId());
                 if (subscription != null && subscription.link == link) {
                     dispatchMessage(subscription, message);
+                }
+            } else if (message instanceof OwnerMessage.DocumentChanged changed) {
+                Subscription subscription = deferredByDocumentId.get(changed.documentId());
+                if (subscription != null) {
+                    subscription.markUsed();
                 }
             }
         }
@@ -151,7 +195,12 @@ public final class Subscriptions {
 
         @Override
         public void onTick() {
+            tick++;
             List.copyOf(pendingRetries).forEach(Subscriptions.this::attach);
+            deferredByDocumentId.values().stream()
+                    .filter(subscription -> subscription.dueTick <= tick)
+                    .toList()
+                    .forEach(Subscriptions.this::attach);
         }
     }
 }

@@ -69,6 +69,7 @@ final class ClientSession extends TimerWheel.Task implements ConnectionListener 
     private int queuedControlCount;
     private int pendingRefreshCount;
     private boolean hasPresence;
+    private boolean hasSubmitted;
     private boolean moving;
 
     ClientSession(
@@ -168,6 +169,13 @@ final class ClientSession extends TimerWheel.Task implements ConnectionListener 
             connection.send(message);
         } else {
             fail(new RefusalException(ErrorCode.OVERLOADED, "The client sends messages but does not read the answers"));
+        }
+    }
+
+    /** Sends an encoded RESET, unless the client has sent no edit on this connection and so has none to resend. */
+    void sendReset(byte[] message) {
+        if (hasSubmitted) {
+            sendControl(message);
         }
     }
 
@@ -299,6 +307,7 @@ final class ClientSession extends TimerWheel.Task implements ConnectionListener 
 
     private void handleSubmit(ClientMessage.Submit submit) {
         getGrant().requireRole(documentId, Role.EDITOR);
+        hasSubmitted = true;
         if (submit.delta().length > Limits.MAX_EDIT_BYTES) {
             throw new RefusalException(
                     ErrorCode.EDIT_TOO_LARGE,

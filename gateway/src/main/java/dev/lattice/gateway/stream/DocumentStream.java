@@ -99,6 +99,7 @@ final class DocumentStream extends TimerWheel.Task implements SubscriptionListen
             if (subscription.getAttemptCount() == 0) {
                 subscription.start();
             }
+            subscription.markUsed();
         }
     }
 
@@ -166,7 +167,7 @@ final class DocumentStream extends TimerWheel.Task implements SubscriptionListen
         generation = newGeneration;
         onEntries(newHeadSeq + 1, List.of());
         byte[] reset = new ServerMessage.Reset(headSeq).toBytes();
-        fanOut.copyReaders().forEach(reader -> reader.getSession().sendControl(reset));
+        fanOut.copyReaders().forEach(reader -> reader.getSession().sendReset(reset));
         endOutage();
     }
 
@@ -260,6 +261,9 @@ final class DocumentStream extends TimerWheel.Task implements SubscriptionListen
             return;
         }
         context.wheel().schedule(this, nowNanos + OUTAGE_CHECK_NANOS);
+        if (subscription.isDeferred()) {
+            outageStartNanos = nowNanos;
+        }
         if (nowNanos - outageStartNanos < CUT_OFF_NANOS) {
             return;
         }

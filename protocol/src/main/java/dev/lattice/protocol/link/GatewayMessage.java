@@ -14,7 +14,7 @@ public sealed interface GatewayMessage extends TypedMessage {
         ByteReader fields = reader.readDelimited();
         return switch (type) {
             case Hello.TYPE -> new Hello(fields.readString());
-            case Subscribe.TYPE -> new Subscribe(fields.readVarint32(), fields.readString());
+            case Subscribe.TYPE -> Subscribe.readFields(fields);
             case Unsubscribe.TYPE -> new Unsubscribe(fields.readVarint32());
             case Submit.TYPE ->
                 new Submit(
@@ -48,9 +48,31 @@ public sealed interface GatewayMessage extends TypedMessage {
         }
     }
 
-    /** Asks for the entries that commit from now on. Loads no snapshot. */
-    record Subscribe(int subscriptionId, String documentId) implements GatewayMessage {
+    /**
+     * Asks for the entries that commit from now on.
+     *
+     * @param generation that of the subscription which this one resumes, or 0
+     * @param afterSeq the last entry that the resumed subscription announced; the owner first sends the later ones
+     * @param expectsEdits whether clients are about to resend, so that the owner should load the content now
+     */
+    record Subscribe(int subscriptionId, String documentId, long generation, long afterSeq, boolean expectsEdits)
+            implements GatewayMessage {
         public static final int TYPE = 2;
+
+        /** Resumes nothing. */
+        public Subscribe(int subscriptionId, String documentId) {
+            this(subscriptionId, documentId, 0, 0, false);
+        }
+
+        /** The first release ended the message after {@code documentId}. */
+        private static Subscribe readFields(ByteReader fields) {
+            int subscriptionId = fields.readVarint32();
+            String documentId = fields.readString();
+            return fields.hasRemaining()
+                    ? new Subscribe(
+                            subscriptionId, documentId, fields.readVarint(), fields.readVarint(), fields.readBoolean())
+                    : new Subscribe(subscriptionId, documentId);
+        }
 
         @Override
         public int getType() {
@@ -59,7 +81,11 @@ public sealed interface GatewayMessage extends TypedMessage {
 
         @Override
         public void writeFields(ByteWriter writer) {
-            writer.writeVarint(subscriptionId).writeString(documentId);
+            writer.writeVarint(subscriptionId)
+                    .writeString(documentId)
+                    .writeVarint(generation)
+                    .writeVarint(afterSeq)
+                    .writeBoolean(expectsEdits);
         }
     }
 

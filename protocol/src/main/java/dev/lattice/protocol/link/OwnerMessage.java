@@ -48,6 +48,7 @@ public sealed interface OwnerMessage extends TypedMessage {
                         fields.readVarint(),
                         fields.readVarint());
             case Presence.TYPE -> new Presence(fields.readVarint32(), fields.readList(ByteReader::readBytes));
+            case DocumentChanged.TYPE -> new DocumentChanged(fields.readString());
             case Frozen.TYPE -> new Frozen(fields.readVarint32());
             case Revocations.TYPE -> new Revocations(fields.readList(Revocation::readFrom));
             default -> null;
@@ -92,7 +93,9 @@ public sealed interface OwnerMessage extends TypedMessage {
         public void writeFields(ByteWriter writer) {}
     }
 
-    /** Accepts a subscription. {@code headSeq} is linearizable, and entries follow from the next one. */
+    /** Accepts a subscription, whose later entries follow {@code headSeq}. That is linearizable unless the subscription
+     * resumes an earlier one, whose missed entries may precede this message.
+     */
     record Subscribed(int subscriptionId, long epoch, long generation, long headSeq) implements SubscriptionMessage {
         public static final int TYPE = 3;
 
@@ -216,6 +219,25 @@ public sealed interface OwnerMessage extends TypedMessage {
         @Override
         public void writeFields(ByteWriter writer) {
             writer.writeVarint(subscriptionId).writeList(participants, ByteWriter::writeBytes);
+        }
+    }
+
+    /**
+     * Reports a document's first commit under a new owner, so that a gateway which has deferred its subscription sends
+     * it now. Sent to every gateway, during the first {@link #PERIOD_MILLIS} of the epoch.
+     */
+    record DocumentChanged(String documentId) implements OwnerMessage {
+        public static final int TYPE = 10;
+        public static final long PERIOD_MILLIS = 4_000;
+
+        @Override
+        public int getType() {
+            return TYPE;
+        }
+
+        @Override
+        public void writeFields(ByteWriter writer) {
+            writer.writeString(documentId);
         }
     }
 

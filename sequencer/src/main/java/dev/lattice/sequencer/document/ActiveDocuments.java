@@ -50,10 +50,16 @@ public final class ActiveDocuments {
         } else if (heapBytes > settings.cacheBytes() + Math.max(settings.cacheBytes() / 4, 1 << 20)) {
             submission.listener().onFailure(Failures.createOverloaded("too many documents are being edited"));
         } else {
-            document = new ActiveDocument(this, log, loop, settings);
-            documents.put(log, document);
+            document = addDocument(log);
             document.sequencer.submitEdit(submission);
             document.startLoading();
+        }
+    }
+
+    /** Starts to load an existing document whose edits are expected, if the cache has room. */
+    public void preloadDocument(DocumentLog log) {
+        if (!documents.containsKey(log) && heapBytes < settings.cacheBytes()) {
+            addDocument(log).startLoading();
         }
     }
 
@@ -87,6 +93,12 @@ public final class ActiveDocuments {
     void removeDocument(ActiveDocument document, long documentBytes) {
         documents.remove(document.log);
         heapBytes -= documentBytes;
+    }
+
+    private ActiveDocument addDocument(DocumentLog log) {
+        var document = new ActiveDocument(this, log, loop, settings);
+        documents.put(log, document);
+        return document;
     }
 
     private void evictDocuments() {

@@ -1,6 +1,7 @@
 package dev.lattice.sequencer.link;
 
 import dev.lattice.log.ReplicatedLog;
+import dev.lattice.protocol.link.OwnerMessage;
 import dev.lattice.runtime.Network;
 import dev.lattice.sequencer.shard.DocumentLog;
 import java.util.HashMap;
@@ -26,8 +27,10 @@ public final class LiveService {
     }
 
     public void start(Network network) {
-        context.directory().startWatching(change -> sessions.forEach(session -> session.sendMessage(change)));
-        context.revocations().startWatching(change -> sessions.forEach(session -> session.sendMessage(change)));
+        context.directory().startWatching(this::broadcastMessage);
+        context.revocations().startWatching(this::broadcastMessage);
+        context.shards()
+                .setFirstCommitListener(documentId -> broadcastMessage(new OwnerMessage.DocumentChanged(documentId)));
         network.listen(Network.Service.LIVE, link -> new LiveSession(this, link));
         scheduleTick();
     }
@@ -55,6 +58,10 @@ public final class LiveService {
             document.addListener(topic);
             return topic;
         });
+    }
+
+    private void broadcastMessage(OwnerMessage message) {
+        sessions.forEach(session -> session.sendMessage(message));
     }
 
     private void scheduleTick() {

@@ -139,8 +139,33 @@ final class LiveSession implements LinkListener {
         context.shards()
                 .openDocument(
                         message.documentId(),
-                        document -> document.confirmEpoch(() -> startSubscription(subscription, document), onFailure),
+                        document -> {
+                            if (canResume(message, document)) {
+                                resumeSubscription(subscription, document, message);
+                            } else {
+                                document.confirmEpoch(() -> startSubscription(subscription, document), onFailure);
+                            }
+                        },
                         onFailure);
+    }
+
+    /**
+     * Returns whether the log continues what the gateway has seen. The epoch then needs no confirmation, because the
+     * gateway is left no further behind than one that had stayed subscribed.
+     */
+    private static boolean canResume(GatewayMessage.Subscribe message, DocumentLog document) {
+        return message.afterSeq() > 0
+                && message.afterSeq() <= document.getCommittedSeq()
+                && message.generation() == document.getGeneration();
+    }
+
+    private void resumeSubscription(Subscription subscription, DocumentLog document, GatewayMessage.Subscribe message) {
+        if (isCurrent(subscription)) {
+            service.getTopic(document).addSubscription(subscription, message.afterSeq());
+            if (message.expectsEdits()) {
+                context.activeDocuments().preloadDocument(document);
+            }
+        }
     }
 
     private void startSubscription(Subscription subscription, DocumentLog document) {
@@ -148,9 +173,7 @@ final class LiveSession implements LinkListener {
         if (headSeq == 0) {
             endSubscription(subscription, Failures.createNotFound(document.getDocumentId()));
         } else if (isCurrent(subscription)) {
-            sendMessage(new OwnerMessage.Subscribed(
-                    subscription.id, document.getEpoch(), document.getGeneration(), headSeq));
-            service.getTopic(document).addSubscription(subscription);
+            service.getTopic(document).addSubscription(subscription, headSeq);
         }
     }
 

@@ -43,10 +43,16 @@ final class Topic implements DocumentLog.Listener {
         List.copyOf(subscriptions).forEach(subscription -> subscription.session.endSubscription(subscription, failure));
     }
 
-    void addSubscription(Subscription subscription) {
+    /** Accepts {@code subscription}. Entries after {@code afterSeq} precede the answer, so the gateway sees no gap. */
+    void addSubscription(Subscription subscription, long afterSeq) {
         subscription.topic = this;
-        subscription.sentSeq = document.getCommittedSeq();
+        subscription.sentSeq = afterSeq;
         subscriptions.add(subscription);
+        if (subscription.session.isWritable()) {
+            sendEntries(subscription);
+        }
+        subscription.session.sendMessage(new OwnerMessage.Subscribed(
+                subscription.id, document.getEpoch(), document.getGeneration(), document.getCommittedSeq()));
         advanceSubscription(subscription);
     }
 
@@ -64,17 +70,12 @@ final class Topic implements DocumentLog.Listener {
             session.addLaggingSubscription(subscription);
             return;
         }
-        long committedSeq = document.getCommittedSeq();
-        if (subscription.sentSeq < committedSeq) {
-            List<byte[]> entries = document.getLatestEntries(subscription.sentSeq, maxFrameBytes);
-            session.sendMessage(new OwnerMessage.Entries(subscription.id, committedSeq - entries.size() + 1, entries));
-            subscription.sentSeq = committedSeq;
-        }
+        sendEntries(subscription);
         if (!subscription.freezeSent && document.getCommittedFreeze() != null) {
             session.sendMessage(new OwnerMessage.Frozen(subscription.id));
             subscription.freezeSent = true;
         }
-        if (checksumSeq == committedSeq && subscription.checksumSeq < checksumSeq) {
+        if (checksumSeq == document.getCommittedSeq() && subscription.checksumSeq < checksumSeq) {
             session.sendMessage(new OwnerMessage.Checksum(subscription.id, checksumSeq, checksum));
             subscription.checksumSeq = checksumSeq;
         }
@@ -85,6 +86,16 @@ final class Topic implements DocumentLog.Listener {
             if (subscription != source && subscription.session.isWritable()) {
                 subscription.session.sendMessage(new OwnerMessage.Presence(subscription.id, participants));
             }
+        }
+    }
+
+    private void sendEntries(Subscription subscription) {
+        long committedSeq = document.getCommittedSeq();
+        if (subscription.sentSeq < committedSeq) {
+            List<byte[]> entries = document.getLatestEntries(subscription.sentSeq, maxFrameBytes);
+            subscription.session.sendMessage(
+                    new OwnerMessage.Entries(subscription.id, committedSeq - entries.size() + 1, entries));
+            subscription.sentSeq = committedSeq;
         }
     }
 }

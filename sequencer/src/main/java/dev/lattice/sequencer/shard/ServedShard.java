@@ -1,15 +1,22 @@
 package dev.lattice.sequencer.shard;
 
 import dev.lattice.log.LogEntry;
+import dev.lattice.protocol.link.OwnerMessage;
 import dev.lattice.sequencer.store.LogRecord;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
 
 /** One shard during one epoch. Routes the log's commit and apply positions to the documents that they affect. */
 final class ServedShard {
+    private static final long ANNOUNCEMENT_PERIOD_NANOS =
+            TimeUnit.MILLISECONDS.toNanos(OwnerMessage.DocumentChanged.PERIOD_MILLIS);
+
     private record AppendedRecord(long index, DocumentLog document, LogRecord record, long appendedAtNanos) {}
 
     final ServedShards node;
@@ -19,6 +26,8 @@ final class ServedShard {
     private final Map<String, DocumentLog> documents = new HashMap<>();
     private final ArrayDeque<AppendedRecord> uncommittedRecords = new ArrayDeque<>();
     private final ArrayDeque<AppendedRecord> unappliedRecords = new ArrayDeque<>();
+    private final long startNanos;
+    private final Set<String> announcedDocumentIds = new HashSet<>();
     private long commitIndex;
     private boolean closed;
 
@@ -26,6 +35,7 @@ final class ServedShard {
         this.node = node;
         this.shard = shard;
         this.epoch = epoch;
+        this.startNanos = node.loop.getNanoTime();
         this.recoveryEpoch = node.log.getRecoveryEpoch(shard);
         for (LogEntry entry : unappliedEntries) {
             LogRecord record = LogRecord.decode(entry.payload());
@@ -74,6 +84,14 @@ final class ServedShard {
             }
         }
         changedDocuments.forEach(DocumentLog::announceCommit);
+        if (nowNanos - startNanos < ANNOUNCEMENT_PERIOD_NANOS) {
+            changedDocuments.stream()
+                    .map(DocumentLog::getDocumentId)
+                    .filter(announcedDocumentIds::add)
+                    .forEach(node.firstCommitListener);
+        } else if (!announcedDocumentIds.isEmpty()) {
+            announcedDocumentIds.clear();
+        }
     }
 
     void handleApply(long appliedIndex) {

@@ -28,6 +28,8 @@ public final class ServedShards {
     private final Map<TaskClass, TaskQueue> taskQueues = new EnumMap<>(TaskClass.class);
     private final @Nullable ServedShard[] shards;
 
+    Consumer<String> firstCommitListener = documentId -> {};
+
     public ServedShards(LogEnvironment environment, ReplicatedLog log, ClusterConfig config, SequencerMetrics metrics) {
         this.loop = environment.loop();
         this.store = environment.store();
@@ -39,6 +41,11 @@ public final class ServedShards {
             taskQueues.put(taskClass, new TaskQueue(taskClass, environment.readExecutor()));
         }
         environment.metrics().gauge("lattice.sequencer.open.documents", this, ServedShards::countOpenDocuments);
+    }
+
+    /** Sets who receives the ID of each document whose first commit of an epoch comes soon after that epoch's start. */
+    public void setFirstCommitListener(Consumer<String> listener) {
+        firstCommitListener = listener;
     }
 
     public void startServing(int shard, long epoch, List<LogEntry> unappliedEntries) {
