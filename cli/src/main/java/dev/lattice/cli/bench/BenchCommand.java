@@ -195,8 +195,7 @@ public final class BenchCommand implements Callable<Integer> {
         var api = new GatewayApi(target);
         StoredDocuments stored = plan.workload().stored();
         if (!skipsPreload && stored.documents() + stored.largeDocuments() > 0) {
-            new Preloader(api, stored)
-                    .preloadPart(0, 1, PreloadCommand.DEFAULT_CONCURRENCY, BenchCommand::printProgress);
+            new Preloader(api, stored).preloadPart(0, 1, Preloader.computeConcurrency(1), BenchCommand::printProgress);
         }
         ExecutorService threads = Executors.newCachedThreadPool();
         try (Generators generators = createGenerators(plan, target, cluster, directory)) {

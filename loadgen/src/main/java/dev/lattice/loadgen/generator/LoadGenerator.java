@@ -6,6 +6,7 @@ import dev.lattice.loadgen.check.DocumentDigest;
 import dev.lattice.loadgen.check.Violations;
 import dev.lattice.loadgen.http.GatewayApi;
 import dev.lattice.loadgen.http.ParallelLoop;
+import dev.lattice.loadgen.http.Preloader;
 import dev.lattice.loadgen.http.Target;
 import dev.lattice.loadgen.measure.Counter;
 import dev.lattice.loadgen.measure.Measurements;
@@ -37,7 +38,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class LoadGenerator implements AutoCloseable {
     private static final int MAX_DEFAULT_THREADS = 8;
-    private static final int CREATE_CONCURRENCY = 16;
     private static final int OPEN_STALL_TIMEOUT_SECONDS = 30;
 
     /** Past the 2 s of promise 3, so that a late edit from another generator is seen to be late. */
@@ -84,7 +84,7 @@ public final class LoadGenerator implements AutoCloseable {
         List<ActiveDocument> documents = population.getActiveDocuments();
         ParallelLoop.forEachIndex(
                 documents.size(),
-                CREATE_CONCURRENCY,
+                Preloader.computeConcurrency(plan.generatorCount()),
                 index -> createDocument(documents.get(index).getShare()),
                 count -> progress.accept("Creating: " + count + " of " + documents.size() + " documents"));
         population.openClients();
@@ -141,7 +141,7 @@ public final class LoadGenerator implements AutoCloseable {
         waitUntilSettled(clock);
         Map<String, List<ClientHistory>> histories = closeClients();
         collectMeasurements();
-        List<DocumentDigest> sharedDocuments = new RunVerifier(api, plan.buildUserPrefix(), violations, measurements)
+        List<DocumentDigest> sharedDocuments = new RunVerifier(api, plan, violations, measurements)
                 .verifyDocuments(histories, population.getActiveDocuments(), progress);
         return new GeneratorResult(
                 plan,

@@ -9,9 +9,11 @@ import dev.lattice.loadgen.check.DocumentReader;
 import dev.lattice.loadgen.check.Violations;
 import dev.lattice.loadgen.http.ParallelLoop;
 import dev.lattice.loadgen.measure.Measurements;
+import dev.lattice.loadgen.workload.RunPlan;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -20,17 +22,18 @@ import org.jspecify.annotations.Nullable;
 
 /** Checks every document that one generator's clients had open against what the cluster stored. */
 final class RunVerifier {
-    private static final int CONCURRENCY = 8;
+    /** The requests that all generators together keep in flight: 30,000 a second at a round trip of 100 ms. */
+    private static final int TOTAL_CONCURRENCY = 3000;
 
     private final DocumentReader reader;
-    private final String userPrefix;
+    private final RunPlan plan;
     private final Violations violations;
     private final Measurements measurements;
     private final List<DocumentDigest> sharedDocuments = Collections.synchronizedList(new ArrayList<>());
 
-    RunVerifier(DocumentReader reader, String userPrefix, Violations violations, Measurements measurements) {
+    RunVerifier(DocumentReader reader, RunPlan plan, Violations violations, Measurements measurements) {
         this.reader = reader;
-        this.userPrefix = userPrefix;
+        this.plan = plan;
         this.violations = violations;
         this.measurements = measurements;
     }
@@ -48,12 +51,14 @@ final class RunVerifier {
             document.recordMissingDeliveries(
                     clientsByDocument.computeIfAbsent(documentId, unused -> List.of()), measurements);
         }
-        var documents = List.copyOf(clientsByDocument.entrySet());
+        // A long log is read one page at a time, so it must start first.
+        var documents = new ArrayList<>(clientsByDocument.entrySet());
+        documents.sort(Comparator.comparingLong(document -> -countAppliedEntries(document.getValue())));
         progress.accept("Verifying " + documents.size() + " documents");
         try {
             ParallelLoop.forEachIndex(
                     documents.size(),
-                    CONCURRENCY,
+                    ParallelLoop.divideConcurrency(TOTAL_CONCURRENCY, plan.generatorCount()),
                     index -> {
                         String documentId = documents.get(index).getKey();
                         verifyDocument(documentId, documents.get(index).getValue(), activeById.get(documentId));
@@ -66,11 +71,19 @@ final class RunVerifier {
         return sharedDocuments;
     }
 
+    private static long countAppliedEntries(List<ClientHistory> clients) {
+        return clients.stream()
+                .mapToLong(
+                        client -> client.getLastSeq() - client.streams().get(0).getSnapshotSeq())
+                .max()
+                .orElse(0);
+    }
+
     private void verifyDocument(String documentId, List<ClientHistory> clients, @Nullable ActiveDocument active) {
         var history =
                 new DocumentHistory(documentId, clients, active == null ? List.of() : List.copyOf(active.getTypists()));
         var counts = new Measurements();
-        new DocumentChecker(history, reader, userPrefix, violations, counts)
+        new DocumentChecker(history, reader, plan.buildUserPrefix(), violations, counts)
                 .checkDocument()
                 .ifPresent(digest -> {
                     if (active != null && active.getShare().shared()) {

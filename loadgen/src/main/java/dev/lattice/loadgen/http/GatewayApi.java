@@ -29,6 +29,7 @@ public final class GatewayApi implements DocumentReader {
     private static final Duration RETRY_TIMEOUT = Duration.ofSeconds(60);
     private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(20);
     private static final int EDITS_PER_PAGE = 1000;
+    private static final int MAX_BACKOFF_EXPONENT = 3;
 
     public record Placement(long epoch, String owner, List<String> replicas) {}
 
@@ -122,7 +123,7 @@ public final class GatewayApi implements DocumentReader {
     private HttpResponse<byte[]> sendRequest(String method, String path, String body, Duration timeout) {
         long deadlineNanos = System.nanoTime() + timeout.toNanos();
         try {
-            while (true) {
+            for (int failureCount = 0; ; failureCount++) {
                 URI url = gatewayUrls.get(gatewayIndex.get()).resolve("/v1/documents/" + path);
                 HttpRequest request = HttpRequest.newBuilder(url)
                         .method(method, HttpRequest.BodyPublishers.ofString(body))
@@ -142,7 +143,8 @@ public final class GatewayApi implements DocumentReader {
                         throw new UncheckedIOException(method + " " + url + " failed: " + exception, exception);
                     }
                 }
-                Thread.sleep(ThreadLocalRandom.current().nextInt(50, 250));
+                Thread.sleep(
+                        ThreadLocalRandom.current().nextInt(50, 250) << Math.min(failureCount, MAX_BACKOFF_EXPONENT));
             }
         } catch (InterruptedException exception) {
             Thread.currentThread().interrupt();

@@ -12,8 +12,15 @@ import java.util.function.IntConsumer;
 /** Runs a blocking action for each index of a range, on several threads. */
 public final class ParallelLoop {
     private static final long PROGRESS_INTERVAL_SECONDS = 5;
+    private static final int MIN_THREAD_COUNT = 2;
+    private static final int MAX_THREAD_COUNT = 64;
 
     private ParallelLoop() {}
+
+    /** Returns the threads for each of {@code processCount} processes that together keep about {@code requestCount} in flight. */
+    public static int divideConcurrency(int requestCount, int processCount) {
+        return Math.max(MIN_THREAD_COUNT, Math.min(MAX_THREAD_COUNT, requestCount / processCount));
+    }
 
     /** Stops at the first exception, and throws it. Reports the count of started actions every few seconds. */
     public static void forEachIndex(int count, int threadCount, IntConsumer action, IntConsumer onProgress)

@@ -8,6 +8,9 @@ import java.util.function.Consumer;
 
 /** Creates the stored documents of a workload. Documents that exist are left alone, so a preload can be repeated. */
 public final class Preloader {
+    private static final int MAX_CONCURRENCY = 32;
+    private static final int TOTAL_CONCURRENCY = 1024;
+
     private final GatewayApi api;
     private final StoredDocuments stored;
     private final LongAdder createdDocuments = new LongAdder();
@@ -16,6 +19,11 @@ public final class Preloader {
     public Preloader(GatewayApi api, StoredDocuments stored) {
         this.api = api;
         this.stored = stored;
+    }
+
+    /** Returns how many documents each of {@code processCount} processes should create at a time. */
+    public static int computeConcurrency(int processCount) {
+        return Math.min(MAX_CONCURRENCY, ParallelLoop.divideConcurrency(TOTAL_CONCURRENCY, processCount));
     }
 
     /** Creates part {@code partIndex} of {@code partCount} equal parts of the documents. */

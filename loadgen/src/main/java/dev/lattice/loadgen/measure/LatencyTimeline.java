@@ -5,7 +5,6 @@ import com.fasterxml.jackson.annotation.JsonValue;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntPredicate;
-import java.util.stream.LongStream;
 import org.HdrHistogram.Histogram;
 import org.HdrHistogram.HistogramIterationValue;
 import org.jspecify.annotations.Nullable;
@@ -89,34 +88,39 @@ public final class LatencyTimeline {
         return reduced;
     }
 
-    /** Returns, for each second, the gap before each occupied bucket's lowest value alternating with its count. */
+    /** The occupied buckets of one second. Gaps repeat, so they compress better apart from the counts. */
+    record EncodedSecond(List<Long> gaps, List<Long> counts) {}
+
+    /** Returns, for each second, the gap before each occupied bucket's lowest value, and its count. */
     @JsonValue
-    long[][] encodeBuckets() {
-        long[][] seconds = new long[histograms.size()][];
-        for (int second = 0; second < seconds.length; second++) {
-            var numbers = LongStream.builder();
-            Histogram histogram = histograms.get(second);
+    List<EncodedSecond> encodeBuckets() {
+        var seconds = new ArrayList<EncodedSecond>();
+        for (Histogram histogram : histograms) {
+            var encoded = new EncodedSecond(new ArrayList<>(), new ArrayList<>());
             if (histogram != null) {
                 long previousValue = 0;
                 for (HistogramIterationValue bucket : histogram.recordedValues()) {
                     long value = histogram.lowestEquivalentValue(bucket.getValueIteratedTo());
-                    numbers.add(value - previousValue).add(bucket.getCountAtValueIteratedTo());
+                    encoded.gaps().add(value - previousValue);
+                    encoded.counts().add(bucket.getCountAtValueIteratedTo());
                     previousValue = value;
                 }
             }
-            seconds[second] = numbers.build().toArray();
+            seconds.add(encoded);
         }
         return seconds;
     }
 
     @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
-    public static LatencyTimeline decodeBuckets(long[][] seconds) {
+    static LatencyTimeline decodeBuckets(List<EncodedSecond> seconds) {
         var timeline = new LatencyTimeline();
-        for (int second = 0; second < seconds.length; second++) {
+        for (int second = 0; second < seconds.size(); second++) {
+            EncodedSecond encoded = seconds.get(second);
             long value = 0;
-            for (int index = 0; index < seconds[second].length; index += 2) {
-                value += seconds[second][index];
-                timeline.getOrCreateHistogram(second).recordValueWithCount(value, seconds[second][index + 1]);
+            for (int index = 0; index < encoded.gaps().size(); index++) {
+                value += encoded.gaps().get(index);
+                timeline.getOrCreateHistogram(second)
+                        .recordValueWithCount(value, encoded.counts().get(index));
             }
         }
         return timeline;

@@ -36,7 +36,7 @@ public record GeneratorResult(
         double cpuSeconds,
         int lateClientCount) {
     /** The files of one run share this size; a file that exceeds its share rounds its latencies up more coarsely. */
-    private static final int TARGET_TOTAL_BYTES = 45_000_000;
+    private static final int TARGET_TOTAL_BYTES = 40_000_000;
 
     public static GeneratorResult readFile(Path path) throws IOException {
         try (InputStream input = new GZIPInputStream(Files.newInputStream(path))) {

@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -33,15 +34,26 @@ final class LatencyAnalysis {
 
     List<Report.Latency> summarizeClasses() {
         return listBoundedGroups().stream()
-                .map(group -> summarizeTimeline(group.name(), second -> isBounded(group, second)))
+                .map(group -> summarizeTimeline(group.name(), second -> isMeasured(second) && isBounded(group, second)))
                 .toList();
+    }
+
+    /** Returns each class over the whole run, as promise 5 sees it. */
+    Map<String, LatencySummary> summarizeClassesWithWarmup() {
+        var classes = new LinkedHashMap<String, LatencySummary>();
+        for (DocumentGroup group : listBoundedGroups()) {
+            classes.put(
+                    group.name(), measurements.getTimeline(group.name()).summarize(second -> isBounded(group, second)));
+        }
+        return classes;
     }
 
     List<Report.Latency> summarizeOperations() {
         var operations = new ArrayList<Report.Latency>();
         for (DocumentGroup group : listBoundedGroups()) {
-            operations.add(
-                    summarizeTimeline(Measurements.buildSaveName(group.name()), second -> isBounded(group, second)));
+            operations.add(summarizeTimeline(
+                    Measurements.buildSaveName(group.name()),
+                    second -> isMeasured(second) && isBounded(group, second)));
         }
         operations.add(summarizeTimeline(Measurements.OPEN, this::isSteady));
         operations.add(summarizeTimeline(Measurements.COLD_OPEN, this::isSteady));
@@ -55,17 +67,16 @@ final class LatencyAnalysis {
         var leftOut = new ArrayList<Report.LeftOut>();
         for (DocumentGroup group : workload.groups()) {
             LatencyTimeline timeline = measurements.getTimeline(group.name());
-            leftOut.add(new Report.LeftOut(group.name(), "warm-up", timeline.summarize(0, workload.warmupSeconds())));
             leftOut.add(new Report.LeftOut(
                     group.name(),
                     group.latencyBound() == LatencyBound.NEVER ? "abusive or excess load" : "faults or overload",
-                    timeline.summarize(second -> isMeasured(second) && !isBounded(group, second))));
+                    timeline.summarize(second -> isTyping(second) && !isBounded(group, second))));
             leftOut.add(new Report.LeftOut(
                     group.name(),
                     "slow readers",
                     measurements
                             .getTimeline(Measurements.buildSlowReaderName(group.name()))
-                            .summarize(this::isMeasured)));
+                            .summarize(this::isTyping)));
         }
         leftOut.removeIf(part -> part.latency().count() == 0);
         return leftOut;
@@ -78,7 +89,10 @@ final class LatencyAnalysis {
     void checkBounds(Violations violations) {
         for (DocumentGroup group : listBoundedGroups()) {
             LatencyTimeline timeline = measurements.getTimeline(group.name());
-            checkP99(group.name(), timeline.summarize(second -> isBounded(group, second)), violations);
+            checkP99(
+                    group.name(),
+                    timeline.summarize(second -> isMeasured(second) && isBounded(group, second)),
+                    violations);
             for (FaultEvent fault : faults) {
                 // A short disturbance would vanish in the percentile of the whole run.
                 if (fault.kind() == FaultEvent.Kind.PLANNED || group.latencyBound() == LatencyBound.ALWAYS) {
@@ -86,6 +100,10 @@ final class LatencyAnalysis {
                     checkP99(name, findWorstInterval(timeline, fault::affectsSecond), violations);
                 }
             }
+        }
+        if (workload.warmupSeconds() > 0) {
+            summarizeClassesWithWarmup()
+                    .forEach((name, latency) -> checkP99(name + " with the warm-up", latency, violations));
         }
         for (int second = 0; second < workload.computeStopSecond(); second++) {
             double pauseMillis = findLongestPause(second);
@@ -191,17 +209,25 @@ final class LatencyAnalysis {
 
     private boolean isBounded(DocumentGroup group, int second) {
         return switch (group.latencyBound()) {
-            case STEADY_STATE -> isSteady(second);
-            case ALWAYS -> isMeasured(second);
+            case STEADY_STATE -> isTyping(second) && !isExcludedByFault(second);
+            case ALWAYS -> isTyping(second);
             case NEVER -> false;
         };
     }
 
     private boolean isSteady(int second) {
-        return isMeasured(second) && faults.stream().noneMatch(fault -> fault.excludesSecond(second));
+        return isMeasured(second) && !isExcludedByFault(second);
+    }
+
+    private boolean isExcludedByFault(int second) {
+        return faults.stream().anyMatch(fault -> fault.excludesSecond(second));
+    }
+
+    private boolean isTyping(int second) {
+        return second < workload.computeStopSecond();
     }
 
     private boolean isMeasured(int second) {
-        return second >= workload.warmupSeconds() && second < workload.computeStopSecond();
+        return second >= workload.warmupSeconds() && isTyping(second);
     }
 }

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param invalidReasons why the load generators did not apply the workload faithfully; empty for a valid run
  * @param classes keystroke-to-screen latency of each group of documents
+ * @param classesWithWarmup the same from the first keystroke on; promise 5 applies to both
  * @param operations the latency of saves, opens, resumes and the generators' own tasks
  * @param leftOut the deliveries to which promise 5 was not applied
  * @param convergenceMillis from the end of typing until the last copy was current
@@ -24,6 +25,7 @@ public record Report(
         List<String> invalidReasons,
         Violations violations,
         List<Latency> classes,
+        Map<String, LatencySummary> classesWithWarmup,
         List<Latency> operations,
         List<LeftOut> leftOut,
         List<FaultImpact> faults,

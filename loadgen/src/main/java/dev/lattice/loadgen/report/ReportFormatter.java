@@ -61,6 +61,9 @@ public final class ReportFormatter {
     private void appendLatencies() {
         appendHeader("Keystroke to screen (ms)");
         report.classes().forEach(this::appendLatency);
+        if (report.plan().workload().warmupSeconds() > 0) {
+            report.classesWithWarmup().forEach((name, latency) -> appendRow(name + " with the warm-up", latency, "-"));
+        }
         appendHeader("Other operations (ms)");
         report.operations().forEach(this::appendLatency);
         if (!report.leftOut().isEmpty()) {

@@ -120,6 +120,7 @@ public final class ResultMerger {
                 invalidReasons,
                 violations,
                 analysis.summarizeClasses(),
+                analysis.summarizeClassesWithWarmup(),
                 analysis.summarizeOperations(),
                 analysis.listLeftOut(),
                 analysis.summarizeFaults(),

@@ -38,17 +38,23 @@ class ResultMergerTest {
     }
 
     @Test
-    void passesSteadyRunAndLeavesOutWarmUp() {
-        recordLatencies(deliveries, 0, 900, 1000);
-
+    void passesSteadyRun() {
         Report report = buildReport();
 
         assertThat(report.verdict()).isEqualTo(Verdict.PASSED);
         assertThat(report.classes().get(0).steadyState().count()).isEqualTo(30_000);
-        assertThat(report.leftOut()).singleElement().satisfies(part -> {
-            assertThat(part.reason()).isEqualTo("warm-up");
-            assertThat(part.latency().p99Millis()).isBetween(900.0, 910.0);
-        });
+        assertThat(report.leftOut()).isEmpty();
+    }
+
+    @Test
+    void countsWarmUpInPromise5() {
+        recordLatencies(deliveries, 0, 900, 1000);
+
+        Report report = buildReport();
+
+        assertThat(report.violations().getFailures()).containsOnlyKeys(Check.LATENCY);
+        assertThat(report.classes().get(0).steadyState().p99Millis()).isLessThan(11);
+        assertThat(report.classesWithWarmup().get("hot").p99Millis()).isBetween(900.0, 910.0);
     }
 
     @Test
@@ -153,7 +159,7 @@ class ResultMergerTest {
 
         LatencySummary expected = deliveries.summarize(0, 180);
         LatencySummary actual = result.measurements().getTimeline("hot").summarize(0, 180);
-        assertThat(Files.size(file)).isLessThan(50_000);
+        assertThat(Files.size(file)).isLessThan(40_000_000 / 900);
         assertThat(result.plan()).isEqualTo(largePlan);
         assertThat(actual.count()).isEqualTo(expected.count());
         assertThat(actual.missingCount()).isEqualTo(2);
