@@ -3,9 +3,10 @@ import type { Platform } from "../platform/platform.js";
 import { encodeOpen, encodeRefreshToken, type EncodedMessage, type OpenRequest } from "../protocol/client-messages.js";
 import type { MessageOf, ServerMessage } from "../protocol/server-messages.js";
 import type { Settings } from "../settings.js";
-import { getBackoffMillis, shuffleItems } from "../util/random.js";
+import { getBackoffMillis } from "../util/random.js";
 import { Timer } from "../util/timer.js";
 import { Connection, type ConnectionListener } from "./connection.js";
+import { GatewaySelector } from "./gateway-selector.js";
 import type { InboxHandler } from "./inbox.js";
 
 const MIN_OPEN_TIMEOUT_MILLIS = 3000;
@@ -13,6 +14,8 @@ const MAX_OPEN_TIMEOUT_MILLIS = 10_000;
 const OPEN_TIMEOUT_STEP_MILLIS = 1000;
 const SILENCE_GRACE_MILLIS = 1500;
 const MAX_SILENCE_GRACE_MILLIS = 96_000;
+/** Long enough for a gateway to restart and warm up. */
+const MIN_RETURN_DELAY_MILLIS = 30_000;
 const TOKEN_REFRESH_MARGIN_MILLIS = 60_000;
 const MIN_TOKEN_REFRESH_DELAY_MILLIS = 250;
 
@@ -30,13 +33,14 @@ export class Stream implements ConnectionListener {
   readonly #platform: Platform;
   readonly #settings: Settings;
   readonly #listener: StreamListener;
-  /** Each stream has its own order, so that the clients of a failed gateway spread over all others. */
-  readonly #urls: readonly string[];
+  readonly #selector: GatewaySelector;
+  readonly #returnTimer = new Timer(() => this.#connectPreferredGateway());
   readonly #retryTimer = new Timer(() => this.connect());
   readonly #refreshTimer = new Timer(() => this.#refreshToken());
   #current: Connection | null = null;
   #candidate: Connection | null = null;
-  #attemptCount = 0;
+  /** Whether the candidate is a return to the preferred gateway, whose failure changes nothing. */
+  #isReturning = false;
   #failureCount = 0;
   #graceMillis = SILENCE_GRACE_MILLIS;
   #tokenExpiresAtMillis = 0;
@@ -45,8 +49,8 @@ export class Stream implements ConnectionListener {
     this.#platform = platform;
     this.#settings = settings;
     this.#listener = listener;
-    this.#urls = shuffleItems(settings.urls).map(
-      (url) => `${url.replace(/^http/, "ws")}/v1/documents/${documentId}/stream`,
+    this.#selector = new GatewaySelector(
+      settings.urls.map((url) => `${url.replace(/^http/, "ws")}/v1/documents/${documentId}/stream`),
     );
   }
 
@@ -58,27 +62,20 @@ export class Stream implements ConnectionListener {
   connect(): void {
     if (this.#candidate !== null) return;
     this.#retryTimer.cancel();
-    let url = this.#selectNextUrl();
-    if (url === this.#current?.url) url = this.#selectNextUrl();
-    const openMillis = Math.min(
-      MIN_OPEN_TIMEOUT_MILLIS + this.#failureCount * OPEN_TIMEOUT_STEP_MILLIS,
-      MAX_OPEN_TIMEOUT_MILLIS,
-    );
-    const timeouts = { openMillis, graceMillis: this.#graceMillis };
-    this.#candidate = new Connection(this.#platform, url, timeouts, this, this.#listener);
+    this.#openCandidate(this.#selector.selectNextUrl(this.#current?.url));
   }
 
   /** Like `connect`, but abandons an attempt in progress, because its OPEN may be out of date. */
   reopen(): void {
-    this.#candidate?.close();
-    this.#candidate = null;
+    this.#closeCandidate();
     this.connect();
   }
 
   disconnect(): void {
     this.#current?.close();
-    this.#candidate?.close();
-    this.#current = this.#candidate = null;
+    this.#current = null;
+    this.#closeCandidate();
+    this.#returnTimer.cancel();
     this.#retryTimer.cancel();
     this.#refreshTimer.cancel();
   }
@@ -117,6 +114,12 @@ export class Stream implements ConnectionListener {
 
   handleLoss(connection: Connection, error: LatticeError, wasSilent: boolean, retryAfterMillis = 0): void {
     connection.close();
+    if (connection === this.#candidate && this.#isReturning) {
+      this.#closeCandidate();
+      this.#selector.handleReturnFailure(this.#current!.url);
+      this.#scheduleReturn();
+      return;
+    }
     if (connection === this.#candidate) {
       this.#candidate = null;
     } else if (connection === this.#current) {
@@ -132,11 +135,36 @@ export class Stream implements ConnectionListener {
     this.#listener.handleConnectionLoss(error);
   }
 
-  #selectNextUrl(): string {
-    return this.#urls[this.#attemptCount++ % this.#urls.length]!;
+  #openCandidate(url: string): void {
+    const openMillis = Math.min(
+      MIN_OPEN_TIMEOUT_MILLIS + this.#failureCount * OPEN_TIMEOUT_STEP_MILLIS,
+      MAX_OPEN_TIMEOUT_MILLIS,
+    );
+    const timeouts = { openMillis, graceMillis: this.#graceMillis };
+    this.#candidate = new Connection(this.#platform, url, timeouts, this, this.#listener);
+  }
+
+  #closeCandidate(): void {
+    this.#candidate?.close();
+    this.#candidate = null;
+    this.#isReturning = false;
+  }
+
+  #scheduleReturn(): void {
+    if (this.#current?.url === this.#selector.preferredUrl) this.#selector.handleReturn();
+    else this.#returnTimer.setDelay(MIN_RETURN_DELAY_MILLIS * (1 + Math.random()));
+  }
+
+  #connectPreferredGateway(): void {
+    if (this.#candidate !== null) return;
+    this.#openCandidate(this.#selector.preferredUrl);
+    this.#isReturning = true;
   }
 
   #scheduleRetry(previous: Connection, retryAfterMillis: number): void {
+    // A return must not delay a move that is necessary.
+    this.#returnTimer.cancel();
+    if (this.#isReturning) this.#closeCandidate();
     if (this.#candidate !== null) return;
     // OPENED alone does not reset the backoff: a gateway that fails after it must not cause a tight loop.
     if (previous.isEstablished) this.#failureCount = 0;
@@ -148,6 +176,9 @@ export class Stream implements ConnectionListener {
     this.#current?.close();
     this.#current = connection;
     this.#candidate = null;
+    this.#isReturning = false;
+    this.#returnTimer.cancel();
+    this.#scheduleReturn();
   }
 
   #handleError(connection: Connection, message: MessageOf<"error">): void {

@@ -153,6 +153,29 @@ describe("reconnecting", () => {
     expect(cluster.getConnection(document).url).not.toBe(draining.url);
   });
 
+  it("returns to its first gateway without going offline", async () => {
+    const cluster = new FakeCluster("\n");
+    const document = await cluster.openDocument();
+    const statuses = recordEvents(document, "status");
+    const first = cluster.getConnection(document);
+    first.sendMove();
+    await advanceTime(29_000);
+    expect(cluster.getConnection(document).url).not.toBe(first.url);
+    await advanceTime(200_000);
+    expect([cluster.getConnection(document).url, cluster.connectionCount, statuses]).toEqual([first.url, 3, []]);
+  });
+
+  it("stays where it is after three failed returns", async () => {
+    const cluster = new FakeCluster("\n");
+    const document = await cluster.openDocument();
+    const statuses = recordEvents(document, "status");
+    const first = cluster.getConnection(document);
+    cluster.isReachable = (url) => url !== first.url;
+    first.sendMove();
+    await advanceTime(600_000);
+    expect([cluster.connectionCount, statuses]).toEqual([2 + 3, []]);
+  });
+
   it("keeps using a draining gateway while no other is reachable", async () => {
     const cluster = new FakeCluster("\n");
     const document = await cluster.openDocument();

@@ -6,10 +6,7 @@ import dev.lattice.protocol.client.ServerMessage;
 import dev.lattice.protocol.codec.ByteReader;
 import dev.lattice.protocol.codec.MalformedDataException;
 import dev.lattice.runtime.EventLoop;
-import java.math.BigInteger;
 import java.net.URI;
-import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -17,7 +14,8 @@ import org.jspecify.annotations.Nullable;
  * Keeps a client connected: chooses gateways, backs off, authenticates, and moves without a gap.
  *
  * <p>A connection is the <em>candidate</em> until it receives {@code OPENED}, and then the <em>active</em> one. After
- * {@code MOVE} both exist, and the active one works until its successor has opened.
+ * {@code MOVE} both exist, and the active one works until its successor has opened. A <em>return</em> to the
+ * preferred gateway works in the same way, but its failure changes nothing.
  */
 final class GatewayConnector implements GatewayConnection.Handler {
     /** Receives the messages of the active connection. */
@@ -45,7 +43,10 @@ final class GatewayConnector implements GatewayConnection.Handler {
     private static final int MAX_REQUESTED_BACKOFF_EXPONENT = 3;
 
     private static final long MIN_UPGRADE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
-    private static final long MAX_UPGRADE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(24);
+    private static final int MAX_UPGRADE_TIMEOUT_EXPONENT = 3;
+
+    /** Long enough for a gateway to restart and warm up. */
+    private static final long MIN_RETURN_DELAY_NANOS = TimeUnit.SECONDS.toNanos(30);
 
     /** A connection that ends sooner counts as a failed attempt, so a gateway that opens and closes is backed off. */
     private static final long STABLE_CONNECTION_NANOS = TimeUnit.SECONDS.toNanos(2);
@@ -55,17 +56,20 @@ final class GatewayConnector implements GatewayConnection.Handler {
     private final String documentId;
     private final Handler handler;
     private final TokenCache tokenCache;
+    private final GatewaySelector selector;
     private final DeadlineTimer reconnectTimer;
+    private final DeadlineTimer returnTimer;
     private @Nullable GatewayConnection active;
     private @Nullable GatewayConnection candidate;
+
+    /** Whether a candidate is scheduled or in progress, other than for a return. */
     private boolean connecting;
+
     private boolean tokenRefreshedSinceOpen;
     private boolean tokenExpiredBefore;
     private boolean hasOpened;
-    private int gatewayIndex;
-    private int gatewayStride;
     private int failureCount;
-    private long upgradeTimeoutNanos = MIN_UPGRADE_TIMEOUT_NANOS;
+    private int upgradeTimeoutCount;
     private long openedNanos;
     private boolean readingPaused;
     private boolean closed;
@@ -76,12 +80,14 @@ final class GatewayConnector implements GatewayConnection.Handler {
         this.documentId = documentId;
         this.handler = handler;
         this.tokenCache = new TokenCache(loop, tokenProvider, this::sendRefreshedToken);
-        this.reconnectTimer = new DeadlineTimer(loop, this::connectCandidate);
+        this.selector = new GatewaySelector(environment.settings().gatewayUrls());
+        this.reconnectTimer = new DeadlineTimer(loop, this::connectSelectedGateway);
+        this.returnTimer = new DeadlineTimer(loop, this::connectPreferredGateway);
     }
 
     void start(int firstGatewayIndex) {
-        gatewayIndex = Objects.checkIndex(firstGatewayIndex, getGatewayUrls().size());
-        connectCandidate();
+        selector.selectFirst(firstGatewayIndex);
+        connectSelectedGateway();
     }
 
     @Nullable
@@ -184,9 +190,14 @@ final class GatewayConnector implements GatewayConnection.Handler {
 
     private void handleFailure(GatewayConnection connection, String cause, long minDelayNanos) {
         connection.close();
+        if (connection == candidate && !connecting) {
+            candidate = null;
+            selector.handleReturnFailure();
+            scheduleReturn();
+            return;
+        }
         if (connection.hasUpgradeTimedOut()) {
-            // With a fixed timeout, a gateway with a backlog of handshakes would serve only clients that have left.
-            upgradeTimeoutNanos = Math.min(2 * upgradeTimeoutNanos, MAX_UPGRADE_TIMEOUT_NANOS);
+            upgradeTimeoutCount++;
         }
         boolean wasActive = connection == active;
         if (wasActive) {
@@ -207,11 +218,16 @@ final class GatewayConnector implements GatewayConnection.Handler {
         if (active != null) {
             active.close();
         }
+        if (connection.getGatewayUrl().equals(selector.getPreferredUrl())) {
+            selector.handleReturn();
+        }
+        returnTimer.cancel();
+        scheduleReturn();
         active = connection;
         candidate = null;
         connecting = false;
         hasOpened = true;
-        upgradeTimeoutNanos = MIN_UPGRADE_TIMEOUT_NANOS;
+        upgradeTimeoutCount = 0;
         openedNanos = loop.getNanoTime();
         connection.setReadingPaused(readingPaused);
         tokenCache.setRemainingLifetime(opened.expiresInMillis());
@@ -235,64 +251,63 @@ final class GatewayConnector implements GatewayConnection.Handler {
     }
 
     private void scheduleConnectElsewhere(long minDelayNanos) {
-        if (connecting) {
-            return;
+        if (!connecting) {
+            selector.selectNext(loop.getRandom(), failureCount == 0, active == null ? null : active.getGatewayUrl());
+            scheduleConnect(minDelayNanos);
         }
-        List<URI> urls = getGatewayUrls();
-        if (urls.size() > 1) {
-            if (failureCount == 0 || gatewayStride == 0) {
-                gatewayStride = selectStride(urls.size());
-            }
-            gatewayIndex = (gatewayIndex + gatewayStride) % urls.size();
-            if (active != null && urls.get(gatewayIndex).equals(active.getGatewayUrl())) {
-                gatewayIndex = (gatewayIndex + 1) % urls.size();
-            }
-        }
-        scheduleConnect(minDelayNanos);
-    }
-
-    /**
-     * Returns a random stride that reaches every gateway. With one stride for all clients, those who find several
-     * adjacent gateways down, as in a rolling restart, would all land on the next one.
-     */
-    private int selectStride(int gatewayCount) {
-        int stride;
-        do {
-            stride = loop.getRandom().nextInt(1, gatewayCount);
-        } while (!BigInteger.valueOf(stride)
-                .gcd(BigInteger.valueOf(gatewayCount))
-                .equals(BigInteger.ONE));
-        return stride;
     }
 
     private void scheduleConnect(long minDelayNanos) {
         if (!closed) {
-            long jitterNanos = loop.getRandom().nextLong(INITIAL_BACKOFF_NANOS << failureCount);
-            failureCount = Math.min(failureCount + 1, MAX_BACKOFF_EXPONENT);
+            // A return must not delay a move that is necessary.
+            closeCandidate();
+            int attemptsPerRound = selector.getAttemptsPerRound();
+            long jitterNanos = loop.getRandom().nextLong(INITIAL_BACKOFF_NANOS << (failureCount / attemptsPerRound));
+            failureCount = Math.min(failureCount + 1, MAX_BACKOFF_EXPONENT * attemptsPerRound);
             connecting = true;
             reconnectTimer.scheduleBy(loop.getNanoTime() + minDelayNanos + jitterNanos);
         }
     }
 
-    private void connectCandidate() {
+    private void connectSelectedGateway() {
         connecting = true;
-        candidate = new GatewayConnection(
-                environment, getGatewayUrls().get(gatewayIndex), documentId, upgradeTimeoutNanos, this);
+        connectCandidate(selector.getSelectedUrl());
+    }
+
+    private void scheduleReturn() {
+        if (!selector.getSelectedUrl().equals(selector.getPreferredUrl())) {
+            returnTimer.scheduleBy(
+                    loop.getNanoTime() + loop.getRandom().nextLong(MIN_RETURN_DELAY_NANOS, 2 * MIN_RETURN_DELAY_NANOS));
+        }
+    }
+
+    private void connectPreferredGateway() {
+        if (active != null && !connecting) {
+            connectCandidate(selector.getPreferredUrl());
+        }
+    }
+
+    private void connectCandidate(URI gatewayUrl) {
+        // With a fixed timeout, a gateway with a backlog of handshakes would serve only clients that have left.
+        int exponent = Math.min(upgradeTimeoutCount / selector.getAttemptsPerRound(), MAX_UPGRADE_TIMEOUT_EXPONENT);
+        candidate =
+                new GatewayConnection(environment, gatewayUrl, documentId, MIN_UPGRADE_TIMEOUT_NANOS << exponent, this);
     }
 
     private void closeConnections() {
         reconnectTimer.cancel();
+        returnTimer.cancel();
         if (active != null) {
             active.close();
         }
+        active = null;
+        closeCandidate();
+    }
+
+    private void closeCandidate() {
         if (candidate != null) {
             candidate.close();
         }
-        active = null;
         candidate = null;
-    }
-
-    private List<URI> getGatewayUrls() {
-        return environment.settings().gatewayUrls();
     }
 }

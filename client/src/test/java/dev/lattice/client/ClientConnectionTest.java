@@ -12,6 +12,7 @@ import dev.lattice.protocol.Entry;
 import dev.lattice.protocol.client.ClientMessage;
 import dev.lattice.protocol.client.ServerMessage;
 import dev.lattice.protocol.codec.ByteReader;
+import java.net.URI;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
@@ -198,6 +199,63 @@ class ClientConnectionTest {
     }
 
     @Test
+    void returnsToItsFirstGatewayWithoutGoingOffline() {
+        FakeSocket first = fixture.openDocument("\n");
+        FakeSocket temporary = moveClient(first);
+
+        FakeSocket returned = waitForReturnAttempt(temporary);
+        assertThat(returned.gatewayUrl).isEqualTo(first.gatewayUrl);
+        assertThat(temporary.closed).isFalse();
+        returned.deliverMessages(fixture.createOpened(1, false));
+        fixture.advanceWithHeartbeats(200_000);
+
+        assertThat(temporary.closed).isTrue();
+        assertThat(fixture.transport.sockets).containsExactly(first, temporary, returned);
+    }
+
+    @Test
+    void staysWhereItIsAfterThreeFailedReturns() {
+        FakeSocket first = fixture.openDocument("\n");
+        FakeSocket temporary = moveClient(first);
+        fixture.transport.refusingGateways.add(first.gatewayUrl);
+
+        for (int second = 0; second < 600; second++) {
+            advanceOneSecond(temporary);
+        }
+
+        assertThat(temporary.closed).isFalse();
+        assertThat(fixture.transport.sockets).hasSize(2 + 3);
+    }
+
+    @Test
+    void pendingReturnDoesNotDelayResume() {
+        FakeSocket first = fixture.openDocument("\n");
+        FakeSocket temporary = moveClient(first);
+        fixture.transport.frozenGateways.add(first.gatewayUrl);
+        FakeSocket frozen = waitForReturnAttempt(temporary);
+
+        temporary.listener.onClose("Connection reset");
+        fixture.advanceMillis(100);
+
+        assertThat(frozen.closed).isTrue();
+        assertThat(fixture.getSocket()).isNotSameAs(frozen);
+    }
+
+    @Test
+    void triesTwelveOfManyGatewaysWithinThreeSeconds() {
+        List<URI> urls = IntStream.range(0, 40)
+                .mapToObj(index -> URI.create("http://gateway-" + index))
+                .toList();
+        var largeFixture = new ClientFixture(ClientSettings.forGateways(urls));
+        largeFixture.transport.refusingGateways.addAll(urls);
+
+        largeFixture.client.open();
+        largeFixture.advanceMillis(3000);
+
+        assertThat(largeFixture.transport.sockets).hasSizeGreaterThan(12);
+    }
+
+    @Test
     void gapInStreamCausesResumeInsteadOfApplyingEntry() {
         FakeSocket socket = fixture.openDocument("\n");
 
@@ -318,5 +376,25 @@ class ClientConnectionTest {
         assertThat(fixture.waitForOpenMessage().getOpenMessage())
                 .usingRecursiveComparison()
                 .isEqualTo(new ClientMessage.Open(1, "token-1", "client-1", 7, 1, new byte[] {1}, false));
+    }
+
+    private FakeSocket moveClient(FakeSocket socket) {
+        socket.deliverMessages(new ServerMessage.Move());
+        FakeSocket next = fixture.waitForOpenMessage();
+        next.deliverMessages(fixture.createOpened(1, false));
+        return next;
+    }
+
+    private FakeSocket waitForReturnAttempt(FakeSocket active) {
+        for (int second = 0; second <= 60 && fixture.getSocket() == active; second++) {
+            advanceOneSecond(active);
+        }
+        assertThat(fixture.getSocket()).isNotSameAs(active);
+        return fixture.getSocket();
+    }
+
+    private void advanceOneSecond(FakeSocket active) {
+        active.deliverMessages(new ServerMessage.Heartbeat(1, 4000, false, 0));
+        fixture.advanceMillis(1000);
     }
 }

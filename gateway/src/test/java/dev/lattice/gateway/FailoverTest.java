@@ -204,6 +204,23 @@ class FailoverTest {
         assertThat(drained).isDone();
     }
 
+    @Test
+    void drainServesClientWhoseMoveIsSlowerThanTheOthers() {
+        FakeConnection moved = fixture.openEditor("alice");
+        FakeConnection delayed = fixture.openEditor("bob");
+        fixture.core.drain(TimeUnit.SECONDS.toNanos(2), () -> {});
+        fixture.runMillis(100);
+        moved.listener.onClose();
+
+        fixture.runMillis(9_000);
+        delayed.submitInsert(1, 0, "x");
+        fixture.runMillis(100);
+        assertThat(delayed.received.getText()).isEqualTo("xhello\n");
+
+        fixture.runMillis(1_000);
+        assertThat(delayed.closed).isTrue();
+    }
+
     private List<ErrorCode> getFailureCodes() {
         return responses.stream()
                 .map(response -> ((DocumentResponse.Failure) response).code())

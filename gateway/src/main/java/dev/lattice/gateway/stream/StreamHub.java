@@ -21,6 +21,8 @@ public final class StreamHub {
     private static final int MIN_DRAIN_MOVES_PER_INTERVAL = 2;
     /** How long the last client to be moved has for resuming elsewhere. */
     private static final long MOVE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
+    /** The same once a client has left, which shows that another gateway serves. It allows three attempts to time out. */
+    private static final long EXTENDED_MOVE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
 
     final EntryCacheBudget entryBudget;
     final SnapshotBudget snapshotBudget;
@@ -77,8 +79,14 @@ public final class StreamHub {
                 refuseWhileStopping(session);
             }
         }
-        moves.add(() -> context.loop()
-                .schedule(MOVE_TIMEOUT_NANOS, () -> List.copyOf(sessions).forEach(this::refuseWhileStopping)));
+        int movingCount = sessions.size();
+        moves.add(() -> context.loop().schedule(MOVE_TIMEOUT_NANOS, () -> {
+            if (sessions.size() < movingCount) {
+                context.loop().schedule(EXTENDED_MOVE_TIMEOUT_NANOS - MOVE_TIMEOUT_NANOS, this::closeAllSessions);
+            } else {
+                closeAllSessions();
+            }
+        }));
         finishDrainIfEmpty();
     }
 
@@ -108,6 +116,10 @@ public final class StreamHub {
         sessions.remove(session);
         context.metrics().connections.decrement();
         finishDrainIfEmpty();
+    }
+
+    private void closeAllSessions() {
+        List.copyOf(sessions).forEach(this::refuseWhileStopping);
     }
 
     private void refuseWhileStopping(ClientSession session) {
