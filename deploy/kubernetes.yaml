@@ -9,7 +9,6 @@ metadata:
 data:
   LATTICE_BIND: 0.0.0.0
   LATTICE_CREDENTIALS: /credentials
-  LATTICE_JIT_WARMUP: 10s
   LATTICE_COORDINATORS: lattice-coordinator-0.lattice-coordinator:7200,lattice-coordinator-1.lattice-coordinator:7200,lattice-coordinator-2.lattice-coordinator:7200
   LATTICE_JWKS_URL: https://login.example.com/.well-known/jwks.json
   LATTICE_JWT_ISSUER: https://login.example.com

@@ -62,6 +62,8 @@ PATH=$work_directory/release:$PATH
 coordinator_ports=($((BASE_PORT + 20)) $((BASE_PORT + 24)) $((BASE_PORT + 28)))
 sequencer_ports=($((BASE_PORT + 10)) $((BASE_PORT + 11)) $((BASE_PORT + 12)))
 gateway_ports=("$BASE_PORT" $((BASE_PORT + 1)))
+# All nodes share this machine, so their warm-ups would only compete.
+export LATTICE_JIT_WARMUP=0s
 export LATTICE_CREDENTIALS=$work_directory/credentials LATTICE_JWT_SECRET_FILE=$work_directory/jwt-secret
 LATTICE_COORDINATORS=$(printf '127.0.0.1:%d\n' "${coordinator_ports[@]}" | paste -sd, -)
 export LATTICE_COORDINATORS

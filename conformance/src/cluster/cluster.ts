@@ -111,7 +111,8 @@ export class Cluster {
   }
 
   #getNodeArguments(node: ClusterNode): string[] {
-    const identity = ["--id", node.id, "--port", String(node.host.firstPort)];
+    // All nodes share this machine, so their warm-ups would only compete.
+    const identity = ["--id", node.id, "--port", String(node.host.firstPort), "--jit-warmup", "0s"];
     const storage = ["--coordinators", joinAddresses(this.coordinators), "--data-dir", node.dataDirectory];
     const jwtSecretFile = join(this.options.directory, "jwt-secret");
     const argumentsByRole = {

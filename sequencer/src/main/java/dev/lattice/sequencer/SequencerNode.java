@@ -80,11 +80,14 @@ public final class SequencerNode {
                     metrics);
             var statusReporter = new StatusReporter(environment, log, shards, activeDocuments);
             member = new ClusterMember(shards, directory, statusReporter);
-            new LiveService(context, log).start(environment.network());
+            var liveService = new LiveService(context, log);
+            liveService.start(environment.network());
             environment.network().listen(Network.Service.REQUEST, link -> new RequestSession(context, link));
             environment
                     .network()
-                    .listen(Network.Service.ADMIN, link -> new AdminSession(environment, log, shards, link));
+                    .listen(
+                            Network.Service.ADMIN,
+                            link -> new AdminSession(environment, log, shards, liveService::countGateways, link));
             statusReporter.start();
         }
 

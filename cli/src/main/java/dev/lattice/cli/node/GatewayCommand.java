@@ -131,7 +131,11 @@ public final class GatewayCommand implements Callable<Integer> {
             throw new IllegalArgumentException("--tls-certificate and --tls-key must be given together");
         }
         var process = new NodeProcess(options);
-        warmup.runWarmup(1, Path.of(System.getProperty("java.io.tmpdir")), credentials);
+        warmup.runWarmup(
+                1,
+                Path.of(System.getProperty("java.io.tmpdir")),
+                credentials,
+                () -> OutageDetector.createForGateway(sequencers, credentials));
         if (publicMetrics) {
             config.metricsSupplier(process.getMetrics()::scrape);
         }

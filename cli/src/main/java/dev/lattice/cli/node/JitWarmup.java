@@ -13,14 +13,16 @@ import dev.lattice.loadgen.measure.RunClock;
 import dev.lattice.loadgen.workload.RunPlan;
 import dev.lattice.loadgen.workload.Workload;
 import dev.lattice.loadgen.workload.WorkloadBuilder;
-import dev.lattice.runtime.disk.FileOperations;
 import dev.lattice.runtime.netty.ClusterCredentials;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -34,27 +36,96 @@ final class JitWarmup {
     private static final Logger LOGGER = LoggerFactory.getLogger(JitWarmup.class);
     private static final int SECRET_BYTES = 32;
     private static final int PRELOAD_CONCURRENCY = 4;
+    private static final Duration DEFAULT_DURATION = Duration.ofSeconds(10);
+    private static final long OUTAGE_CHECK_INTERVAL_MILLIS = 500;
+    /** How long the start waits for the first check, so that a node that is awaited does not set up a warm-up at all. */
+    private static final long FIRST_CHECK_TIMEOUT_SECONDS = 2;
 
-    /** Off by default, because it delays every restart. Turn it on for planned restarts and new nodes under load. */
     @Option(
             names = "--jit-warmup",
             paramLabel = "DURATION",
-            defaultValue = "0s",
             description =
-                    "How long to run synthetic edits before joining the cluster, so that the node starts at full speed.")
-    private Duration duration = Duration.ZERO;
+                    "How long to run synthetic edits before joining the cluster, so that the node starts at full speed. "
+                            + "Default: with --credentials 10s, cut short in an outage; otherwise 0s.")
+    private @Nullable Duration requestedDuration;
+
+    private final CountDownLatch cancellation = new CountDownLatch(1);
 
     /**
-     * Runs the warm-up, if one is configured. A failure is logged, and the node then starts cold.
+     * Runs the warm-up, if one is due. A failure is logged, and the node then starts cold.
      *
      * @param parentDirectory where the warm-up keeps its files until it ends
+     * @param credentials null if the whole cluster is on this machine, where a warm-up would take the other nodes' cores
+     * @param createDetector used only for the default duration
      * @return whether a warm-up ran to its end
      */
-    boolean runWarmup(int sequencerCount, Path parentDirectory, @Nullable ClusterCredentials credentials)
+    boolean runWarmup(
+            int sequencerCount,
+            Path parentDirectory,
+            @Nullable ClusterCredentials credentials,
+            Supplier<OutageDetector> createDetector)
             throws InterruptedException {
+        WarmupDirectory.deleteAbandoned(parentDirectory);
+        Duration duration =
+                Objects.requireNonNullElse(requestedDuration, credentials == null ? Duration.ZERO : DEFAULT_DURATION);
         if (duration.isZero()) {
             return false;
         }
+        var ended = new CountDownLatch(1);
+        var cleanupHook = new Thread(() -> cancelAndWait(ended), "warmup-cleanup");
+        Runtime.getRuntime().addShutdownHook(cleanupHook);
+        try {
+            if (requestedDuration == null) {
+                startOutageChecks(createDetector);
+            }
+            boolean completed = !isCancelled() && runIsolated(duration, sequencerCount, parentDirectory, credentials);
+            LOGGER.info(completed ? "The warm-up has ended" : "Starting without a complete warm-up");
+            return completed;
+        } finally {
+            cancellation.countDown();
+            ended.countDown();
+            // After SIGTERM this throws, so the node does not start while the process exits.
+            Runtime.getRuntime().removeShutdownHook(cleanupHook);
+        }
+    }
+
+    private void cancelAndWait(CountDownLatch ended) {
+        cancellation.countDown();
+        try {
+            ended.await();
+        } catch (InterruptedException exception) {
+            Thread.currentThread().interrupt();
+        }
+    }
+
+    private void startOutageChecks(Supplier<OutageDetector> createDetector) throws InterruptedException {
+        var firstCheck = new CountDownLatch(1);
+        var thread = new Thread(
+                () -> {
+                    try (OutageDetector detector = createDetector.get()) {
+                        do {
+                            if (detector.isNodeAwaited()) {
+                                cancellation.countDown();
+                            }
+                            firstCheck.countDown();
+                        } while (!cancellation.await(OUTAGE_CHECK_INTERVAL_MILLIS, TimeUnit.MILLISECONDS));
+                    } catch (InterruptedException | RuntimeException exception) {
+                        LOGGER.error("Cannot check for an outage, so the warm-up ends", exception);
+                        cancellation.countDown();
+                    }
+                },
+                "outage-checks");
+        thread.start();
+        firstCheck.await(FIRST_CHECK_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+    }
+
+    private boolean isCancelled() {
+        return cancellation.getCount() == 0;
+    }
+
+    private boolean runIsolated(
+            Duration duration, int sequencerCount, Path parentDirectory, @Nullable ClusterCredentials credentials)
+            throws InterruptedException {
         LOGGER.info("Warming up for {} s", duration.toSeconds());
         // The warm-up's nodes must neither halt the process nor appear in its log as real ones.
         Thread.UncaughtExceptionHandler haltingHandler = Thread.getDefaultUncaughtExceptionHandler();
@@ -63,13 +134,11 @@ final class JitWarmup {
         var projectLogger = ((LoggerContext) LoggerFactory.getILoggerFactory()).getLogger("dev.lattice");
         Level previousLevel = projectLogger.getLevel();
         projectLogger.setLevel(Level.ERROR);
-        try {
-            Path directory = Files.createTempDirectory(Files.createDirectories(parentDirectory), "lattice-warmup-");
-            try (var cluster = new WarmupCluster(credentials)) {
-                cluster.startSequencers(sequencerCount, directory);
-                runWorkload(cluster);
-            } finally {
-                FileOperations.deleteTree(directory);
+        try (var directory = WarmupDirectory.create(parentDirectory);
+                var cluster = new WarmupCluster(credentials)) {
+            cluster.startSequencers(sequencerCount, directory.path());
+            if (isCancelled() || !runWorkload(cluster, duration)) {
+                return false;
             }
         } catch (IOException | RuntimeException exception) {
             LOGGER.error("The warm-up failed; starting without it", exception);
@@ -79,11 +148,11 @@ final class JitWarmup {
             Thread.setDefaultUncaughtExceptionHandler(haltingHandler);
         }
         System.gc();
-        LOGGER.info("The warm-up has ended");
         return true;
     }
 
-    private void runWorkload(WarmupCluster cluster) throws IOException, InterruptedException {
+    /** Returns false if it was cancelled. */
+    private boolean runWorkload(WarmupCluster cluster, Duration duration) throws IOException, InterruptedException {
         var secret = new byte[SECRET_BYTES];
         new SecureRandom().nextBytes(secret);
         List<GatewayServer> gateways =
@@ -94,6 +163,9 @@ final class JitWarmup {
                         new TokenIssuer(secret, WarmupCluster.TOKEN_ISSUER, WarmupCluster.TOKEN_ISSUER)),
                 null);
         cluster.waitUntilReady();
+        if (isCancelled()) {
+            return false;
+        }
 
         Workload workload = new WorkloadBuilder("jit-warmup")
                 .setField("durationSeconds", Long.toString(Math.max(1, duration.toSeconds())))
@@ -101,12 +173,12 @@ final class JitWarmup {
         new Preloader(new GatewayApi(target), workload.stored()).preloadPart(0, 1, PRELOAD_CONCURRENCY, line -> {});
         try (var generator = new LoadGenerator(new RunPlan(workload, 1, "warmup", 1), 0, target, 1, line -> {})) {
             generator.openClients();
-            var clock = new RunClock(System.currentTimeMillis());
-            generator.startTyping(clock);
+            generator.startTyping(new RunClock(System.currentTimeMillis()));
             // Early, because the first resume invalidates code that was compiled without it.
-            clock.sleepUntilSecond(workload.durationSeconds() / 4.0);
+            long quarterMillis = workload.durationSeconds() * 1000L / 4;
+            cancellation.await(quarterMillis, TimeUnit.MILLISECONDS);
             gateways.get(0).close();
-            clock.sleepUntilSecond(workload.durationSeconds());
+            return !cancellation.await(3 * quarterMillis, TimeUnit.MILLISECONDS);
         }
     }
 }

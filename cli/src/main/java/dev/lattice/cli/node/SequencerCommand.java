@@ -90,10 +90,15 @@ public final class SequencerCommand implements Callable<Integer> {
                     "--bind " + host + " needs --advertise with a host name that other nodes can reach");
         }
         var process = new NodeProcess(options);
-        warmup.runWarmup(WARMUP_SEQUENCER_COUNT, dataDirectory, credentials);
+        Ensemble ensemble = Ensemble.parse(coordinators, credentials);
+        warmup.runWarmup(
+                WARMUP_SEQUENCER_COUNT,
+                dataDirectory,
+                credentials,
+                () -> OutageDetector.createForSequencer(nodeId, ensemble));
         var loop = new NettyEventLoop("sequencer");
         var network = new NettyNetwork(loop, credentials);
-        var metadata = new ZooKeeperMetadataStore(Ensemble.parse(coordinators, credentials), loop);
+        var metadata = new ZooKeeperMetadataStore(ensemble, loop);
         var disk = SequencerDisk.open(dataDirectory);
         var environment = new LogEnvironment(
                 nodeId,

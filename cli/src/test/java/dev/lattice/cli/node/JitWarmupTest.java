@@ -3,10 +3,14 @@ package dev.lattice.cli.node;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lattice.cli.DurationParser;
+import dev.lattice.cli.LatticeCommand;
+import dev.lattice.runtime.netty.ClusterCredentials;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.junit.jupiter.api.Assertions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import picocli.CommandLine;
@@ -17,7 +21,8 @@ class JitWarmupTest {
 
     @Test
     void completesAndLeavesNoFiles() throws InterruptedException {
-        assertThat(createWarmup().runWarmup(3, directory, null)).isTrue();
+        assertThat(createWarmup("--jit-warmup=1s").runWarmup(3, directory, null, Assertions::fail))
+                .isTrue();
 
         assertThat(directory).isEmptyDirectory();
     }
@@ -26,14 +31,48 @@ class JitWarmupTest {
     void returnsWithoutThrowingIfDirectoryIsUnusable() throws IOException, InterruptedException {
         Path regularFile = Files.createFile(directory.resolve("file"));
 
-        assertThat(createWarmup().runWarmup(1, regularFile, null)).isFalse();
+        assertThat(createWarmup("--jit-warmup=1s").runWarmup(1, regularFile, null, Assertions::fail))
+                .isFalse();
     }
 
-    private static JitWarmup createWarmup() {
+    @Test
+    void skipsByDefaultOnOneMachineAndDeletesFilesOfKilledWarmups() throws IOException, InterruptedException {
+        long liveProcessId = ProcessHandle.current().parent().orElseThrow().pid();
+        Path inUse = Files.createDirectory(directory.resolve("lattice-warmup-" + liveProcessId + "-1"));
+        Files.createDirectories(directory.resolve("lattice-warmup-" + Integer.MAX_VALUE + "-1/store"));
+        Files.createDirectory(directory.resolve("lattice-warmup-1234567890123456789"));
+
+        assertThat(createWarmup().runWarmup(3, directory, null, Assertions::fail))
+                .isFalse();
+
+        assertThat(directory.toFile().listFiles()).containsExactly(inUse.toFile());
+    }
+
+    @Test
+    void runsByDefaultWithCredentialsUntilNodeIsAwaited(@TempDir Path secretsDirectory) throws InterruptedException {
+        Path credentialsDirectory = secretsDirectory.resolve("credentials");
+        LatticeCommand.createCommandLine().execute("credentials", credentialsDirectory.toString());
+        var wasAwaited = new AtomicBoolean();
+        var detector = new OutageDetector(null) {
+            @Override
+            boolean isNodeAwaited() {
+                wasAwaited.compareAndSet(false, directory.toFile().list().length > 0);
+                return wasAwaited.get();
+            }
+        };
+
+        assertThat(createWarmup().runWarmup(1, directory, new ClusterCredentials(credentialsDirectory), () -> detector))
+                .isFalse();
+
+        assertThat(wasAwaited).isTrue();
+        assertThat(directory).isEmptyDirectory();
+    }
+
+    private static JitWarmup createWarmup(String... arguments) {
         var warmup = new JitWarmup();
         new CommandLine(warmup)
                 .registerConverter(Duration.class, DurationParser::parseDuration)
-                .parseArgs("--jit-warmup=1s");
+                .parseArgs(arguments);
         return warmup;
     }
 }

@@ -19,6 +19,7 @@ public sealed interface AdminRequest extends TypedMessage {
             case ReadValues.TYPE -> new ReadValues();
             case ReadLog.TYPE -> new ReadLog(fields.readVarint());
             case RestorePart.TYPE -> new RestorePart(fields.readInt64(), fields.readBytes());
+            case CountGateways.TYPE -> new CountGateways();
             default -> throw new MalformedDataException("Unknown message type=" + type);
         };
     }
@@ -97,5 +98,18 @@ public sealed interface AdminRequest extends TypedMessage {
         public void writeFields(ByteWriter writer) {
             writer.writeInt64(nonce).writeBytes(part);
         }
+    }
+
+    /** Result: the number of gateways that have a live link to this sequencer, as a varint. */
+    record CountGateways() implements AdminRequest {
+        static final int TYPE = 6;
+
+        @Override
+        public int getType() {
+            return TYPE;
+        }
+
+        @Override
+        public void writeFields(ByteWriter writer) {}
     }
 }

@@ -19,12 +19,13 @@ import dev.lattice.sequencer.store.DocumentHead;
 import dev.lattice.sequencer.store.LogRecord;
 import dev.lattice.sequencer.store.StoredDocument;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** One link of a backup, restore or verification. It holds at most one request and one snapshot. */
+/** One link of a backup, restore, verification or starting node. It holds at most one request and one snapshot. */
 public final class AdminSession implements LinkListener {
     private static final Logger LOGGER = LoggerFactory.getLogger(AdminSession.class);
 
@@ -34,6 +35,7 @@ public final class AdminSession implements LinkListener {
     private final LogEnvironment environment;
     private final ReplicatedLog log;
     private final ServedShards shards;
+    private final IntSupplier gatewayCount;
     private final Link link;
     private EventLoop.Timer idleTimer;
     /** Belongs to the background task while {@code busy}. */
@@ -42,10 +44,12 @@ public final class AdminSession implements LinkListener {
     private boolean busy;
     private boolean closed;
 
-    public AdminSession(LogEnvironment environment, ReplicatedLog log, ServedShards shards, Link link) {
+    public AdminSession(
+            LogEnvironment environment, ReplicatedLog log, ServedShards shards, IntSupplier gatewayCount, Link link) {
         this.environment = environment;
         this.log = log;
         this.shards = shards;
+        this.gatewayCount = gatewayCount;
         this.link = link;
         this.idleTimer = scheduleIdleTimeout();
     }
@@ -60,6 +64,8 @@ public final class AdminSession implements LinkListener {
         idleTimer = scheduleIdleTimeout();
         if (request instanceof AdminRequest.ReadCommitIndex read) {
             readCommitIndex(read.shard());
+        } else if (request instanceof AdminRequest.CountGateways) {
+            sendResponse(encodeResult(writer -> writer.writeVarint(gatewayCount.getAsInt())));
         } else if (request instanceof AdminRequest.OpenSnapshot open) {
             runInBackground(() -> openSnapshot(open));
         } else if (request instanceof AdminRequest.ReadValues) {

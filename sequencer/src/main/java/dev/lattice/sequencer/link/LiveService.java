@@ -45,11 +45,15 @@ public final class LiveService {
     }
 
     void reportGatewayCount() {
-        log.setConnectedGatewayCount((int) sessions.stream()
+        log.setConnectedGatewayCount(countGateways());
+    }
+
+    public int countGateways() {
+        return (int) sessions.stream()
                 .map(LiveSession::getGatewayId)
                 .filter(Objects::nonNull)
                 .distinct()
-                .count());
+                .count();
     }
 
     Topic getTopic(DocumentLog document) {
