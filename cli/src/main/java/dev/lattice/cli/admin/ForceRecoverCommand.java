@@ -82,10 +82,14 @@ final class ForceRecoverCommand implements Callable<Integer> {
             RecoveryPlan plan = admin.planRecovery(lostCoordinators);
             System.out.println("The coordinators will continue from the newest data of " + plan.sources() + ".");
             System.out.println(
-                    plan.blankMembers().isEmpty()
-                            ? "Nothing is lost, unless one of these disks was restored from an old copy. In that case:"
-                            : "These are a minority, so they may lack the latest changes. In that case:");
-            System.out.println("A replica move may be undone, and edits saved since that move may be lost.");
+                    plan.mayLoseWrites()
+                            ? "These are a minority, so they may lack the latest changes. In that case:"
+                            : "Nothing is lost, unless one of these disks was restored from an old copy. In that case:");
+            System.out.println(
+                    "A revocation or a replica move may be undone, and edits saved since that move may be lost.");
+            if (plan.mayLoseWrites()) {
+                System.out.println("Clients of every document will get generation_mismatch, and keep their text.");
+            }
             if (!checkConfirmation()) {
                 return 1;
             }

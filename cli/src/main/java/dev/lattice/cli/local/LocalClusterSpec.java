@@ -55,7 +55,7 @@ public record LocalClusterSpec(
                 .toList();
     }
 
-    List<String> listAddresses(String role) {
+    public List<String> listAddresses(String role) {
         return listNodes().stream()
                 .filter(node -> node.role().equals(role))
                 .map(NodeSpec::getAddress)

@@ -2,10 +2,13 @@ package dev.lattice.cli.admin;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.lattice.cli.CommandResult;
 import dev.lattice.cli.TestCluster;
 import dev.lattice.cli.TestEditor;
 import dev.lattice.cli.local.LocalCluster;
+import dev.lattice.runtime.disk.FileOperations;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -49,6 +52,58 @@ class ForcedRecoveryTest {
                                 .status())
                         .isEqualTo(200);
             }
+        }
+    }
+
+    @Test
+    void recoveryFromMinorityOfCoordinatorsStopsOpenClientsAndKeepsDocumentsEditable(@TempDir Path directory)
+            throws Exception {
+        try (var cluster = new TestCluster(directory, 3, 1)) {
+            LocalCluster nodes = cluster.getCluster();
+            cluster.createDocument("deal", "{\"text\":\"kept\"}");
+            String oldGeneration = readGeneration(cluster);
+            nodes.killNode("coordinator-1");
+            // The surviving coordinator misses this failover, so the sequencers know a higher epoch than it does.
+            String owner = cluster.sendRequest("GET", "deal/placement", "")
+                    .body()
+                    .path("owner")
+                    .asText();
+            nodes.stopNode(owner);
+            cluster.startNodes(owner);
+            try (var editor = new TestEditor(nodes.getGatewayUrls(), cluster.createEditorToken("ann"), "deal")) {
+                assertThat(editor.prependText("saved ")).isEqualTo(2);
+                List.of("coordinator-2", "coordinator-3").forEach(nodes::killNode);
+                FileOperations.deleteTree(Path.of(nodes.getNode("coordinator-2").dataDir()));
+                List.of("coordinator-1", "coordinator-2").forEach(nodes::startNode);
+
+                forceCoordinatorRecovery(cluster).assertSuccess("will get generation_mismatch");
+
+                assertThat(editor.waitForErrorCode()).isEqualTo("generation_mismatch");
+                assertThat(editor.getText()).isEqualTo("saved kept\n");
+            }
+            assertThat(readGeneration(cluster)).isNotEqualTo(oldGeneration);
+            try (var editor = new TestEditor(nodes.getGatewayUrls(), cluster.createEditorToken("ann"), "deal")) {
+                for (String nodeId : List.of("sequencer-1", "sequencer-2", "sequencer-3")) {
+                    nodes.stopNode(nodeId);
+                    cluster.startNodes(nodeId);
+                    editor.prependText("+");
+                }
+            }
+            assertThat(cluster.readText("deal")).isEqualTo("+++saved kept\n");
+        }
+    }
+
+    /** Declares all coordinators but the first lost, once that one and a replacement have started. */
+    private static CommandResult forceCoordinatorRecovery(TestCluster cluster) throws InterruptedException {
+        List<String> addresses = cluster.getCluster().getSpec().listAddresses("coordinator");
+        String lostAddresses = String.join(",", addresses.subList(1, 3));
+        long deadlineNanos = System.nanoTime() + Duration.ofMinutes(1).toNanos();
+        while (true) {
+            CommandResult result = cluster.runAdmin("force-recover", "--lost-coordinators", lostAddresses, "--confirm");
+            if (result.exitCode() == 0 || System.nanoTime() - deadlineNanos > 0) {
+                return result;
+            }
+            Thread.sleep(200);
         }
     }
 

@@ -55,6 +55,14 @@ final class ControlClient implements AutoCloseable {
         sendCommand(member, ControlServer.DATABASE_PATH, "");
     }
 
+    void stopElection(MemberAddress member) {
+        sendCommand(member, ControlServer.ELECTION_STOP_PATH, "");
+    }
+
+    void startNewGenerations(MemberAddress member) {
+        sendCommand(member, ControlServer.GENERATIONS_PATH, "");
+    }
+
     void setLostMembers(MemberAddress member, List<MemberAddress> lostMembers) {
         sendCommand(
                 member,

@@ -25,6 +25,8 @@ import org.slf4j.LoggerFactory;
 final class ControlServer implements AutoCloseable {
     static final String REPORT_PATH = "/v1/report";
     static final String DATABASE_PATH = "/v1/database";
+    static final String ELECTION_STOP_PATH = "/v1/election-stop";
+    static final String GENERATIONS_PATH = "/v1/generations";
     static final String LOST_MEMBERS_PATH = "/v1/lost-members";
 
     private static final Logger LOGGER = LoggerFactory.getLogger(ControlServer.class);
@@ -95,6 +97,8 @@ final class ControlServer implements AutoCloseable {
             switch (route) {
                 case "GET " + REPORT_PATH -> {}
                 case "PUT " + DATABASE_PATH -> supervisor.initializeDisk();
+                case "PUT " + ELECTION_STOP_PATH -> supervisor.stopElection();
+                case "PUT " + GENERATIONS_PATH -> supervisor.startNewGenerations();
                 case "PUT " + LOST_MEMBERS_PATH ->
                     supervisor.setLostMembers(Arrays.stream(new String(body, StandardCharsets.UTF_8).split(","))
                             .map(ensemble::getMember)
@@ -109,6 +113,9 @@ final class ControlServer implements AutoCloseable {
         } catch (IOException exception) {
             LOGGER.error("Control request '{}' failed", route, exception);
             return HttpURLConnection.HTTP_INTERNAL_ERROR;
+        } catch (InterruptedException exception) {
+            Thread.currentThread().interrupt();
+            return HttpURLConnection.HTTP_UNAVAILABLE;
         }
     }
 }

@@ -1,11 +1,13 @@
 package dev.lattice.coordination.zookeeper;
 
+import dev.lattice.coordination.zookeeper.MemberReport.Position;
 import dev.lattice.coordination.zookeeper.MemberReport.State;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 
 /** Operations on the coordinators themselves, through their control endpoints. */
@@ -17,7 +19,12 @@ public final class EnsembleAdmin implements AutoCloseable {
      * @param blankMembers the empty members that must vote to make up a majority
      */
     public record RecoveryPlan(
-            List<MemberAddress> lostMembers, List<MemberAddress> sources, List<MemberAddress> blankMembers) {}
+            List<MemberAddress> lostMembers, List<MemberAddress> sources, List<MemberAddress> blankMembers) {
+        /** Returns whether the sources are a minority, which may lack acknowledged writes. */
+        public boolean mayLoseWrites() {
+            return !blankMembers.isEmpty();
+        }
+    }
 
     private final Ensemble ensemble;
     private final ControlClient controlClient;
@@ -72,6 +79,11 @@ public final class EnsembleAdmin implements AutoCloseable {
 
     /** Executes {@code plan}, and waits for the quorum. */
     public void forceRecovery(RecoveryPlan plan, Duration timeout) {
+        // No quorum can form before the blank members are initialized, so an interrupted recovery serves nothing.
+        if (plan.mayLoseWrites()) {
+            plan.sources().forEach(controlClient::stopElection);
+            controlClient.startNewGenerations(findNewestMember(plan.sources()));
+        }
         plan.blankMembers().forEach(controlClient::initializeDisk);
         Stream.concat(plan.sources().stream(), plan.blankMembers().stream())
                 .forEach(member -> controlClient.setLostMembers(member, plan.lostMembers()));
@@ -111,5 +123,18 @@ public final class EnsembleAdmin implements AutoCloseable {
             }
             deadline.pauseOrFail("coordinators " + missingMembers + " do not answer; check addresses and credentials");
         }
+    }
+
+    private MemberAddress findNewestMember(List<MemberAddress> waitingMembers) {
+        Map<MemberAddress, MemberReport> reports = controlClient.fetchReports(waitingMembers);
+        var membersByPosition = new TreeMap<Position, MemberAddress>();
+        for (MemberAddress member : waitingMembers) {
+            MemberReport report = reports.get(member);
+            if (report == null || report.position() == null) {
+                throw new AdminException("Coordinator " + member + " is not waiting with data: report=" + report);
+            }
+            membersByPosition.put(report.position(), member);
+        }
+        return membersByPosition.lastEntry().getValue();
     }
 }

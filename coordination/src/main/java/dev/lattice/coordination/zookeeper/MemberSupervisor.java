@@ -23,6 +23,7 @@ import org.slf4j.LoggerFactory;
  *   <li>WAITING to JOINING: a write succeeded through the other members, so they hold every acknowledged write.
  *   <li>WAITING to ELECTING: no quorum is serving, and {@link ColdStartPolicy} selects this member.
  *   <li>JOINING to WAITING: the leader was lost before the copy completed.
+ *   <li>ELECTING to WAITING: an operator forces a recovery.
  *   <li>JOINING or ELECTING to FOLLOWING or LEADING, and from those to ELECTING: decided by ZooKeeper.
  * </ul>
  */
@@ -72,6 +73,22 @@ final class MemberSupervisor implements AutoCloseable {
         }
     }
 
+    /** Stops a server that is not part of a quorum, so that the report has the position of its disk. */
+    synchronized void stopElection() throws IOException, InterruptedException {
+        if (server != null && !server.isServing()) {
+            stopServer(server, "an operator is forcing a recovery");
+        }
+    }
+
+    /** Gives every shard in this member's database a new generation. The member must be waiting with data. */
+    synchronized void startNewGenerations() throws IOException {
+        if (server != null || !report.hasHistory()) {
+            throw new IllegalArgumentException("Cannot rewrite the database of a coordinator with report=" + report);
+        }
+        ShardRecordRewriter.startNewGenerations(disk.getDatabaseDirectory(), System.currentTimeMillis());
+        setReport(State.WAITING, disk.recoverDatabase(), "its shards have new generations");
+    }
+
     /** Lets the next cold start proceed without answers from {@code members}. */
     void setLostMembers(Set<MemberAddress> members) {
         LOGGER.warn("An operator declared coordinators {} lost", members);
@@ -95,10 +112,10 @@ final class MemberSupervisor implements AutoCloseable {
     private void runUntilClosed() {
         try {
             do {
-                if (server == null) {
+                if (report.state() == State.WAITING) {
                     startServerIfSafe();
                 } else {
-                    checkServer(server);
+                    checkServer();
                 }
             } while (!closeSignal.await(getPollIntervalMillis(), TimeUnit.MILLISECONDS));
         } catch (IOException | InterruptedException exception) {
@@ -131,8 +148,8 @@ final class MemberSupervisor implements AutoCloseable {
                 }
                 setReport(State.ELECTING, null, "cold start from " + report.position());
             }
+            server = new EmbeddedZooKeeper(ensemble, self, disk.getDatabaseDirectory());
         }
-        server = new EmbeddedZooKeeper(ensemble, self, disk.getDatabaseDirectory());
     }
 
     /** This member's server is stopped, so the write that precedes a read needs a majority of the others. */
@@ -144,7 +161,11 @@ final class MemberSupervisor implements AutoCloseable {
         }
     }
 
-    private void checkServer(EmbeddedZooKeeper runningServer) throws IOException, InterruptedException {
+    private synchronized void checkServer() throws IOException, InterruptedException {
+        EmbeddedZooKeeper runningServer = server;
+        if (runningServer == null) {
+            return;
+        }
         boolean joining = report.state() == State.JOINING;
         if (runningServer.isServing()) {
             if (joining) {
@@ -158,12 +179,16 @@ final class MemberSupervisor implements AutoCloseable {
             }
         } else if (!runningServer.isRunning()
                 || (joining && runningServer.isSearchingForLeader() && hasElapsed(stateStartNanos, JOIN_TIMEOUT))) {
-            runningServer.stop();
-            server = null;
-            setReport(State.WAITING, disk.recoverDatabase(), "its server stopped without a leader");
+            stopServer(runningServer, "its server stopped without a leader");
         } else if (report.state().isServing()) {
             setReport(State.ELECTING, null, "it lost its quorum");
         }
+    }
+
+    private void stopServer(EmbeddedZooKeeper runningServer, String reason) throws IOException, InterruptedException {
+        runningServer.stop();
+        server = null;
+        setReport(State.WAITING, disk.recoverDatabase(), reason);
     }
 
     private void setReport(State state, @Nullable Position position, String detail) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.lattice.coordination.zookeeper.MemberReport.State;
 import dev.lattice.protocol.cluster.MetadataTable;
+import dev.lattice.protocol.cluster.ShardRecord;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -117,6 +118,45 @@ class CoordinatorRestartTest {
             ensemble.startMembers(1);
             assertEveryMemberServes(ensemble, "saved");
             assertThatThrownBy(() -> admin.planRecovery(lostMembers)).hasMessageContaining("no recovery is needed");
+        }
+    }
+
+    @Test
+    void recoveryFromRunningMinorityGivesEveryMemberShardRecordsWithNewGeneration() throws IOException {
+        try (var ensemble = new TestEnsemble(directory, 5, null).createQuorum();
+                var admin = new EnsembleAdmin(ensemble.getEnsemble())) {
+            var record = new ShardRecord(0, 7, "a", List.of("a", "b", "c"), List.of(), 0);
+            try (var clusterAdmin = new ClusterAdmin(ensemble.getEnsemble())) {
+                clusterAdmin.putRecord(MetadataTable.SHARDS, "0", record);
+            }
+            ensemble.stopMembers(4);
+            ensemble.writeNode("saved");
+            assertThat(ensemble.readNodeIds(3)).containsExactly("saved");
+            ensemble.stopMembers(0, 1, 2);
+            discardDisk(ensemble, 0);
+            ensemble.startMembers(0, 4);
+            TestEnsemble.waitUntil(() -> !ensemble.fetchReport(3).state().isServing(), "the quorum is lost");
+            List<MemberAddress> members = ensemble.getEnsemble().members();
+            List<String> lostMembers =
+                    members.subList(0, 3).stream().map(MemberAddress::toString).toList();
+
+            admin.forceRecovery(admin.planRecovery(lostMembers), TestEnsemble.TIMEOUT);
+
+            ensemble.startMembers(1, 2);
+            assertEveryMemberServes(ensemble, "saved");
+            for (MemberAddress member : members) {
+                try (var clusterAdmin = new ClusterAdmin(new Ensemble(List.of(member), null))) {
+                    assertThat(clusterAdmin.readTable(MetadataTable.SHARDS).values())
+                            .singleElement()
+                            .satisfies(stored -> {
+                                assertThat(stored.version()).isGreaterThan(1_000_000);
+                                assertThat(stored.value().recoveryEpoch()).isGreaterThan(1_000_000);
+                                assertThat(stored.value().permitsForcedTakeover())
+                                        .isFalse();
+                                assertThat(stored.value().replicas()).isEqualTo(record.replicas());
+                            });
+                }
+            }
         }
     }
 

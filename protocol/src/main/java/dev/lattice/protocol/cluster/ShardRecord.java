@@ -8,13 +8,23 @@ import java.util.List;
  * @param epoch the fencing token; 0 from cluster creation until the first claim, so no entry exists at epoch 0
  * @param owner node ID, or empty if nobody has claimed this epoch
  * @param nextReplicas empty unless a membership change is in progress
- * @param recoveryEpoch the epoch of the latest forced recovery, or 0. Such a recovery may drop committed entries, so this
- *     is part of the generation of the shard's documents.
+ * @param recoveryEpoch the epoch of the latest forced recovery or restore from backup, or 0. Both may drop committed
+ *     entries, so this is part of the generation of the shard's documents.
  */
 public record ShardRecord(
         int shard, long epoch, String owner, List<String> replicas, List<String> nextReplicas, long recoveryEpoch) {
     /** Returns whether this epoch's takeover may proceed without a verified quorum. */
     public boolean permitsForcedTakeover() {
         return recoveryEpoch == epoch;
+    }
+
+    /**
+     * Returns a record with the same owner and members, under which every document has a new generation. Its takeover is
+     * not a forced one.
+     *
+     * @param newRecoveryEpoch must exceed every epoch that the shard has had
+     */
+    public ShardRecord withNewGeneration(long newRecoveryEpoch) {
+        return new ShardRecord(shard, newRecoveryEpoch + 1, owner, replicas, nextReplicas, newRecoveryEpoch);
     }
 }
