@@ -225,6 +225,7 @@ paths:
     post:
       operationId: restoreVersion
       summary: Saves the edit that turns version baseSeq into version seq. Needs the history permission.
+      description: Fails with seq_mismatch if another restore was saved after baseSeq.
       x-required-role: editor
       requestBody:
         required: true
@@ -388,7 +389,9 @@ components:
     Generation:
       name: generation
       in: query
-      description: Fails the request with generation_mismatch unless the document still has this Lattice-Generation.
+      description: >-
+        Fails the request with generation_mismatch unless the document still has this Lattice-Generation. Once a restore from
+        backup or a forced recovery has changed that, an edit, restore, freeze or version name without it gets generation_required.
       schema: { type: integer, format: int64, minimum: 1 }
     VersionSeq:
       name: seq

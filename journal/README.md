@@ -33,6 +33,7 @@ time of writing; [docs/](../README.md#documentation) has the current ones.
 | [document-rope](document-rope.md) | The immutable rope, and the limit on formatting |
 | [sequencer-hot-path](sequencer-hot-path.md) | The owner's CPU per edit: garbage collection, rope copies and cache misses |
 | [document-storage](document-storage.md) | History chunks and two tiers of snapshots |
+| [generations](generations.md) | New generations after a recovery of the coordinators; HTTP requests that name none |
 | [history](history.md) | Redlines, versions by time, freezing, and purging deleted text |
 
 ## Gateway

@@ -26,8 +26,8 @@ shard record now keeps the epoch of the latest forced claim. The same compare-an
 without it. The takeover used to infer "forced" from an operator's record at `epoch - 1`; it now reads this field, so it cannot lose entries under
 an unchanged generation.
 
-HTTP edits and freezes name only a `seq`, so they had the same hazard. They now take an optional `?generation=`. A forced recovery of the *coordinators*
-from a minority still changes no generation.
+HTTP edits and freezes name only a `seq`, so they had the same hazard. They now take an optional `?generation=`. [generations.md](generations.md) covers callers
+that omit it, and a forced recovery of the coordinators.
 
 ## Figures
 

@@ -45,9 +45,9 @@ export class BaseClient implements Client {
     await this.requestJson(`/v1/documents/${id}`, { method: "DELETE" });
   }
 
-  getHistory(id: string): DocumentHistory {
+  getHistory(id: string, generation?: number): DocumentHistory {
     requireDocumentId(id);
-    return new HttpHistory(this, id);
+    return new HttpHistory(this, id, generation);
   }
 
   request(path: string, options: RequestOptions = {}): Promise<Response> {

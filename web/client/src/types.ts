@@ -93,6 +93,8 @@ export interface LatticeDocument {
   readonly id: string;
   /** The number of the last log entry in this copy. */
   readonly seq: number;
+  /** Changes when a restore from backup or a forced recovery may have given a `seq` another meaning. */
+  readonly generation: number;
   readonly status: DocumentStatus;
   /** Why the document has stopped: the cause of the status "error", or the code `closed`. */
   readonly error: LatticeError | null;
@@ -169,8 +171,11 @@ export interface Client {
   createDocument(id: string, content?: string | DeltaLike): Promise<{ id: string; seq: number }>;
   /** Deletes the document and its history permanently. Needs the role "admin". */
   deleteDocument(id: string): Promise<void>;
-  /** Returns the versions, freeze and export of a document, which need not be open. */
-  getHistory(id: string): DocumentHistory;
+  /**
+   * Returns the versions, freeze and export of a document, which need not be open. With `generation`, every method
+   * rejects with `generation_mismatch` once the document has another one.
+   */
+  getHistory(id: string, generation?: number): DocumentHistory;
   /** Sends an authenticated request for `path`, such as "/v1/documents/a". An error response rejects with its code. */
   request(path: string, options?: RequestOptions): Promise<Response>;
   /** Like `request`, and parses the response. */

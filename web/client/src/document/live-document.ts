@@ -70,6 +70,10 @@ export class LiveDocument extends Emitter<Api.DocumentEvents> implements Api.Lat
     return this.#state.seq;
   }
 
+  get generation(): number {
+    return this.#state.generation;
+  }
+
   get user(): string {
     return this.#state.user;
   }

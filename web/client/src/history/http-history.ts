@@ -9,8 +9,10 @@ type QueryParameters = Record<string, string | number | boolean | undefined>;
 export class HttpHistory implements Api.DocumentHistory {
   readonly #client: Client;
   readonly #documentPath: string;
+  readonly #generation: number | undefined;
 
-  constructor(client: Client, documentId: string) {
+  constructor(client: Client, documentId: string, generation: number | undefined) {
+    this.#generation = generation;
     this.#client = client;
     this.#documentPath = `/v1/documents/${documentId}`;
   }
@@ -26,7 +28,7 @@ export class HttpHistory implements Api.DocumentHistory {
 
   async nameVersion(seq: number, name: string | null): Promise<void> {
     const options = name === null ? { method: "DELETE" } : { method: "PUT", body: { name } };
-    await this.#client.requestJson(`${this.#documentPath}/versions/${seq}/name`, options);
+    await this.#client.requestJson(this.#formatPath(`/versions/${seq}/name`, {}), options);
   }
 
   async readRedline(from: number, to?: number): Promise<Api.Redline> {
@@ -62,12 +64,14 @@ export class HttpHistory implements Api.DocumentHistory {
   }
 
   #postJson<Body>(subpath: string, body: object): Promise<Body> {
-    return this.#client.requestJson(this.#documentPath + subpath, { method: "POST", body, idempotent: true });
+    return this.#client.requestJson(this.#formatPath(subpath, {}), { method: "POST", body, idempotent: true });
   }
 
   #formatPath(subpath: string, parameters: QueryParameters): string {
     const query = new URLSearchParams();
-    for (const [name, value] of Object.entries(parameters)) if (value !== undefined) query.set(name, String(value));
+    for (const [name, value] of Object.entries({ ...parameters, generation: this.#generation })) {
+      if (value !== undefined) query.set(name, String(value));
+    }
     return `${this.#documentPath}${subpath}?${query.toString()}`;
   }
 }

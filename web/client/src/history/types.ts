@@ -55,7 +55,10 @@ export interface DocumentHistory {
   nameVersion(seq: number, name: string | null): Promise<void>;
   /** `to` defaults to the current version. */
   readRedline(from: number, to?: number): Promise<Redline>;
-  /** Reverts the edits after `seq` through `baseSeq` with a new edit, and resolves with its number. */
+  /**
+   * Reverts the edits after `seq` through `baseSeq` with a new edit, and resolves with its number. Rejects with the code
+   * `seq_mismatch` if another restore follows `baseSeq`.
+   */
   restoreVersion(seq: number, baseSeq: number): Promise<number>;
   /** Permanent. Rejects with the code `seq_mismatch` unless `seq` is the current version. */
   freezeDocument(seq: number): Promise<Freeze>;

@@ -35,6 +35,20 @@ it("rejects with the code and detail of a problem", async () => {
   await expect(creation).rejects.toMatchObject({ code: "document_exists", message: "deal exists" });
 });
 
+it("names the generation in every history request", async () => {
+  const { requests, urls } = await startServer([200, {}], [200, {}], [200, {}], [200, {}]);
+  const history = new LatticeClient({ urls, token: "secret" }).getHistory("deal", 7);
+  await history.nameVersion(1, "Draft");
+  await history.restoreVersion(1, 2);
+  await history.freezeDocument(3);
+  await history.listVersions({ limit: 5 });
+  expect(requests.map((request) => request.url)).toEqual(
+    ["versions/1/name?", "restore?", "freeze?", "versions?limit=5&"].map(
+      (subpath) => `/v1/documents/deal/${subpath}generation=7`,
+    ),
+  );
+});
+
 it("does not repeat a POST", async () => {
   const { requests, urls } = await startServer([503, { code: "unavailable" }]);
   const response = new LatticeClient({ urls, token: "secret" }).request("/v1/x", { method: "POST" });

@@ -22,7 +22,7 @@ export class HistoryPanel {
 
   constructor(context: EditorContext) {
     this.#context = context;
-    this.#history = context.client.getHistory(context.liveDocument.id);
+    this.#history = context.client.getHistory(context.liveDocument.id, context.liveDocument.generation);
     this.preview = new VersionPreview(this.#history);
     this.#list = new VersionList(this.#history, (version, earlier) => this.#showVersion(version, earlier));
     this.element = createElement(

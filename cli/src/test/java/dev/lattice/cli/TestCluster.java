@@ -98,9 +98,29 @@ public final class TestCluster implements AutoCloseable {
 
     public Response submitEdit(String documentId, String clientId, long clientSeq, long baseSeq, String ops)
             throws IOException, InterruptedException {
+        return postEdit(documentId + "/edits", clientId, clientSeq, baseSeq, ops);
+    }
+
+    /** Like {@link #submitEdit}, and names the document's current generation. */
+    public Response submitEditWithGeneration(
+            String documentId, String clientId, long clientSeq, long baseSeq, String ops)
+            throws IOException, InterruptedException {
+        return postEdit(
+                documentId + "/edits?generation=" + readGeneration(documentId), clientId, clientSeq, baseSeq, ops);
+    }
+
+    public String readGeneration(String documentId) throws IOException, InterruptedException {
+        return sendRequestAs(token, "GET", documentId, "")
+                .headers()
+                .firstValue("Lattice-Generation")
+                .orElseThrow();
+    }
+
+    private Response postEdit(String path, String clientId, long clientSeq, long baseSeq, String ops)
+            throws IOException, InterruptedException {
         return sendRequest(
                 "POST",
-                documentId + "/edits",
+                path,
                 "{\"clientId\":\"%s\",\"clientSeq\":%d,\"baseSeq\":%d,\"delta\":{\"ops\":%s}}"
                         .formatted(clientId, clientSeq, baseSeq, ops));
     }

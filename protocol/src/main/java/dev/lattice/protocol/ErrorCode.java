@@ -31,6 +31,7 @@ public enum ErrorCode {
     EDIT_TOO_LARGE(413, false),
     DOCUMENT_TOO_LARGE(413, false),
     REQUEST_TOO_LARGE(413, false),
+    GENERATION_REQUIRED(428, false),
     RATE_LIMITED(429, true),
     INTERNAL_ERROR(500, true),
     OVERLOADED(503, true),

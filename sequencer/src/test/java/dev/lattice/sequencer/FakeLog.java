@@ -33,6 +33,8 @@ final class FakeLog implements ReplicatedLog {
     /** Without a quorum nothing commits and no epoch is confirmed. */
     boolean hasQuorum = true;
 
+    long recoveryEpoch;
+
     boolean commitsEntries = true;
     boolean appliesEntries = true;
     boolean admitsEntries = true;
@@ -81,7 +83,7 @@ final class FakeLog implements ReplicatedLog {
 
     @Override
     public long getRecoveryEpoch(int shard) {
-        return 0;
+        return recoveryEpoch;
     }
 
     @Override

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.lattice.ot.Attributes;
 import dev.lattice.ot.Delta;
 import dev.lattice.protocol.ErrorCode;
+import dev.lattice.protocol.RestoreClientId;
 import dev.lattice.protocol.codec.DeltaCodec;
 import dev.lattice.protocol.history.Passage;
 import dev.lattice.protocol.link.DocumentRequest;
@@ -129,6 +130,44 @@ class HistoryTest {
 
         assertThat(gateway.hasResponse(lastAdmittedId)).isFalse();
         assertThat(gateway.awaitResponse(lastAdmittedId)).isInstanceOf(DocumentResponse.Content.class);
+    }
+
+    @Test
+    void appliesOneOfTwoSimultaneousRestores() {
+        submitEdit("alice", Delta.deleteAt(3, 4));
+        DocumentRequest first = createRestore("alice", 1, 2);
+        DocumentRequest second = createRestore("bob", 1, 2);
+        fixture.log.hasQuorum = false;
+        long firstRequestId = gateway.sendRequest(DOCUMENT_ID, first);
+        fixture.runForMillis(100);
+        long secondRequestId = gateway.sendRequest(DOCUMENT_ID, second);
+        fixture.runForMillis(100);
+        assertThat(gateway.hasResponse(secondRequestId)).isFalse();
+        fixture.log.hasQuorum = true;
+
+        assertThat(gateway.awaitResponse(firstRequestId)).isEqualTo(new Committed(3));
+        assertThat(getErrorCode(gateway.awaitResponse(secondRequestId))).isEqualTo(ErrorCode.SEQ_MISMATCH);
+        assertThat(gateway.readText(DOCUMENT_ID)).isEqualTo("Pay 100 now\n");
+        assertThat(call(createRestore("bob", 2, 3))).isEqualTo(new Committed(4));
+        assertThat(call(first)).isEqualTo(new Committed(3));
+    }
+
+    @Test
+    void refusesRestoreBasedOnVersionBeforeRestoreOfPreviousOwner() {
+        submitEdit("alice", Delta.deleteAt(3, 4));
+        submitEdit("carol", Delta.insertAt(0, "Buyer: "));
+        fixture.log.failOver(0);
+        assertThat(call(createRestore("alice", 1, 2))).isEqualTo(new Committed(4));
+        fixture.log.failOver(0);
+
+        assertThat(getErrorCode(call(createRestore("bob", 1, 3)))).isEqualTo(ErrorCode.SEQ_MISMATCH);
+        assertThat(gateway.readText(DOCUMENT_ID)).isEqualTo("Buyer: Pay 100 now\n");
+    }
+
+    private DocumentRequest createRestore(String user, long seq, long baseSeq) {
+        var edit = (DocumentResponse.Edit) call(new DocumentRequest.ReadRestoringEdit(seq, baseSeq));
+        return new DocumentRequest.SubmitEdit(
+                user, RestoreClientId.createClientId(seq, baseSeq), 1, baseSeq, edit.delta());
     }
 
     private DocumentResponse call(DocumentRequest request) {

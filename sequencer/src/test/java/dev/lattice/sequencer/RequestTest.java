@@ -74,12 +74,13 @@ class RequestTest {
     }
 
     @Test
-    void answersNothingThatDependsOnLogEndWithoutQuorum() {
+    void answersNoReadWithoutQuorum() {
         appendEdits(1);
         fixture.log.hasQuorum = false;
         List<Long> requestIds = List.of(
                 gateway.sendRequest(DOCUMENT_ID, new ReadContent(0)),
                 gateway.sendRequest(DOCUMENT_ID, new ReadContent(3)),
+                gateway.sendRequest(DOCUMENT_ID, new ReadEntries(0, 1)),
                 gateway.sendRequest(DOCUMENT_ID, new ReadEntries(2, 10)),
                 gateway.sendRequest(DOCUMENT_ID, createEdit("typist", 5, 2, Delta.insertAt(0, "X"))),
                 gateway.sendRequest("absent", new ReadContent(0)));

@@ -32,6 +32,7 @@ public final class RestoreCommand implements Callable<Integer> {
                 return true;
             });
             reserveCluster(cluster, config, manifest);
+            cluster.getAdmin().markShardsRestored();
             manifest.revocations().forEach(cluster.getAdmin()::storeRevocation);
             cluster.processShards("Restoring", manifest.shards().size(), shard -> {
                 try (var writer = new DocumentRestorer(cluster, config.shardCount())) {

@@ -21,7 +21,7 @@ class ForcedRecoveryTest {
             LocalCluster nodes = cluster.getCluster();
             cluster.sendRequest("PUT", "deal", "{\"text\":\"kept\"}");
             cluster.runAdmin("verify").assertSuccess("VERIFIED");
-            String oldGeneration = readGeneration(cluster);
+            String oldGeneration = cluster.readGeneration("deal");
             nodes.killNode("sequencer-3");
             try (var editor =
                     new TestEditor(nodes.getGatewayUrls().subList(1, 2), cluster.createEditorToken("ann"), "deal")) {
@@ -31,7 +31,7 @@ class ForcedRecoveryTest {
 
                 cluster.runAdmin("force-recover", "--lost-sequencers", "sequencer-1,sequencer-2", "--confirm")
                         .assertSuccess("Recovery has started");
-                assertThat(cluster.submitEdit("deal", "b", 1, 1, "[{\"insert\":\"other\"}]")
+                assertThat(cluster.submitEditWithGeneration("deal", "b", 1, 1, "[{\"insert\":\"other\"}]")
                                 .body()
                                 .path("seq")
                                 .asLong())
@@ -47,8 +47,10 @@ class ForcedRecoveryTest {
                                 .path("code")
                                 .asText())
                         .isEqualTo("generation_mismatch");
+                assertThat(cluster.sendRequest("POST", "deal/edits", edit).status())
+                        .isEqualTo(428);
                 assertThat(cluster.readText("deal")).isEqualTo("otherkept\n");
-                assertThat(cluster.sendRequest("POST", "deal/edits?generation=" + readGeneration(cluster), edit)
+                assertThat(cluster.sendRequest("POST", "deal/edits?generation=" + cluster.readGeneration("deal"), edit)
                                 .status())
                         .isEqualTo(200);
             }
@@ -61,7 +63,7 @@ class ForcedRecoveryTest {
         try (var cluster = new TestCluster(directory, 3, 1)) {
             LocalCluster nodes = cluster.getCluster();
             cluster.createDocument("deal", "{\"text\":\"kept\"}");
-            String oldGeneration = readGeneration(cluster);
+            String oldGeneration = cluster.readGeneration("deal");
             nodes.killNode("coordinator-1");
             // The surviving coordinator misses this failover, so the sequencers know a higher epoch than it does.
             String owner = cluster.sendRequest("GET", "deal/placement", "")
@@ -81,7 +83,7 @@ class ForcedRecoveryTest {
                 assertThat(editor.waitForErrorCode()).isEqualTo("generation_mismatch");
                 assertThat(editor.getText()).isEqualTo("saved kept\n");
             }
-            assertThat(readGeneration(cluster)).isNotEqualTo(oldGeneration);
+            assertThat(cluster.readGeneration("deal")).isNotEqualTo(oldGeneration);
             try (var editor = new TestEditor(nodes.getGatewayUrls(), cluster.createEditorToken("ann"), "deal")) {
                 for (String nodeId : List.of("sequencer-1", "sequencer-2", "sequencer-3")) {
                     nodes.stopNode(nodeId);
@@ -105,12 +107,5 @@ class ForcedRecoveryTest {
             }
             Thread.sleep(200);
         }
-    }
-
-    private static String readGeneration(TestCluster cluster) throws Exception {
-        return cluster.sendRequestAs(cluster.createEditorToken("bob"), "GET", "deal", "")
-                .headers()
-                .firstValue("Lattice-Generation")
-                .orElseThrow();
     }
 }

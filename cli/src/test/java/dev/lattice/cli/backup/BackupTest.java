@@ -68,7 +68,7 @@ class BackupTest {
                 for (int index = 0; index < TYPED_DOCUMENT_COUNT; index++) {
                     assertRestoredPrefix(source, target, "typed-" + index, seqsBeforeBackup[index]);
                 }
-                assertThat(target.submitEdit("large", "a", LARGE_EDIT_COUNT, 1, "[]")
+                assertThat(target.submitEditWithGeneration("large", "a", LARGE_EDIT_COUNT, 1, "[]")
                                 .body()
                                 .path("seq")
                                 .asLong())
@@ -81,6 +81,11 @@ class BackupTest {
                 for (String path : List.of("signed/freeze", "signed/versions", "deleted")) {
                     assertThat(target.sendRequest("GET", path, "")).isEqualTo(source.sendRequest("GET", path, ""));
                 }
+                assertThat(target.submitEdit("large", "c", 1, 1, "[]")
+                                .body()
+                                .path("code")
+                                .asText())
+                        .isEqualTo("generation_required");
                 assertEarlierClientIsRefused(source, target);
 
                 String editedText = target.readText("large");
@@ -90,6 +95,8 @@ class BackupTest {
 
                 target.runAdmin("backup", backup + "-2").assertSuccess("Backed up 7 documents");
                 source.runAdmin("restore", backup + "-2").assertFailure("The cluster has documents");
+                target.createDocument("new", "");
+                assertThat(target.submitEdit("new", "a", 1, 1, "[]").status()).isEqualTo(200);
             }
         }
     }
@@ -277,8 +284,8 @@ class BackupTest {
         try (var editor = new TestEditor(gatewayUrls, source.createEditorToken("bob"), "large")) {
             long seq = editor.prependText("old ");
             source.getCluster().killNode("gateway-2");
-            target.submitEdit("large", "b", 1, seq - 1, "[{\"insert\":\"new \"}]");
-            assertThat(target.submitEdit("large", "b", 2, seq, "[{\"insert\":\"!\"}]")
+            target.submitEditWithGeneration("large", "b", 1, seq - 1, "[{\"insert\":\"new \"}]");
+            assertThat(target.submitEditWithGeneration("large", "b", 2, seq, "[{\"insert\":\"!\"}]")
                             .body()
                             .path("seq")
                             .asLong())

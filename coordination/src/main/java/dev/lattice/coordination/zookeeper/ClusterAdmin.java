@@ -10,6 +10,7 @@ import dev.lattice.protocol.cluster.NodeIntent.Action;
 import dev.lattice.protocol.cluster.NodeRecord;
 import dev.lattice.protocol.cluster.NodeStatus;
 import dev.lattice.protocol.cluster.Revocation;
+import dev.lattice.protocol.cluster.ShardRecord;
 import dev.lattice.runtime.MetadataStore;
 import dev.lattice.runtime.MetadataStore.Outcome;
 import dev.lattice.runtime.MetadataStore.Versioned;
@@ -24,6 +25,7 @@ import java.util.Optional;
 /** An operator's blocking access to the cluster's records. Failures are {@link AdminException}s. */
 public final class ClusterAdmin implements AutoCloseable {
     private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(10);
+    private static final Duration MARKING_TIMEOUT = Duration.ofMinutes(2);
 
     private final Ensemble ensemble;
     private final NettyEventLoop loop = new NettyEventLoop("admin");
@@ -127,6 +129,21 @@ public final class ClusterAdmin implements AutoCloseable {
         return stored.value();
     }
 
+    /** Marks every shard as restored, so that its restored documents require callers to name a generation. */
+    public void markShardsRestored() {
+        var deadline = new Deadline(MARKING_TIMEOUT);
+        while (true) {
+            List<Outcome> outcomes = readTable(MetadataTable.SHARDS).values().stream()
+                    .filter(stored -> stored.value().recoveryEpoch() == 0)
+                    .map(this::startNewGeneration)
+                    .toList();
+            if (outcomes.stream().allMatch(Outcome.APPLIED::equals)) {
+                return;
+            }
+            deadline.pauseOrFail("cannot write the shard records");
+        }
+    }
+
     /** Stores {@code revocation}, from where the sequencers relay it to every gateway. */
     public void storeRevocation(Revocation revocation) {
         Optional<String> failure = blockingStore.awaitCallback(
@@ -140,5 +157,14 @@ public final class ClusterAdmin implements AutoCloseable {
     public void close() {
         store.close();
         loop.close();
+    }
+
+    private Outcome startNewGeneration(Versioned<ShardRecord> stored) {
+        ShardRecord record = stored.value();
+        return blockingStore.compareAndSet(
+                MetadataTable.SHARDS,
+                Integer.toString(record.shard()),
+                stored.version(),
+                record.withNewGeneration(record.epoch() + 1));
     }
 }

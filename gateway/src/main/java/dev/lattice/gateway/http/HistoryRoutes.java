@@ -3,6 +3,7 @@ package dev.lattice.gateway.http;
 import com.fasterxml.jackson.core.JsonGenerator;
 import dev.lattice.gateway.auth.Role;
 import dev.lattice.protocol.Limits;
+import dev.lattice.protocol.RestoreClientId;
 import dev.lattice.protocol.codec.DeltaJson;
 import dev.lattice.protocol.history.Passage;
 import dev.lattice.protocol.history.Version;
@@ -167,7 +168,7 @@ final class HistoryRoutes {
     private static CompletableFuture<DocumentResponse.Committed> submitRestoringEdit(
             ApiCall call, long seq, long baseSeq) {
         // The edit's ID follows from the request, so the owner deduplicates a repeated restore like any other resend.
-        String clientId = "restore:" + seq + ":" + baseSeq;
+        String clientId = RestoreClientId.createClientId(seq, baseSeq);
         return call.requestOwner(new DocumentRequest.ReadRestoringEdit(seq, baseSeq), DocumentResponse.Edit.class)
                 .thenCompose(edit -> call.requestOwner(
                         new DocumentRequest.SubmitEdit(call.getGrant().user(), clientId, 1, baseSeq, edit.delta()),

@@ -69,7 +69,7 @@ public sealed interface DocumentRequest extends TypedMessage {
         }
     }
 
-    /** Reads committed entries without loading a snapshot. Answered by {@code Entries}, with at most about 1 MiB but at least one entry; an empty answer is linearizable. */
+    /** Reads committed entries linearizably, without loading a snapshot. Answered by {@code Entries}, with at most about 1 MiB but at least one entry. */
     record ReadEntries(long afterSeq, int maxCount) implements DocumentRequest {
         public static final int TYPE = 3;
 

@@ -3,6 +3,7 @@ package dev.lattice.sequencer.document;
 import dev.lattice.ot.Document;
 import dev.lattice.protocol.ErrorCode;
 import dev.lattice.protocol.Limits;
+import dev.lattice.protocol.RestoreClientId;
 import dev.lattice.protocol.link.DocumentResponse.Failure;
 import dev.lattice.runtime.EventLoop;
 import dev.lattice.sequencer.SequencerSettings;
@@ -46,6 +47,9 @@ final class DocumentSequencer {
     private boolean draining;
     private boolean tickScheduled;
     private long costSinceYield;
+
+    /** The latest restore that this object has appended, or 0. An edit that precedes earlier ones is too far behind. */
+    private long lastRestoreSeq;
 
     /** {@code onGrowth} runs after the load and after each append. */
     DocumentSequencer(
@@ -209,6 +213,8 @@ final class DocumentSequencer {
             // A deposed owner may be the one that is behind, but then its closure record never commits.
             String message = "baseSeq=" + baseSeq + " exceeds the document's seq=" + log.getCommittedSeq();
             closeClient(submission, client, new ClientRecord.Rejection(ErrorCode.FUTURE_SEQ, message));
+        } else if (baseSeq < lastRestoreSeq && submission.isRestore()) {
+            refuseEdit(submission, Submission.Refusal.CONCURRENT_RESTORE);
         } else if (baseSeq >= record.lastSeq()) {
             transformEdit(submission, client, null);
         } else if (submission.pipelined()
@@ -267,6 +273,9 @@ final class DocumentSequencer {
             long seq = log.getAssignedSeq() + 1;
             log.appendRecord(new LogRecord.Edit(log.getDocumentId(), seq, accepted.entry()));
             content = accepted.content();
+            if (RestoreClientId.isRestore(submission.client().clientId())) {
+                lastRestoreSeq = seq;
+            }
             recentEntries.addEntry(accepted.delta(), accepted.entry().length);
             updateClient(client, new ClientRecord(submission.clientSeq(), seq, null));
             clients.setBridge(client, accepted.bridge());

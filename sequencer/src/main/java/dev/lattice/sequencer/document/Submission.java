@@ -1,5 +1,6 @@
 package dev.lattice.sequencer.document;
 
+import dev.lattice.protocol.RestoreClientId;
 import dev.lattice.protocol.link.DocumentResponse.Failure;
 import dev.lattice.sequencer.store.ClientKey;
 import dev.lattice.sequencer.store.ClientRecord;
@@ -12,6 +13,11 @@ import dev.lattice.sequencer.store.ClientRecord;
  */
 public record Submission(
         ClientKey client, long clientSeq, long baseSeq, byte[] delta, boolean pipelined, Listener listener) {
+    /** Returns whether this edit is the result of a request to restore a version. */
+    boolean isRestore() {
+        return !pipelined && RestoreClientId.isRestore(client.clientId());
+    }
+
     /** Why an edit cannot be appended as it was sent, although its client ID stays open. */
     public enum Refusal {
         /** An earlier edit of the client is missing. */
@@ -19,7 +25,9 @@ public record Submission(
         /** {@code baseSeq} precedes the client's last edit, and no bridge covers the entries between them. */
         MISSING_BRIDGE,
         /** {@code baseSeq} is too far behind to transform the edit without delaying others. */
-        BASE_TOO_OLD
+        BASE_TOO_OLD,
+        /** The edit restores a version, and another restore follows {@code baseSeq}. Both would insert the same text. */
+        CONCURRENT_RESTORE
     }
 
     /**

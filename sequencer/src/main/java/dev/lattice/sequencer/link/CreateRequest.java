@@ -78,8 +78,7 @@ record CreateRequest(ServiceContext context, DocumentLog document, Consumer<Docu
         } else if (!document.canAppend()) {
             respond.accept(Failures.createBacklogFull());
         } else {
-            document.appendRecord(new LogRecord.Creation(
-                    documentId, context.loop().getRandom().nextLong(), entry));
+            document.appendRecord(new LogRecord.Creation(documentId, document.createNonce(), entry));
             document.awaitCommit(() -> respond.accept(new DocumentResponse.Committed(1)), respond::accept);
         }
     }

@@ -1,6 +1,7 @@
 package dev.lattice.sequencer.link;
 
 import dev.lattice.protocol.ErrorCode;
+import dev.lattice.protocol.RestoreClientId;
 import dev.lattice.protocol.link.DocumentRequest;
 import dev.lattice.protocol.link.DocumentResponse;
 import dev.lattice.protocol.link.DocumentResponse.Failure;
@@ -12,6 +13,10 @@ import dev.lattice.sequencer.shard.Failures;
 import dev.lattice.sequencer.shard.TaskClass;
 import dev.lattice.sequencer.store.ClientKey;
 import dev.lattice.sequencer.store.ClientRecord;
+import dev.lattice.sequencer.store.DocumentReader;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 
 /**
@@ -49,6 +54,7 @@ final class EditRequest implements Submission.Listener {
             ServiceContext context,
             String documentId,
             DocumentRequest.SubmitEdit request,
+            GenerationCheck generationCheck,
             Consumer<DocumentResponse> respond) {
         // The request holds its delta until it is answered, also while it is in no sequencer's queue.
         int byteCount = request.delta().length;
@@ -61,11 +67,11 @@ final class EditRequest implements Submission.Listener {
             budget.releaseBytes(byteCount);
             respond.accept(response);
         };
-        context.shards()
-                .openExistingDocument(
-                        documentId,
-                        document -> new EditRequest(context, document, request, finish).submitEdit(),
-                        finish::accept);
+        generationCheck.openDocument(
+                context.shards(),
+                documentId,
+                document -> new EditRequest(context, document, request, finish).submitEdit(),
+                finish::accept);
     }
 
     @Override
@@ -92,7 +98,14 @@ final class EditRequest implements Submission.Listener {
             case MISSING_BRIDGE ->
                 refuseOnceConfirmed(
                         ErrorCode.STALE_BASE_SEQ, "baseSeq=" + baseSeq + " precedes this client's previous edit");
-            case BASE_TOO_OLD -> rebaseEdit();
+            case BASE_TOO_OLD -> {
+                if (RestoreClientId.isRestore(client.clientId())) {
+                    rebaseRestore();
+                } else {
+                    rebaseEdit(document.getCommittedSeq());
+                }
+            }
+            case CONCURRENT_RESTORE -> refuseConcurrentRestore();
         }
     }
 
@@ -143,12 +156,45 @@ final class EditRequest implements Submission.Listener {
                 respond::accept);
     }
 
-    private void rebaseEdit() {
+    private void refuseConcurrentRestore() {
+        refuseOnceConfirmed(
+                ErrorCode.SEQ_MISMATCH,
+                "Another restore was saved after the version that this one is based on; review the document again");
+    }
+
+    /** The sequencer will not see the entries that the rebase skips, so they are searched for a restore here. */
+    private void rebaseRestore() {
+        long newBaseSeq = document.getCommittedSeq();
+        document.readCommitted(
+                TaskClass.HISTORY,
+                reader -> findFirstRestore(reader, newBaseSeq),
+                firstRestore -> {
+                    // A concurrent copy of this request may have been saved, and is then recognized as a duplicate.
+                    if (firstRestore.orElse(client).equals(client)) {
+                        rebaseEdit(newBaseSeq);
+                    } else {
+                        refuseConcurrentRestore();
+                    }
+                },
+                this::onFailure);
+    }
+
+    private Optional<ClientKey> findFirstRestore(DocumentReader reader, long lastSeq) {
+        List<ClientKey> restores = new ArrayList<>(1);
+        reader.visitEntries(baseSeq, lastSeq, (seq, entry) -> {
+            if (RestoreClientId.isRestore(entry.clientId())) {
+                restores.add(new ClientKey(entry.user(), entry.clientId()));
+            }
+            return restores.isEmpty();
+        });
+        return restores.stream().findFirst();
+    }
+
+    private void rebaseEdit(long newBaseSeq) {
         if (++rebaseRoundCount > MAX_REBASE_ROUNDS) {
             onFailure(Failures.createOverloaded("the document changes faster than this edit can be transformed"));
             return;
         }
-        long newBaseSeq = document.getCommittedSeq();
         document.readCommitted(
                 newBaseSeq - baseSeq <= context.settings().maxTransformEntries()
                         ? TaskClass.CONTENT

@@ -13,8 +13,8 @@ import java.util.List;
 import java.util.function.Consumer;
 
 /**
- * Answers one read of an existing document. Committed entries never change, so only an answer that depends on where the
- * log ends confirms the epoch first.
+ * Answers one read of an existing document. Each confirms the epoch first: a deposed owner may not know the latest
+ * entries, or that the document was deleted.
  */
 record ReadRequest(ServiceContext context, DocumentLog document, Consumer<DocumentResponse> respond) {
     private static final int MAX_PAGE_BYTES = 1 << 20;
@@ -26,8 +26,6 @@ record ReadRequest(ServiceContext context, DocumentLog document, Consumer<Docume
     void readEntries(long afterSeq, int maxCount) {
         if (maxCount == 0) {
             respond.accept(Failures.createPermanent(ErrorCode.MALFORMED_REQUEST, "maxCount=0 must be positive"));
-        } else if (afterSeq < document.getCommittedSeq()) {
-            readPage(afterSeq, maxCount);
         } else {
             document.confirmEpoch(() -> readPage(afterSeq, maxCount), respond::accept);
         }

@@ -1,6 +1,5 @@
 package dev.lattice.sequencer.link;
 
-import dev.lattice.protocol.ErrorCode;
 import dev.lattice.protocol.codec.ByteReader;
 import dev.lattice.protocol.link.DocumentRequest;
 import dev.lattice.protocol.link.DocumentResponse;
@@ -46,20 +45,24 @@ public final class RequestSession implements LinkListener {
             respond.accept(Failures.createOverloaded("the link has too many unanswered requests"));
         } else if (request instanceof DocumentRequest.IfGeneration conditional) {
             DocumentRequest innerRequest = DocumentRequest.readFrom(new ByteReader(conditional.request()));
-            context.shards()
-                    .openExistingDocument(
-                            documentId,
-                            document -> {
-                                if (document.getGeneration() == conditional.generation()) {
-                                    handleRequest(documentId, innerRequest, respond);
-                                } else {
-                                    respond.accept(Failures.createPermanent(
-                                            ErrorCode.GENERATION_MISMATCH,
-                                            "Document " + documentId + " no longer has generation="
-                                                    + conditional.generation() + "; read it again"));
-                                }
-                            },
-                            respond::accept);
+            checkRequest(documentId, innerRequest, conditional.generation(), respond);
+        } else {
+            checkRequest(documentId, request, 0, respond);
+        }
+    }
+
+    private void checkRequest(
+            String documentId, DocumentRequest request, long generation, Consumer<DocumentResponse> respond) {
+        var check = GenerationCheck.forRequest(request, generation);
+        if (request instanceof DocumentRequest.SubmitEdit submit) {
+            // An edit reserves its memory before it waits for the document to open.
+            EditRequest.handleRequest(context, documentId, submit, check, respond);
+        } else if (check.canFail()) {
+            check.openDocument(
+                    context.shards(),
+                    documentId,
+                    document -> handleRequest(documentId, request, respond),
+                    respond::accept);
         } else {
             handleRequest(documentId, request, respond);
         }
@@ -68,8 +71,6 @@ public final class RequestSession implements LinkListener {
     private void handleRequest(String documentId, DocumentRequest request, Consumer<DocumentResponse> respond) {
         if (request instanceof DocumentRequest.Create create) {
             CreateRequest.handleRequest(context, documentId, create, respond);
-        } else if (request instanceof DocumentRequest.SubmitEdit submit) {
-            EditRequest.handleRequest(context, documentId, submit, respond);
         } else if (request instanceof DocumentRequest.ReadContent read) {
             if (read.seq() == 0) {
                 contentReads.addRead(documentId, respond, ReadRequest::readCurrentContent);

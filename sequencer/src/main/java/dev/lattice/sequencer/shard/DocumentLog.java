@@ -86,6 +86,17 @@ public final class DocumentLog {
         return getCommittedHead().computeGeneration(shard.node.config.clusterId(), shard.recoveryEpoch);
     }
 
+    /** Returns whether a {@code seq} may have named another version of this document in an earlier generation. */
+    public boolean hasChangedGeneration() {
+        return getCommittedHead().hasChangedGeneration(shard.node.config.clusterId(), shard.recoveryEpoch);
+    }
+
+    /** Returns the nonce for this document's {@link LogRecord.Creation}. */
+    public long createNonce() {
+        return DocumentHead.createNonce(
+                shard.node.loop.getRandom().nextLong(), shard.node.config.clusterId(), shard.recoveryEpoch);
+    }
+
     /** Returns the last number that may be revealed, or 0 if the document does not exist. */
     public long getCommittedSeq() {
         return getCommittedHead().seq();

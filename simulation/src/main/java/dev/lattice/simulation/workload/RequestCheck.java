@@ -47,6 +47,7 @@ final class RequestCheck {
                 && response instanceof DocumentResponse.Entries page) {
             require(
                     page.firstSeq() == read.afterSeq() + 1
+                            && !deletionRevealed
                             && (!page.entries().isEmpty() || read.afterSeq() >= revealedSeq),
                     response);
             for (int offset = 0; offset < page.entries().size(); offset++) {
