@@ -34,6 +34,10 @@ public final class FakeSequencer {
     /** Answers the next request in place of its real answer, after the request has taken effect. */
     public final ArrayDeque<DocumentResponse> forcedResponses = new ArrayDeque<>();
 
+    /** While set, subscriptions wait for {@link #answerHeldSubscriptions}. */
+    public boolean holdsSubscriptions;
+
+    private final List<Runnable> heldSubscriptions = new ArrayList<>();
     private final EventLoop loop;
     private final String nodeId;
     private final List<NodeAddress> nodes;
@@ -64,6 +68,11 @@ public final class FakeSequencer {
 
     public void broadcast(OwnerMessage message) {
         liveLinks.forEach(link -> link.send(message));
+    }
+
+    public void answerHeldSubscriptions() {
+        heldSubscriptions.forEach(Runnable::run);
+        heldSubscriptions.clear();
     }
 
     public int getSubscriberCount() {
@@ -173,7 +182,10 @@ public final class FakeSequencer {
             GatewayMessage message = Objects.requireNonNull(GatewayMessage.readFrom(frame));
             messages.add(message);
             if (message instanceof GatewayMessage.Subscribe subscribe) {
-                handleSubscribe(link, subscribe);
+                heldSubscriptions.add(() -> handleSubscribe(link, subscribe));
+                if (!holdsSubscriptions) {
+                    answerHeldSubscriptions();
+                }
             } else if (message instanceof GatewayMessage.Unsubscribe unsubscribe) {
                 subscribers.removeIf(subscriber ->
                         subscriber.link() == link && subscriber.subscriptionId() == unsubscribe.subscriptionId());

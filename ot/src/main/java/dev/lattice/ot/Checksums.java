@@ -6,7 +6,32 @@ final class Checksums {
 
     private static final int FNV_OFFSET_BASIS = 0x811C9DC5;
 
+    private static final int MULTIPLIER_2 = MULTIPLIER * MULTIPLIER;
+    private static final int MULTIPLIER_3 = MULTIPLIER_2 * MULTIPLIER;
+    private static final int MULTIPLIER_4 = MULTIPLIER_3 * MULTIPLIER;
+
     private Checksums() {}
+
+    /** Returns {@code checksum} extended by the units from {@code start} to before {@code end}, which have {@code attributes}. */
+    static int appendRun(int checksum, char[] units, int start, int end, Attributes attributes) {
+        int attributeTerm = attributes.getChecksum();
+        int fourAttributeTerms = attributeTerm * (MULTIPLIER_3 + MULTIPLIER_2 + MULTIPLIER + 1);
+        int result = checksum;
+        int index = start;
+        // Four units per step leave one multiplication, not four, in the chain of dependent operations.
+        for (; index < end - 3; index += 4) {
+            result = result * MULTIPLIER_4
+                    + (units[index] * MULTIPLIER_3
+                            + units[index + 1] * MULTIPLIER_2
+                            + units[index + 2] * MULTIPLIER
+                            + units[index + 3]
+                            + fourAttributeTerms);
+        }
+        for (; index < end; index++) {
+            result = result * MULTIPLIER + units[index] + attributeTerm;
+        }
+        return result;
+    }
 
     static int computeFnv1a(byte[] bytes) {
         int hash = FNV_OFFSET_BASIS;

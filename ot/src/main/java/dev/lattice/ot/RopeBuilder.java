@@ -6,6 +6,7 @@ final class RopeBuilder {
     private static final int INITIAL_LEAF_LENGTH = RopeLeaf.MAX_LENGTH * 7 / 8;
 
     private final Delta delta;
+    private final char[] leafText = new char[INITIAL_LEAF_LENGTH];
     private int componentIndex;
     private int componentOffset;
 
@@ -39,14 +40,13 @@ final class RopeBuilder {
     }
 
     private RopeLeaf readLeaf(int length) {
-        var text = new StringBuilder(length);
-        var runs = new RopeLeaf.Builder(Math.min(length, delta.getComponentCount() - componentIndex));
-        while (text.length() < length) {
+        var runs = new RopeLeaf.Builder(countLeafRuns(length));
+        int filledLength = 0;
+        while (filledLength < length) {
             Component insert = delta.getComponent(componentIndex);
-            int runLength = Math.min(insert.length() - componentOffset, length - text.length());
-            // append(String) copies in bulk, whereas append(CharSequence, int, int) copies by character.
-            String part = insert.text().substring(componentOffset, componentOffset + runLength);
-            text.append(part);
+            int runLength = Math.min(insert.length() - componentOffset, length - filledLength);
+            insert.text().getChars(componentOffset, componentOffset + runLength, leafText, filledLength);
+            filledLength += runLength;
             runs.addRun(runLength, insert.attributes());
             componentOffset += runLength;
             if (componentOffset == insert.length()) {
@@ -54,6 +54,14 @@ final class RopeBuilder {
                 componentOffset = 0;
             }
         }
-        return runs.build(text.toString());
+        return runs.build(new String(leafText, 0, length));
+    }
+
+    private int countLeafRuns(int length) {
+        int runCount = 0;
+        for (int coveredLength = -componentOffset; coveredLength < length; runCount++) {
+            coveredLength += delta.getComponent(componentIndex + runCount).length();
+        }
+        return runCount;
     }
 }

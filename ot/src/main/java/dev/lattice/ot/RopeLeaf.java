@@ -36,13 +36,10 @@ final class RopeLeaf extends RopeNode {
 
     @Override
     int computeChecksum() {
+        char[] units = text.toCharArray();
         int checksum = 0;
         for (int run = 0; run < runAttributes.length; run++) {
-            int attributeChecksum = runAttributes[run].getChecksum();
-            int runEnd = getRunEnd(run);
-            for (int index = getRunStart(run); index < runEnd; index++) {
-                checksum = checksum * Checksums.MULTIPLIER + text.charAt(index) + attributeChecksum;
-            }
+            checksum = Checksums.appendRun(checksum, units, getRunStart(run), getRunEnd(run), runAttributes[run]);
         }
         return checksum;
     }

@@ -32,6 +32,8 @@ public final class Schema {
     /** No valid edit or content has more components. Decoders check it before they allocate. */
     public static final int MAX_COMPONENT_COUNT = MAX_FORMAT_BYTES / FORMAT_BYTES_PER_RUN;
 
+    private static final int TEXT_BLOCK_LENGTH = 1024;
+
     private Schema() {}
 
     /**
@@ -130,26 +132,52 @@ public final class Schema {
 
     /** Rejects a lone surrogate, which UTF-8 cannot represent. */
     static void requireWellFormed(String text) {
-        int index = 0;
-        while (index < text.length()) {
-            int codePoint = text.codePointAt(index);
-            if (codePoint >= Character.MIN_SURROGATE && codePoint <= Character.MAX_SURROGATE) {
-                throw createInvalidDelta("Text has the lone surrogate U+%04X at offset=%d".formatted(codePoint, index));
+        validateText(text, false);
+    }
+
+    private static void validateText(String text, boolean rejectsControlCharacters) {
+        int length = text.length();
+        // A loop over an array is ten times faster than one that calls charAt. See journal/cold-opens.md.
+        var block = new char[Math.min(length, TEXT_BLOCK_LENGTH)];
+        for (int start = 0; start < length; start += block.length) {
+            int blockLength = Math.min(block.length, length - start);
+            text.getChars(start, start + blockLength, block, 0);
+            for (int index = findUnusualUnit(block, 0, blockLength);
+                    index < blockLength;
+                    index = findUnusualUnit(block, index + 1, blockLength)) {
+                validateUnit(text, start + index, rejectsControlCharacters);
             }
-            index += Character.charCount(codePoint);
+        }
+    }
+
+    /** Returns the index of the first control character or surrogate from {@code start}, or {@code end}. */
+    private static int findUnusualUnit(char[] units, int start, int end) {
+        for (int index = start; index < end; index++) {
+            if (units[index] < ' ' || (units[index] & 0xF800) == Character.MIN_SURROGATE) {
+                return index;
+            }
+        }
+        return end;
+    }
+
+    private static void validateUnit(String text, int index, boolean rejectsControlCharacters) {
+        char unit = text.charAt(index);
+        if (Character.isSurrogate(unit)) {
+            int pairIndex = Character.isHighSurrogate(unit) ? index : index - 1;
+            if (pairIndex < 0 || Character.isBmpCodePoint(text.codePointAt(pairIndex))) {
+                throw createInvalidDelta(
+                        "Text has the lone surrogate U+%04X at offset=%d".formatted((int) unit, index));
+            }
+        } else if (rejectsControlCharacters && unit != '\n' && unit != '\t') {
+            requireWellFormed(text);
+            throw createSchemaViolation(
+                    "Text has the control character U+%04X at offset=%d".formatted((int) unit, index));
         }
     }
 
     private static void validateInsert(Component insert) {
         String text = insert.text();
-        requireWellFormed(text);
-        for (int index = 0; index < text.length(); index++) {
-            char unit = text.charAt(index);
-            if (unit < ' ' && unit != '\n' && unit != '\t') {
-                throw createSchemaViolation(
-                        "Text has the control character U+%04X at offset=%d".formatted((int) unit, index));
-            }
-        }
+        validateText(text, true);
         if (insert.attributes().hasNullValue()) {
             throw createSchemaViolation("A null attribute value is valid only on a retain, not on an insert");
         }

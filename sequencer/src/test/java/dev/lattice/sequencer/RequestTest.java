@@ -52,6 +52,18 @@ class RequestTest {
     }
 
     @Test
+    void readsStoreDuringConfirmationButAnswersAfterIt() {
+        fixture.log.hasQuorum = false;
+        long requestId = gateway.sendRequest(DOCUMENT_ID, new ReadContent(0));
+        fixture.runForMillis(100);
+
+        assertThat(fixture.getMetric("snapshot.reads")).isEqualTo(1);
+        assertThat(gateway.hasResponse(requestId)).isFalse();
+        fixture.log.hasQuorum = true;
+        assertThat(gateway.awaitResponse(requestId)).isInstanceOf(DocumentResponse.Content.class);
+    }
+
+    @Test
     void refusesInvalidCreation() {
         assertThat(getErrorCode(gateway.call("new", createCreation("no newline"))))
                 .isEqualTo(ErrorCode.SCHEMA_VIOLATION);

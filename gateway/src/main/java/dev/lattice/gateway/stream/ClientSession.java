@@ -303,6 +303,9 @@ final class ClientSession extends TimerWheel.Task implements ConnectionListener 
         quota = userQuota;
         stream = hub.getOrOpenStream(documentId);
         stream.addSession(this);
+        if (state == State.OPENING && Objects.requireNonNull(openRequest).generation() == 0) {
+            stream.getSnapshots().prefetchSnapshot(this);
+        }
     }
 
     private void handleSubmit(ClientMessage.Submit submit) {

@@ -17,6 +17,10 @@ final class SharedSnapshot {
         this.budget = budget;
     }
 
+    long getGeneration() {
+        return content.generation();
+    }
+
     long getSeq() {
         return content.seq();
     }

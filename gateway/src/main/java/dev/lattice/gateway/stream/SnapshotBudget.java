@@ -34,6 +34,11 @@ final class SnapshotBudget {
         return usedBytes < maxBytes / 2;
     }
 
+    /** Half of the loads are reserved for open subscriptions, because a prefetch may wait for an owner that has failed. */
+    boolean hasRoomToPrefetch() {
+        return loadCount < MAX_CONCURRENT_LOADS / 2 && usedBytes + loadingBytes < maxBytes / 2;
+    }
+
     /** Returns whether a snapshot may be retained. It may exceed the limit by its own size, so that any size can fit. */
     boolean hasRoomToSend(int byteCount) {
         return usedBytes < getLimitBytes(byteCount);

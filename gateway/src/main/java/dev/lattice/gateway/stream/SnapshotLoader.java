@@ -2,6 +2,7 @@ package dev.lattice.gateway.stream;
 
 import dev.lattice.gateway.common.RefusalException;
 import dev.lattice.gateway.common.TimerWheel;
+import dev.lattice.protocol.ErrorCode;
 import dev.lattice.protocol.link.DocumentRequest;
 import dev.lattice.protocol.link.DocumentResponse;
 import java.util.LinkedHashMap;
@@ -36,9 +37,23 @@ final class SnapshotLoader extends TimerWheel.Task {
         this.budget = budget;
     }
 
+    /**
+     * Starts a load while the stream's first subscription is in flight, which saves an open two round trips. The result
+     * is dropped unless it fits the subscription.
+     */
+    void prefetchSnapshot(ClientSession session) {
+        boolean isSubscribing =
+                stream.getGeneration() == 0 && stream.getSubscription().getAttemptCount() > 0;
+        if (isSubscribing && !loading && cached == null && budget.hasRoomToPrefetch()) {
+            requestSnapshot(session, snapshot -> {});
+        }
+    }
+
     /** Calls {@code callback}, possibly before returning, or fails {@code session}. */
     void requestSnapshot(ClientSession session, Consumer<SharedSnapshot> callback) {
-        if (cached != null && cached.getSeq() >= stream.getHeadSeq()) {
+        if (cached != null
+                && cached.getGeneration() == stream.getGeneration()
+                && cached.getSeq() >= stream.getHeadSeq()) {
             callback.accept(cached);
             return;
         }
@@ -64,13 +79,18 @@ final class SnapshotLoader extends TimerWheel.Task {
         context.metrics().snapshotLoads.increment();
         long minSeq = stream.getHeadSeq();
         int expectedBytes = lastByteCount;
+        boolean isPrefetch = stream.getGeneration() == 0;
         context.requests()
                 .sendWhileNeeded(
                         stream.getDocumentId(),
                         new DocumentRequest.ReadContent(0),
                         () -> !waiters.isEmpty(),
                         response -> {
-                            handleResponse(minSeq, response);
+                            if (isPrefetch && isOutdated(response)) {
+                                waiters.values().removeIf(waiter -> waiter.minSeq() == 0);
+                            } else {
+                                handleResponse(minSeq, response);
+                            }
                             loading = false;
                             budget.finishLoad(expectedBytes);
                             if (!waiters.isEmpty()) {
@@ -84,16 +104,28 @@ final class SnapshotLoader extends TimerWheel.Task {
         evictSnapshot();
     }
 
+    /** Returns whether the document may have been created or replaced between a prefetch and the subscription. */
+    private boolean isOutdated(DocumentResponse response) {
+        return response instanceof DocumentResponse.Content content
+                ? hasOtherGeneration(content)
+                : ((DocumentResponse.Failure) response).code() == ErrorCode.DOCUMENT_NOT_FOUND;
+    }
+
+    private boolean hasOtherGeneration(DocumentResponse.Content content) {
+        return stream.getGeneration() != 0 && content.generation() != stream.getGeneration();
+    }
+
     private void handleResponse(long minSeq, DocumentResponse response) {
         if (response instanceof DocumentResponse.Failure failure) {
             List.copyOf(waiters.keySet()).forEach(session -> session.fail(new RefusalException(failure)));
             return;
         }
         var content = (DocumentResponse.Content) response;
-        if (content.generation() != stream.getGeneration() || content.seq() < minSeq) {
+        if (hasOtherGeneration(content) || content.seq() < minSeq) {
             stream.closeForReplacedLog();
             return;
         }
+
         lastByteCount = content.content().length;
         if (!budget.hasRoomToSend(lastByteCount)) {
             return;

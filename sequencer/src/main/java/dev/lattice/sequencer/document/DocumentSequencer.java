@@ -66,8 +66,8 @@ final class DocumentSequencer {
     void loadContent(Consumer<Failure> onFailure) {
         record Loaded(Document content, Map<ClientKey, ClientRecord> clients) {}
         long seq = log.getCommittedSeq();
-        log.readCommitted(
-                TaskClass.CONTENT,
+        ContentLoader.loadContent(
+                log,
                 reader -> {
                     Document loadedContent = reader.readContent(seq);
                     // The rope caches its checksums, so later calls on the event loop hash only what was edited.

@@ -52,7 +52,7 @@ record CreateRequest(ServiceContext context, DocumentLog document, Consumer<Docu
         var entry = new Entry(request.user(), "", 0, timeMillis, request.content());
         record Prepared(Optional<Failure> violation, byte[] entry) {}
         document.runInBackground(
-                TaskClass.CONTENT,
+                TaskClass.selectForContent(request.content().length),
                 () -> new Prepared(findViolation(request.content()), entry.toBytes()),
                 prepared -> prepared.violation().ifPresentOrElse(respond, () -> appendCreation(prepared.entry())),
                 respond::accept);

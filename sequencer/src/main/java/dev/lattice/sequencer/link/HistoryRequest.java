@@ -29,7 +29,8 @@ record HistoryRequest(DocumentLog document, Consumer<DocumentResponse> respond) 
 
     void readVersion(long seq) {
         long generation = document.getGeneration();
-        startQuery(seq, (reader, headSeq) -> ReadRequest.createContent(generation, seq, reader.readContent(seq)));
+        startQuery(
+                seq, (reader, headSeq) -> ReadRequest.createContent(generation, seq, reader.readEncodedContent(seq)));
     }
 
     void findVersion(long timeMillis) {

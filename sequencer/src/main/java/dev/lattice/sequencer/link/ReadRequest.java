@@ -2,12 +2,13 @@ package dev.lattice.sequencer.link;
 
 import dev.lattice.ot.Document;
 import dev.lattice.protocol.ErrorCode;
-import dev.lattice.protocol.codec.DeltaCodec;
 import dev.lattice.protocol.link.DocumentResponse;
+import dev.lattice.sequencer.document.ContentLoader;
 import dev.lattice.sequencer.shard.DocumentLog;
 import dev.lattice.sequencer.shard.Failures;
 import dev.lattice.sequencer.shard.TaskClass;
 import dev.lattice.sequencer.store.DocumentReader;
+import dev.lattice.sequencer.store.EncodedContent;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -20,7 +21,15 @@ record ReadRequest(ServiceContext context, DocumentLog document, Consumer<Docume
     private static final int MAX_PAGE_BYTES = 1 << 20;
 
     void readCurrentContent() {
-        document.confirmEpoch(this::readLatestContent, respond::accept);
+        if (context.activeDocuments().copyContent(document) != null) {
+            // Taken after the confirmation, the copy is not older than a subscription that arrived with this request.
+            document.confirmEpoch(this::readLatestContent, respond::accept);
+            return;
+        }
+        // The confirmation covers the state at this moment, so the store is read during its round trip.
+        var confirmedRead = new ConfirmedRead(respond);
+        document.confirmEpoch(confirmedRead::handleConfirmation, confirmedRead::handleFailure);
+        readStoredContent(confirmedRead::handleResult);
     }
 
     void readEntries(long afterSeq, int maxCount) {
@@ -45,7 +54,7 @@ record ReadRequest(ServiceContext context, DocumentLog document, Consumer<Docume
     private void readLatestContent() {
         Document content = context.activeDocuments().copyContent(document);
         if (content == null) {
-            readStoredContent();
+            readStoredContent(respond);
             return;
         }
         context.metrics().recordSnapshotRead();
@@ -53,23 +62,25 @@ record ReadRequest(ServiceContext context, DocumentLog document, Consumer<Docume
         long generation = document.getGeneration();
         document.awaitCommit(
                 () -> document.runInBackground(
-                        TaskClass.CONTENT, () -> createContent(generation, seq, content), respond, respond::accept),
+                        TaskClass.selectForContent(content.getLength()),
+                        () -> createContent(generation, seq, EncodedContent.encodeDocument(content)),
+                        respond,
+                        respond::accept),
                 respond::accept);
     }
 
-    private void readStoredContent() {
+    private void readStoredContent(Consumer<DocumentResponse> onResult) {
         long seq = document.getCommittedSeq();
         long generation = document.getGeneration();
-        document.readCommitted(
-                TaskClass.CONTENT,
-                reader -> createContent(generation, seq, reader.readContent(seq)),
-                respond,
-                respond::accept);
+        ContentLoader.loadContent(
+                document,
+                reader -> createContent(generation, seq, reader.readEncodedContent(seq)),
+                onResult,
+                onResult::accept);
     }
 
-    static DocumentResponse createContent(long generation, long seq, Document content) {
-        return new DocumentResponse.Content(
-                generation, seq, content.getChecksum(), DeltaCodec.encode(content.toDelta()));
+    static DocumentResponse createContent(long generation, long seq, EncodedContent content) {
+        return new DocumentResponse.Content(generation, seq, content.checksum(), content.delta());
     }
 
     private void readPage(long afterSeq, int maxCount) {

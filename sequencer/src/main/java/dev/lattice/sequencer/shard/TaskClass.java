@@ -5,7 +5,7 @@ package dev.lattice.sequencer.shard;
  * stands in front of a fast one.
  */
 public enum TaskClass {
-    /** A point read or one page of history. */
+    /** A point read, one page of history, or work on a small document. */
     LOOKUP(64, 65_536),
     /** Work in proportion to the size of a document or an edit. */
     CONTENT(4, 65_536),
@@ -15,7 +15,11 @@ public enum TaskClass {
     VERSIONS(1, 256);
 
     /** The size of the read executor at which the slow classes together leave one thread for {@link #LOOKUP}. */
-    public static final int READ_THREAD_COUNT = CONTENT.maxRunningCount + HISTORY.maxRunningCount + 1;
+    public static final int READ_THREAD_COUNT =
+            CONTENT.maxRunningCount + HISTORY.maxRunningCount + VERSIONS.maxRunningCount + 1;
+
+    /** About a millisecond of work. */
+    private static final int MAX_SMALL_CONTENT_BYTES = 128 << 10;
 
     final int maxRunningCount;
     final int maxQueuedCount;
@@ -23,5 +27,10 @@ public enum TaskClass {
     TaskClass(int maxRunningCount, int maxQueuedCount) {
         this.maxRunningCount = maxRunningCount;
         this.maxQueuedCount = maxQueuedCount;
+    }
+
+    /** Returns the class of work in proportion to {@code byteCount}. */
+    public static TaskClass selectForContent(long byteCount) {
+        return byteCount <= MAX_SMALL_CONTENT_BYTES ? LOOKUP : CONTENT;
     }
 }

@@ -8,12 +8,15 @@ import dev.lattice.protocol.codec.ByteReader;
 import dev.lattice.protocol.codec.DeltaCodec;
 import dev.lattice.protocol.codec.MalformedDataException;
 import dev.lattice.runtime.storage.KeyValueReader;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -29,7 +32,7 @@ public final class DocumentReader {
         boolean visitEntry(long seq, Entry entry);
     }
 
-    private record Snapshot(long seq, Document content) {}
+    private record Snapshot<T>(long seq, T content) {}
 
     private static final Logger LOGGER = LoggerFactory.getLogger(DocumentReader.class);
 
@@ -67,10 +70,38 @@ public final class DocumentReader {
         return head;
     }
 
+    /** Returns the cost of loading the latest version, in bytes of snapshot that take as long. */
+    public long estimateLoadBytes() {
+        SnapshotSchedule schedule = DocumentMetadata.load(store, keys).schedule();
+        long byteCount = schedule.latestBytes() + schedule.tailWeight();
+        for (LogRecord record : overlay) {
+            byteCount += record instanceof LogRecord.Numbered numbered ? numbered.entry().length : 0;
+        }
+        return byteCount;
+    }
+
+    /** Returns version {@code seq}. One that is stored as a snapshot or as entry 1 is not encoded again. */
+    public EncodedContent readEncodedContent(long seq) {
+        if (seq == 1) {
+            snapshotReadCount++;
+            List<Entry> entries = new ArrayList<>(1);
+            visitEntries(0, 1, (entrySeq, entry) -> entries.add(entry));
+            return EncodedContent.fromDelta(entries.get(0).delta());
+        }
+        byte[] stored = store.get(keys.createSnapshotKey(seq));
+        Snapshot<EncodedContent> snapshot =
+                stored == null ? null : decodeSnapshot(seq, stored, SnapshotCodec::extractContent);
+        if (snapshot == null) {
+            return EncodedContent.encodeDocument(readContent(seq));
+        }
+        snapshotReadCount++;
+        return snapshot.content();
+    }
+
     /** Returns version {@code seq}, from the nearest earlier snapshot and the entries after it. */
     public Document readContent(long seq) {
         snapshotReadCount++;
-        Snapshot snapshot = findSnapshot(seq);
+        Snapshot<Document> snapshot = findSnapshot(seq);
         var replay = new Object() {
             @Nullable
             BufferedDocument content = snapshot == null ? null : new BufferedDocument(snapshot.content());
@@ -92,7 +123,7 @@ public final class DocumentReader {
         var cursor = new EntryCursor(afterSeq, visitor);
         long lastStoredSeq = Math.min(lastSeq, findFirstOverlaySeq() - 1);
         if (afterSeq < lastStoredSeq) {
-            store.scanRange(keys.createHistoryKey(afterSeq + 1), keys.createHistoryKey(Long.MAX_VALUE), chunk -> {
+            scanChunks(afterSeq, chunk -> {
                 List<Entry> entries = HistoryChunk.decode(chunk.value());
                 storedEntryCount += entries.size();
                 long seq = DocumentKeys.parseSeq(chunk.key()) - entries.size();
@@ -184,18 +215,48 @@ public final class DocumentReader {
         return Entry.readFrom(new ByteReader(record.entry()));
     }
 
+    /** Visits the history from the chunk that holds the entry after {@code afterSeq}, until {@code visitor} returns false. */
+    private void scanChunks(long afterSeq, Predicate<KeyValueReader.KeyValue> visitor) {
+        byte[] startKey = keys.createHistoryKey(afterSeq + 1);
+        // Entry 1 usually fills its chunk. A point read uses the Bloom filters, whereas a scan reads a block of each
+        // level.
+        byte[] firstChunk = afterSeq == 0 ? store.get(startKey) : null;
+        if (firstChunk == null) {
+            store.scanRange(startKey, keys.createHistoryKey(Long.MAX_VALUE), visitor);
+        } else if (visitor.test(new KeyValueReader.KeyValue(startKey, firstChunk))) {
+            scanChunks(1, visitor);
+        }
+    }
+
     /** Returns the last snapshot through {@code maxSeq} that decodes. The entries can replace one that does not. */
-    private @Nullable Snapshot findSnapshot(long maxSeq) {
-        KeyValueReader.KeyValue stored = store.findLast(keys.createSnapshotKey(0), keys.createSnapshotKey(maxSeq + 1));
+    private @Nullable Snapshot<Document> findSnapshot(long maxSeq) {
+        KeyValueReader.KeyValue stored = findStoredSnapshot(maxSeq);
         if (stored == null) {
             return null;
         }
         long seq = DocumentKeys.parseSeq(stored.key());
+        Snapshot<Document> snapshot = decodeSnapshot(seq, stored.value(), SnapshotCodec::decode);
+        return snapshot == null ? findSnapshot(seq - 1) : snapshot;
+    }
+
+    private KeyValueReader.@Nullable KeyValue findStoredSnapshot(long maxSeq) {
+        long latestSeq = DocumentMetadata.load(store, keys).schedule().latestSeq();
+        if (latestSeq <= 1) {
+            return null;
+        }
+        byte[] latestKey = keys.createSnapshotKey(latestSeq);
+        byte[] latest = latestSeq <= maxSeq ? store.get(latestKey) : null;
+        return latest == null
+                ? store.findLast(keys.createSnapshotKey(0), keys.createSnapshotKey(maxSeq + 1))
+                : new KeyValueReader.KeyValue(latestKey, latest);
+    }
+
+    private <T> @Nullable Snapshot<T> decodeSnapshot(long seq, byte[] value, Function<byte[], T> decode) {
         try {
-            return new Snapshot(seq, SnapshotCodec.decode(stored.value()));
+            return new Snapshot<>(seq, decode.apply(value));
         } catch (MalformedDataException | InvalidDeltaException exception) {
             LOGGER.error("Skipping the unreadable snapshot of document={} at seq={}", documentId, seq, exception);
-            return findSnapshot(seq - 1);
+            return null;
         }
     }
 

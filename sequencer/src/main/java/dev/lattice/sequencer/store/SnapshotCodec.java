@@ -20,11 +20,24 @@ final class SnapshotCodec {
     static Document decode(byte[] value) {
         ByteReader reader = StoredFormat.openValue(value);
         int expectedChecksum = reader.readInt32();
-        Document content = Document.fromContent(DeltaCodec.decode(reader.readBytes()));
-        if (content.getChecksum() != expectedChecksum) {
-            throw new MalformedDataException("Snapshot has checksum=%08x, but expectedChecksum=%08x"
-                    .formatted(content.getChecksum(), expectedChecksum));
-        }
+        Document content = Document.fromContent(DeltaCodec.decode(reader.readDelimited()));
+        requireChecksum(content.getChecksum(), expectedChecksum);
         return content;
+    }
+
+    /** Makes the checks of {@link #decode}, but returns the stored delta. */
+    static EncodedContent extractContent(byte[] value) {
+        ByteReader reader = StoredFormat.openValue(value);
+        int expectedChecksum = reader.readInt32();
+        var content = EncodedContent.fromDelta(reader.readBytes());
+        requireChecksum(content.checksum(), expectedChecksum);
+        return content;
+    }
+
+    private static void requireChecksum(int checksum, int expectedChecksum) {
+        if (checksum != expectedChecksum) {
+            throw new MalformedDataException(
+                    "Snapshot has checksum=%08x, but expectedChecksum=%08x".formatted(checksum, expectedChecksum));
+        }
     }
 }

@@ -1,0 +1,16 @@
+package dev.lattice.sequencer.store;
+
+import dev.lattice.ot.Document;
+import dev.lattice.protocol.codec.DeltaCodec;
+
+/** A version of a document as snapshots and clients get it. */
+public record EncodedContent(int checksum, byte[] delta) {
+    public static EncodedContent encodeDocument(Document content) {
+        return new EncodedContent(content.getChecksum(), DeltaCodec.encode(content.toDelta()));
+    }
+
+    /** Checks an encoded content and computes its checksum, without building a rope. */
+    static EncodedContent fromDelta(byte[] delta) {
+        return new EncodedContent(Document.computeChecksum(DeltaCodec.decode(delta)), delta);
+    }
+}
