@@ -4,7 +4,7 @@ import java.util.Arrays;
 import java.util.List;
 
 /**
- * An edit of many components that is transformed in place. A step past a simple entry transforms only the components
+ * An edit of many components that is transformed in place. A step past an entry transforms only the components
  * around that entry, with the same result as {@link Delta#transform}. See journal/large-edits.md.
  */
 final class ComponentBuffer {
@@ -18,12 +18,12 @@ final class ComponentBuffer {
         replaceRange(0, 0, edit.getComponents());
     }
 
-    /** Transforms the edit past the simple {@code entry}, which has priority. */
+    /** Transforms the edit past {@code entry}, which has priority. */
     void transformPast(Delta entry) {
         if (entry.isEmpty()) {
             return;
         }
-        int entryPosition = SimpleShapes.getPosition(entry.getShape());
+        int entryPosition = entry.getStartIndex();
         int startIndex = 0;
         int startPosition = 0;
         while (startIndex < size && startPosition + baseLengths[startIndex] < entryPosition) {
@@ -42,7 +42,7 @@ final class ComponentBuffer {
             endIndex++;
         }
         Delta window = Delta.create(Arrays.asList(components).subList(startIndex, endIndex));
-        Delta shiftedEntry = entry.withShape(SimpleShapes.pack(entryPosition - startPosition, entry.getLengthChange()));
+        Delta shiftedEntry = startPosition == 0 ? entry : entry.shiftBy(-startPosition);
         replaceRange(startIndex, endIndex, shiftedEntry.transform(window, true).getComponents());
     }
 

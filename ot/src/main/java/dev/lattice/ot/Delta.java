@@ -271,7 +271,7 @@ public final class Delta {
     }
 
     /** Returns the first index that this delta changes. */
-    private int getStartIndex() {
+    int getStartIndex() {
         if (components == null) {
             return position;
         }
@@ -279,7 +279,7 @@ public final class Delta {
     }
 
     /** Moves a delta whose start index is positive, and stays positive, by {@code offset}. */
-    private Delta shiftBy(int offset) {
+    Delta shiftBy(int offset) {
         Component[] shifted = null;
         if (components != null) {
             shifted = components.clone();

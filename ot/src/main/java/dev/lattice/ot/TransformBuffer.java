@@ -16,6 +16,9 @@ public final class TransformBuffer {
     /** A step of a {@link ComponentBuffer} scans and moves this many components in the time of transforming one. */
     private static final int MOVED_COMPONENTS_PER_COST = 16;
 
+    /** A character can have a retain and an insert, and a {@link ComponentBuffer} copies each besides transforming it. */
+    private static final int WINDOW_COST_PER_CHARACTER = 4;
+
     private long[] seqs = new long[0];
     private long[] shapes = new long[0];
 
@@ -83,7 +86,8 @@ public final class TransformBuffer {
         }
         long cost = 0;
         for (int index = firstIndex; index < end; index++) {
-            cost += generalEntries[index] == null ? editComponentCount / MOVED_COMPONENTS_PER_COST : editComponentCount;
+            cost += Math.min(
+                    editComponentCount, editComponentCount / MOVED_COMPONENTS_PER_COST + estimateWindowCost(index));
         }
         return cost;
     }
@@ -97,17 +101,23 @@ public final class TransformBuffer {
         Delta currentEdit = edit;
         int index = firstIndex;
         while (index < end) {
-            if (generalEntries[index] != null) {
+            if (estimateWindowCost(index) >= edit.getComponentCount()) {
                 currentEdit = getEntry(index++).transform(currentEdit, true);
                 continue;
             }
             var buffer = new ComponentBuffer(currentEdit);
-            while (index < end && generalEntries[index] == null) {
+            while (index < end && estimateWindowCost(index) < edit.getComponentCount()) {
                 buffer.transformPast(getEntry(index++));
             }
             currentEdit = buffer.toDelta();
         }
         return currentEdit;
+    }
+
+    /** Returns the work of a {@link ComponentBuffer} on the components that overlap a general entry. */
+    private long estimateWindowCost(int index) {
+        Delta entry = generalEntries[index];
+        return entry == null ? 0 : (long) WINDOW_COST_PER_CHARACTER * (entry.getBaseLength() - entry.getStartIndex());
     }
 
     private Delta transformFrom(int firstIndex, Delta edit, boolean updatesEntries) {

@@ -10,12 +10,14 @@ class ComponentBufferTest {
 
     @Test
     void equalsTransformOfWholeDeltaAfterEveryStep() {
-        for (int seed = 0; seed < 20_000; seed++) {
+        for (int seed = 0; seed < 40_000; seed++) {
             var random = new SplittableRandom(seed);
             Delta expected = createEdit(random, random.nextInt(30));
             var buffer = new ComponentBuffer(expected);
             for (int step = 0; step < 20; step++) {
-                Delta entry = createSimpleEntry(random, expected.getBaseLength());
+                Delta entry = random.nextBoolean()
+                        ? createSimpleEntry(random, expected.getBaseLength())
+                        : createGeneralEntry(random, expected.getBaseLength());
                 expected = entry.transform(expected, true);
                 buffer.transformPast(entry);
                 assertThat(buffer.toDelta()).as("seed=%d step=%d", seed, step).isEqualTo(expected);
@@ -32,7 +34,7 @@ class ComponentBufferTest {
             var entries = new TransformBuffer();
             for (int seq = 1; seq <= 200; seq++) {
                 Delta entry = random.nextInt(10) == 0
-                        ? createEdit(random, 20)
+                        ? createEdit(random, random.nextBoolean() ? 20 : 1_000)
                         : createSimpleEntry(random, expected.getBaseLength());
                 entries.add(seq, entry);
                 expected = entry.transform(expected, true);
@@ -44,6 +46,12 @@ class ComponentBufferTest {
     private static Delta createSimpleEntry(SplittableRandom random, int baseLength) {
         int index = random.nextInt(baseLength + 3);
         return random.nextBoolean() ? Delta.insertAt(index, "xy") : Delta.deleteAt(index, random.nextInt(8));
+    }
+
+    private static Delta createGeneralEntry(SplittableRandom random, int baseLength) {
+        DeltaBuilder builder = Delta.builder().retain(random.nextInt(baseLength + 3));
+        createEdit(random, random.nextInt(1, 6)).getComponents().forEach(builder::append);
+        return builder.build();
     }
 
     private static Delta createEdit(SplittableRandom random, int operationCount) {

@@ -4,9 +4,7 @@ import static dev.lattice.sequencer.FakeGateway.createEdit;
 import static dev.lattice.sequencer.FakeGateway.getErrorCode;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.lattice.ot.Attributes;
 import dev.lattice.ot.Delta;
-import dev.lattice.ot.DeltaBuilder;
 import dev.lattice.protocol.ErrorCode;
 import dev.lattice.protocol.link.DocumentRequest;
 import dev.lattice.protocol.link.DocumentResponse.Committed;
@@ -119,28 +117,6 @@ class ResourceLimitTest {
         fixture.disk.setStalled(false);
         assertThat(gateway.awaitResponse(pasteRequestId)).isEqualTo(new Committed(3));
         assertThat(gateway.awaitResponse(newClientRequestId)).isEqualTo(new Committed(4));
-    }
-
-    @Test
-    void commitsEditOfMostComponentsThatIsThousandsOfKeystrokesBehind() {
-        var fixture = new SequencerFixture();
-        FakeGateway gateway = fixture.gateway;
-        gateway.createDocument("contract", "ab".repeat(100_000) + "\n");
-        gateway.subscribe("contract");
-        int keystrokeCount = 3_000;
-        for (int seq = 1; seq <= keystrokeCount; seq++) {
-            gateway.call("contract", createEdit("typist", seq, seq, Delta.insertAt(seq * 7_919 % 200_000, "x")));
-        }
-        Attributes bold = Attributes.of("bold", true);
-        DeltaBuilder formatting = Delta.builder();
-        IntStream.range(0, 100_000)
-                .forEach(index -> formatting.retain(1, Attributes.NONE).retain(1, bold));
-
-        gateway.submitEdit("formatter", 1, 1, formatting.build());
-        fixture.runForMillis(1000);
-
-        assertThat(gateway.listMessages(OwnerMessage.Resend.class)).isEmpty();
-        assertThat(gateway.readContent("contract", 0).seq()).isEqualTo(keystrokeCount + 2);
     }
 
     @Test

@@ -1,8 +1,10 @@
 package dev.lattice.sequencer.document;
 
+import dev.lattice.ot.Component;
 import dev.lattice.ot.Delta;
 import dev.lattice.ot.InvalidDeltaException;
 import dev.lattice.ot.Schema;
+import dev.lattice.ot.TransformBuffer;
 import dev.lattice.protocol.ErrorCode;
 import dev.lattice.protocol.Limits;
 import dev.lattice.protocol.codec.DeltaCodec;
@@ -15,6 +17,9 @@ import java.util.Optional;
 public final class Edits {
     /** About ten seconds of one background thread. */
     private static final long MAX_REBASE_COST = 500_000_000;
+
+    /** Bounds the memory of the entries that are transformed together. */
+    private static final int MAX_BATCH_BYTES = 64 << 10;
 
     private Edits() {}
 
@@ -30,6 +35,7 @@ public final class Edits {
     public static Optional<byte[]> rebaseEdit(DocumentReader reader, byte[] encodedEdit, long baseSeq, long lastSeq) {
         var state = new Object() {
             Delta edit = Delta.EMPTY;
+            long batchBytes;
             long cost;
         };
         try {
@@ -37,10 +43,23 @@ public final class Edits {
         } catch (InvalidDeltaException exception) {
             return Optional.of(encodedEdit);
         }
+        // The batch's estimate assumes that inserts are spread out, but all of them can be next to each entry.
+        long insertCount =
+                state.edit.getComponents().stream().filter(Component::isInsert).count();
+        var batch = new TransformBuffer();
         reader.visitEntries(baseSeq, lastSeq, (seq, entry) -> {
             Delta logged = DeltaCodec.decode(entry.delta());
-            state.edit = logged.transform(state.edit, true);
-            state.cost += logged.getComponentCount() + state.edit.getComponentCount();
+            batch.add(seq, logged);
+            state.cost += logged.getComponentCount() + insertCount;
+            state.batchBytes += entry.delta().length;
+            if (seq == lastSeq || state.batchBytes >= MAX_BATCH_BYTES) {
+                state.cost += batch.estimateEditCost(baseSeq, state.edit.getComponentCount());
+                if (state.cost <= MAX_REBASE_COST) {
+                    state.edit = batch.transformAfter(baseSeq, state.edit);
+                }
+                batch.removeThrough(seq);
+                state.batchBytes = 0;
+            }
             return state.cost <= MAX_REBASE_COST;
         });
         return state.cost > MAX_REBASE_COST ? Optional.empty() : Optional.of(DeltaCodec.encode(state.edit));
