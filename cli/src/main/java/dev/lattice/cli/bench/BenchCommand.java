@@ -2,6 +2,7 @@ package dev.lattice.cli.bench;
 
 import dev.lattice.cli.local.LocalCluster;
 import dev.lattice.cli.local.LocalClusterSpec;
+import dev.lattice.cli.node.CrashMarkerFiles;
 import dev.lattice.loadgen.check.Violations;
 import dev.lattice.loadgen.cluster.FaultInjector;
 import dev.lattice.loadgen.cluster.ServerSampler;
@@ -122,6 +123,7 @@ public final class BenchCommand implements Callable<Integer> {
                     printProgress("The cluster's data and logs are kept in " + directory);
                 } else {
                     FileOperations.deleteTree(directory);
+                    CrashMarkerFiles.deleteOrphanedMarkers();
                 }
             }
         }

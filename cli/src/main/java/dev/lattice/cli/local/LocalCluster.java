@@ -1,5 +1,6 @@
 package dev.lattice.cli.local;
 
+import dev.lattice.cli.node.CrashMarkerFiles;
 import dev.lattice.cli.security.SecretFiles;
 import dev.lattice.cli.security.TokenOptions;
 import dev.lattice.coordination.zookeeper.ClusterAdmin;
@@ -30,6 +31,7 @@ public final class LocalCluster {
 
     /** Prepares a stopped cluster, reusing the data in {@code dataDirectory}. */
     public static LocalCluster create(Path dataDirectory, LocalClusterSpec spec) throws IOException {
+        CrashMarkerFiles.deleteOrphanedMarkers();
         var cluster = new LocalCluster(Files.createDirectories(dataDirectory).toRealPath());
         if (exists(dataDirectory)) {
             cluster.requireReusable(spec);

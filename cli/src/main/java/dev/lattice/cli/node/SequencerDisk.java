@@ -7,17 +7,14 @@ import dev.lattice.runtime.storage.CrashMarker;
 import dev.lattice.runtime.storage.Journal;
 import dev.lattice.runtime.storage.StorageException;
 import java.io.IOException;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.UUID;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** The files of a sequencer: its journal, its store and its crash marker. */
 final class SequencerDisk {
     private static final Logger LOGGER = LoggerFactory.getLogger(SequencerDisk.class);
-    private static final Path SHARED_MEMORY_DIRECTORY = Path.of("/dev/shm");
 
     final RocksDbStore store;
     final Journal journal;
@@ -26,22 +23,7 @@ final class SequencerDisk {
     private SequencerDisk(Path replicaDirectory) throws IOException {
         store = RocksDbStore.open(replicaDirectory.resolve("store"));
         journal = new SegmentJournal(replicaDirectory.resolve("journal"));
-        crashMarker = new MappedCrashMarker(prepareMarkerFile(replicaDirectory.toRealPath()));
-    }
-
-    private static Path prepareMarkerFile(Path replicaDirectory) throws IOException {
-        if (!Files.isDirectory(SHARED_MEMORY_DIRECTORY)) {
-            // Without shared memory the marker lasts for one start only, so every crash is treated as a power loss.
-            return Files.createTempFile("lattice-", null);
-        }
-        String markerName =
-                "lattice-" + UUID.nameUUIDFromBytes(replicaDirectory.toString().getBytes(StandardCharsets.UTF_8));
-        // A marker outlives its directory. The link tells whoever deletes the directory which marker to remove.
-        Path link = SHARED_MEMORY_DIRECTORY.resolve(markerName + ".directory");
-        if (!Files.isSymbolicLink(link)) {
-            Files.createSymbolicLink(link, replicaDirectory);
-        }
-        return SHARED_MEMORY_DIRECTORY.resolve(markerName);
+        crashMarker = new MappedCrashMarker(CrashMarkerFiles.prepareMarkerFile(replicaDirectory.toRealPath()));
     }
 
     /** Opens the files. If they are too damaged to open, it moves them aside, and the node starts as an empty replica. */
