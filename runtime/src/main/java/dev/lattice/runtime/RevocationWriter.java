@@ -1,8 +1,10 @@
 package dev.lattice.runtime;
 
+import dev.lattice.protocol.ErrorCode;
 import dev.lattice.protocol.cluster.MetadataTable;
-import dev.lattice.protocol.cluster.Revocation;
 import dev.lattice.protocol.cluster.RevocationBucket;
+import dev.lattice.protocol.cluster.StoredRevocation;
+import dev.lattice.protocol.link.DocumentResponse.Failure;
 import dev.lattice.runtime.MetadataStore.Versioned;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -12,9 +14,11 @@ import java.util.function.Consumer;
 /** Adds revocations to the coordinators, one at a time so that concurrent requests do not conflict. */
 public final class RevocationWriter {
     private static final int MAX_QUEUED_COUNT = 1024;
+    private static final int MAX_QUEUED_COUNT_PER_ADMIN = 32;
     private static final int MAX_ATTEMPT_COUNT = 8;
+    private static final int RETRY_MILLIS = 500;
 
-    private record Request(Revocation revocation, Consumer<Optional<String>> callback) {}
+    private record Request(StoredRevocation revocation, Consumer<Optional<Failure>> callback) {}
 
     private final EventLoop loop;
     private final MetadataStore metadata;
@@ -25,10 +29,16 @@ public final class RevocationWriter {
         this.metadata = metadata;
     }
 
-    /** Passes {@code callback} nothing once {@code revocation} is durable, or else the cause of the failure. */
-    public void storeRevocation(Revocation revocation, Consumer<Optional<String>> callback) {
+    /** Passes {@code callback} nothing once {@code revocation} is durable, or else the failure. */
+    public void storeRevocation(StoredRevocation revocation, Consumer<Optional<Failure>> callback) {
         if (requests.size() >= MAX_QUEUED_COUNT) {
-            callback.accept(Optional.of("Cannot store the revocation: " + MAX_QUEUED_COUNT + " others are waiting"));
+            callback.accept(createFailure(ErrorCode.OVERLOADED, MAX_QUEUED_COUNT + " others are waiting"));
+            return;
+        }
+        if (revocation.usesQuota() && countRelatedRequests(revocation) >= MAX_QUEUED_COUNT_PER_ADMIN) {
+            callback.accept(createFailure(
+                    ErrorCode.RATE_LIMITED,
+                    MAX_QUEUED_COUNT_PER_ADMIN + " others of this user or document are waiting"));
             return;
         }
         requests.add(new Request(revocation, callback));
@@ -37,8 +47,16 @@ public final class RevocationWriter {
         }
     }
 
+    private long countRelatedRequests(StoredRevocation revocation) {
+        return requests.stream()
+                .map(Request::revocation)
+                .filter(queued -> queued.requester().equals(revocation.requester())
+                        || queued.documentId().equals(revocation.documentId()))
+                .count();
+    }
+
     private void startAttempt(int attempt) {
-        String key = RevocationBucket.createKey(requests.element().revocation());
+        String key = RevocationBucket.createKey(requests.element().revocation().toRevocation());
         metadata.readRecord(
                 MetadataTable.REVOCATIONS,
                 key,
@@ -55,8 +73,11 @@ public final class RevocationWriter {
         Optional<RevocationBucket> bucket =
                 stored.value().addRevocation(requests.element().revocation(), loop.getWallClockMillis());
         if (bucket.isEmpty()) {
-            failRequest("the table is full of revocations from the last " + RevocationBucket.MIN_RETENTION.toDays()
-                    + " days");
+            String cause = " is full of revocations from the last " + RevocationBucket.MIN_RETENTION.toDays() + " days";
+            finishRequest(
+                    requests.element().revocation().usesQuota()
+                            ? createFailure(ErrorCode.RATE_LIMITED, "the quota for tokens of one document" + cause)
+                            : createFailure(ErrorCode.OVERLOADED, "the table" + cause));
             return;
         }
         metadata.compareAndSet(MetadataTable.REVOCATIONS, key, stored.version(), bucket.get(), outcome -> {
@@ -65,7 +86,7 @@ public final class RevocationWriter {
             } else if (attempt < MAX_ATTEMPT_COUNT) {
                 startAttempt(attempt + 1);
             } else {
-                failRequest("the write ended with outcome=" + outcome);
+                finishRequest(createFailure(ErrorCode.OVERLOADED, "the write ended with outcome=" + outcome));
             }
         });
     }
@@ -75,14 +96,14 @@ public final class RevocationWriter {
         List<Request> failedRequests = List.copyOf(requests);
         requests.clear();
         failedRequests.forEach(request ->
-                request.callback().accept(Optional.of("Cannot store the revocation: the coordinators did not answer")));
+                request.callback().accept(createFailure(ErrorCode.OVERLOADED, "the coordinators did not answer")));
     }
 
-    private void failRequest(String cause) {
-        finishRequest(Optional.of("Cannot store the revocation: " + cause));
+    private static Optional<Failure> createFailure(ErrorCode code, String cause) {
+        return Optional.of(new Failure(code, "Cannot store the revocation: " + cause, RETRY_MILLIS));
     }
 
-    private void finishRequest(Optional<String> failure) {
+    private void finishRequest(Optional<Failure> failure) {
         Request request = requests.remove();
         if (!requests.isEmpty()) {
             startAttempt(1);

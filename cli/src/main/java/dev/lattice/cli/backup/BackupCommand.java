@@ -44,7 +44,7 @@ public final class BackupCommand implements Callable<Integer> {
                         }
                     }));
             List<Revocation> revocations = cluster.getAdmin().readTable(MetadataTable.REVOCATIONS).values().stream()
-                    .flatMap(bucket -> bucket.value().revocations().stream())
+                    .flatMap(bucket -> bucket.value().listRevocations().stream())
                     .toList();
             var manifest = new BackupManifest(
                     BackupManifest.FORMAT_VERSION,

@@ -6,10 +6,13 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.lattice.cli.TestCluster;
 import dev.lattice.cli.TestEditor;
 import dev.lattice.gateway.auth.Role;
+import dev.lattice.protocol.cluster.Revocation;
+import dev.lattice.protocol.cluster.RevocationBucket;
 import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -85,6 +88,29 @@ class RevocationTest {
                 .isEqualTo("forbidden");
         assertThat(readErrorCode(documentAdmin, "POST", "deal/revocations", "{}"))
                 .isEqualTo("malformed_request");
+    }
+
+    @Test
+    void adminOfOneDocumentExhaustsOnlyItsOwnQuota() throws Exception {
+        List<String> usersOfOneBucket = IntStream.iterate(0, index -> index + 1)
+                .mapToObj(index -> "user-" + index)
+                .filter(user -> RevocationBucket.createKey(new Revocation(user, "lease", 0))
+                        .equals("0"))
+                .limit(16)
+                .toList();
+        String documentAdmin = cluster.getCluster()
+                .createTokenIssuer()
+                .issueToken("dan", "Dan", "lease", Role.ADMIN, false, Duration.ofHours(1));
+        for (String user : usersOfOneBucket.subList(0, 15)) {
+            assertThat(readErrorCode(documentAdmin, "POST", "lease/revocations", "{\"user\":\"" + user + "\"}"))
+                    .isEmpty();
+        }
+        String body = "{\"user\":\"" + usersOfOneBucket.get(15) + "\"}";
+
+        assertThat(readErrorCode(documentAdmin, "POST", "lease/revocations", body))
+                .isEqualTo("rate_limited");
+        assertThat(cluster.sendRequest("POST", "lease/revocations", body).status())
+                .isEqualTo(200);
     }
 
     private static String readErrorCode(String token, String method, String path, String body) throws Exception {

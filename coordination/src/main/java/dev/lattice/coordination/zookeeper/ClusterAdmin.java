@@ -11,6 +11,8 @@ import dev.lattice.protocol.cluster.NodeRecord;
 import dev.lattice.protocol.cluster.NodeStatus;
 import dev.lattice.protocol.cluster.Revocation;
 import dev.lattice.protocol.cluster.ShardRecord;
+import dev.lattice.protocol.cluster.StoredRevocation;
+import dev.lattice.protocol.link.DocumentResponse.Failure;
 import dev.lattice.runtime.MetadataStore;
 import dev.lattice.runtime.MetadataStore.Outcome;
 import dev.lattice.runtime.MetadataStore.Versioned;
@@ -146,10 +148,10 @@ public final class ClusterAdmin implements AutoCloseable {
 
     /** Stores {@code revocation}, from where the sequencers relay it to every gateway. */
     public void storeRevocation(Revocation revocation) {
-        Optional<String> failure = blockingStore.awaitCallback(
-                callback -> new RevocationWriter(loop, store).storeRevocation(revocation, callback));
+        Optional<Failure> failure = blockingStore.awaitCallback(callback -> new RevocationWriter(loop, store)
+                .storeRevocation(StoredRevocation.fromRevocation(revocation, StoredRevocation.OPERATOR), callback));
         failure.ifPresent(cause -> {
-            throw new AdminException(cause);
+            throw new AdminException(cause.message());
         });
     }
 

@@ -1,8 +1,10 @@
 package dev.lattice.gateway.http;
 
+import dev.lattice.gateway.auth.Grant;
 import dev.lattice.gateway.auth.Role;
 import dev.lattice.protocol.Limits;
 import dev.lattice.protocol.cluster.Revocation;
+import dev.lattice.protocol.cluster.StoredRevocation;
 import dev.lattice.protocol.link.DocumentRequest;
 import dev.lattice.protocol.link.DocumentResponse;
 import java.util.List;
@@ -24,9 +26,12 @@ final class RevocationRoutes {
     private RevocationRoutes() {}
 
     private static CompletableFuture<ApiResponse> revokeTokens(ApiCall call) {
+        Grant grant = call.getGrant();
+        String requester = grant.documentId().equals(Grant.ALL_DOCUMENTS) ? StoredRevocation.OPERATOR : grant.user();
         return call.parseBody(RevocationRoutes::parseUser)
                 .thenCompose(user -> call.requestOwner(
-                        new DocumentRequest.Revoke(new Revocation(user, call.getDocumentId(), call.getStartMillis())),
+                        new DocumentRequest.Revoke(
+                                new Revocation(user, call.getDocumentId(), call.getStartMillis()), requester),
                         DocumentResponse.Committed.class))
                 .thenApply(committed -> ApiResponse.createJson(
                         200, json -> json.writeNumberField("issuedBefore", call.getStartMillis())));

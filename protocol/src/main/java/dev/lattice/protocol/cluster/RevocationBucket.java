@@ -2,11 +2,13 @@ package dev.lattice.protocol.cluster;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 
 /** The revocations that hash to one key. Records cannot be deleted, so a fixed number of them bounds the table. */
-public record RevocationBucket(List<Revocation> revocations) {
+public record RevocationBucket(List<StoredRevocation> revocations) {
     public static final int BUCKET_COUNT = 256;
 
     public static final int MAX_SIZE = 500;
@@ -14,7 +16,13 @@ public record RevocationBucket(List<Revocation> revocations) {
     /** Fits {@link #MAX_SIZE} pairs of UUIDs. Without it, long names could fill the coordinators' heap. */
     private static final int MAX_ENCODED_BYTES = 40_000;
 
-    /** A full bucket drops the revocations that are older than this. */
+    /** The share of one user with tokens for single documents, and that of one document's admins together. */
+    private static final double SINGLE_ADMIN_SHARE = 1.0 / 32;
+
+    /** The share of all tokens for single documents. The rest is reserved for operators. */
+    private static final double ALL_ADMINS_SHARE = 0.75;
+
+    /** A full bucket or quota drops its revocations that are older than this. */
     public static final Duration MIN_RETENTION = Duration.ofDays(30);
 
     public static String createKey(Revocation revocation) {
@@ -22,26 +30,55 @@ public record RevocationBucket(List<Revocation> revocations) {
                 ClusterConfig.getShard(revocation.documentId() + " " + revocation.user(), BUCKET_COUNT));
     }
 
-    /** Returns this bucket with {@code revocation}, or nothing if it is full. */
-    public Optional<RevocationBucket> addRevocation(Revocation revocation, long nowMillis) {
-        if (revocations.stream().anyMatch(stored -> stored.covers(revocation))) {
+    public List<Revocation> listRevocations() {
+        return revocations.stream().map(StoredRevocation::toRevocation).toList();
+    }
+
+    /** Returns this bucket with {@code added}, or nothing if it is full or {@code added} exceeds a quota. */
+    public Optional<RevocationBucket> addRevocation(StoredRevocation added, long nowMillis) {
+        Revocation revocation = added.toRevocation();
+        if (listRevocations().stream().anyMatch(stored -> stored.covers(revocation))) {
             return Optional.of(this);
         }
         var retained = new ArrayList<>(revocations);
-        retained.removeIf(revocation::covers);
-        if (!hasRoom(retained, revocation)) {
-            retained.removeIf(stored -> stored.issuedBeforeMillis() < nowMillis - MIN_RETENTION.toMillis());
+        retained.removeIf(stored -> revocation.covers(stored.toRevocation()));
+        for (Quota quota : listQuotas(added)) {
+            if (!quota.hasRoom(retained, added)) {
+                retained.removeIf(quota.appliesTo()
+                        .and(stored -> stored.issuedBeforeMillis() < nowMillis - MIN_RETENTION.toMillis()));
+            }
+            if (!quota.hasRoom(retained, added)) {
+                return Optional.empty();
+            }
         }
-        if (!hasRoom(retained, revocation)) {
-            return Optional.empty();
-        }
-        retained.add(revocation);
+        retained.add(added);
         return Optional.of(new RevocationBucket(retained));
     }
 
-    private static boolean hasRoom(List<Revocation> retained, Revocation added) {
-        int retainedBytes =
-                retained.stream().mapToInt(stored -> stored.toBytes().length).sum();
-        return retained.size() < MAX_SIZE && retainedBytes + added.toBytes().length <= MAX_ENCODED_BYTES;
+    private static List<Quota> listQuotas(StoredRevocation added) {
+        var wholeBucket = new Quota(stored -> true, 1);
+        if (!added.usesQuota()) {
+            return List.of(wholeBucket);
+        }
+        return List.of(
+                new Quota(stored -> stored.requester().equals(added.requester()), SINGLE_ADMIN_SHARE),
+                new Quota(
+                        stored -> stored.usesQuota() && stored.documentId().equals(added.documentId()),
+                        SINGLE_ADMIN_SHARE),
+                new Quota(StoredRevocation::usesQuota, ALL_ADMINS_SHARE),
+                wholeBucket);
+    }
+
+    /** The fraction of the bucket that some revocations may fill. The first one always fits. */
+    private record Quota(Predicate<StoredRevocation> appliesTo, double share) {
+        boolean hasRoom(List<StoredRevocation> retained, StoredRevocation added) {
+            IntSummaryStatistics sizes = retained.stream()
+                    .filter(appliesTo)
+                    .mapToInt(StoredRevocation::countBytes)
+                    .summaryStatistics();
+            return sizes.getCount() == 0
+                    || (sizes.getCount() + 1 <= MAX_SIZE * share
+                            && sizes.getSum() + added.countBytes() <= MAX_ENCODED_BYTES * share);
+        }
     }
 }

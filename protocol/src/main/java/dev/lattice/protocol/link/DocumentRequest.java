@@ -1,6 +1,7 @@
 package dev.lattice.protocol.link;
 
 import dev.lattice.protocol.cluster.Revocation;
+import dev.lattice.protocol.cluster.StoredRevocation;
 import dev.lattice.protocol.codec.ByteReader;
 import dev.lattice.protocol.codec.ByteWriter;
 import dev.lattice.protocol.codec.MalformedDataException;
@@ -33,7 +34,10 @@ public sealed interface DocumentRequest extends TypedMessage {
             case Freeze.TYPE -> new Freeze(fields.readString(), fields.readVarint());
             case ReadFreeze.TYPE -> new ReadFreeze();
             case Delete.TYPE -> new Delete();
-            case Revoke.TYPE -> new Revoke(Revocation.readFrom(fields));
+            case Revoke.TYPE ->
+                new Revoke(
+                        Revocation.readFrom(fields),
+                        fields.hasRemaining() ? fields.readString() : StoredRevocation.OPERATOR);
             case IfGeneration.TYPE -> new IfGeneration(fields.readVarint(), fields.readBytes());
             default -> throw new MalformedDataException("Unknown message type=" + type);
         };
@@ -233,8 +237,12 @@ public sealed interface DocumentRequest extends TypedMessage {
         public void writeFields(ByteWriter writer) {}
     }
 
-    /** Stores a revocation in the coordinators. The frame's document only selects a sequencer. Answered by {@code Committed}. */
-    record Revoke(Revocation revocation) implements DocumentRequest {
+    /**
+     * Stores a revocation in the coordinators. The frame's document only selects a sequencer. Answered by {@code Committed}.
+     *
+     * @param requester as in {@link StoredRevocation}; release 0.1.0 omits it
+     */
+    record Revoke(Revocation revocation, String requester) implements DocumentRequest {
         public static final int TYPE = 6;
 
         @Override
@@ -245,6 +253,7 @@ public sealed interface DocumentRequest extends TypedMessage {
         @Override
         public void writeFields(ByteWriter writer) {
             revocation.writeTo(writer);
+            writer.writeString(requester);
         }
     }
 

@@ -1,5 +1,6 @@
 package dev.lattice.sequencer.link;
 
+import dev.lattice.protocol.cluster.StoredRevocation;
 import dev.lattice.protocol.codec.ByteReader;
 import dev.lattice.protocol.link.DocumentRequest;
 import dev.lattice.protocol.link.DocumentResponse;
@@ -98,7 +99,8 @@ public final class RequestSession implements LinkListener {
         } else if (request instanceof DocumentRequest.Delete) {
             LifecycleRequest.handleDeletion(context, documentId, respond);
         } else if (request instanceof DocumentRequest.Revoke revoke) {
-            context.revocations().storeRevocation(revoke.revocation(), respond);
+            context.revocations()
+                    .storeRevocation(StoredRevocation.fromRevocation(revoke.revocation(), revoke.requester()), respond);
         } else {
             throw new IllegalStateException("No handler for request type=" + request.getType());
         }

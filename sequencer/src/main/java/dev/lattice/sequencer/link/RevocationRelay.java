@@ -1,9 +1,8 @@
 package dev.lattice.sequencer.link;
 
-import dev.lattice.protocol.ErrorCode;
 import dev.lattice.protocol.cluster.MetadataTable;
-import dev.lattice.protocol.cluster.Revocation;
 import dev.lattice.protocol.cluster.RevocationBucket;
+import dev.lattice.protocol.cluster.StoredRevocation;
 import dev.lattice.protocol.link.DocumentResponse;
 import dev.lattice.protocol.link.OwnerMessage;
 import dev.lattice.runtime.EventLoop;
@@ -46,7 +45,7 @@ public final class RevocationRelay {
                 Versioned<RevocationBucket> known = buckets.get(key);
                 if (known == null || known.version() != bucket.version()) {
                     buckets.put(key, bucket);
-                    listener.accept(new OwnerMessage.Revocations(bucket.value().revocations()));
+                    listener.accept(new OwnerMessage.Revocations(bucket.value().listRevocations()));
                 }
             });
         });
@@ -56,17 +55,14 @@ public final class RevocationRelay {
     Optional<OwnerMessage> createFullList() {
         return loaded
                 ? Optional.of(new OwnerMessage.Revocations(buckets.values().stream()
-                        .flatMap(bucket -> bucket.value().revocations().stream())
+                        .flatMap(bucket -> bucket.value().listRevocations().stream())
                         .toList()))
                 : Optional.empty();
     }
 
-    void storeRevocation(Revocation revocation, Consumer<DocumentResponse> respond) {
+    void storeRevocation(StoredRevocation revocation, Consumer<DocumentResponse> respond) {
         writer.storeRevocation(
                 revocation,
-                failure -> respond.accept(
-                        failure.isEmpty()
-                                ? new DocumentResponse.Committed(0)
-                                : new DocumentResponse.Failure(ErrorCode.OVERLOADED, failure.get(), RETRY_MILLIS)));
+                failure -> respond.accept(failure.isEmpty() ? new DocumentResponse.Committed(0) : failure.get()));
     }
 }
