@@ -62,6 +62,22 @@ class FanOutTest {
     }
 
     @Test
+    void flushesCommitOfRoomOnArrivalAfterLateCommit() {
+        List<FakeConnection> readers = IntStream.range(0, 150)
+                .mapToObj(index -> fixture.startOpen(fixture.createEditorToken("user-" + index)))
+                .toList();
+        fixture.runMillis(100);
+
+        fixture.first.commitInsert(DOCUMENT, "x");
+        fixture.runMillis(7);
+        fixture.first.commitInsert(DOCUMENT, "y");
+        fixture.runMillis(2);
+
+        assertThat(readers)
+                .allSatisfy(reader -> assertThat(reader.received.getSeq()).isEqualTo(3));
+    }
+
+    @Test
     void stalledReaderQueuesNothingAndCatchesUpPastEvictedEntries() {
         FakeConnection stalled = fixture.openEditor("stalled");
         FakeConnection fast = fixture.openEditor("fast");

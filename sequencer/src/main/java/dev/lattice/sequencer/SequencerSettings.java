@@ -13,7 +13,8 @@ import java.time.Duration;
  * @param maxWaitingEdits the most edits that may wait for one document
  * @param maxWaitingBytes the most bytes of edits and initial contents that may wait on the node
  * @param maxLiveFrameBytes the most entry bytes in one frame of a live link; gateways read the rest with requests
- * @param commitTickNanos how often the edits of a hot document are sequenced (journal/flush-tick.md)
+ * @param commitTickNanos how often the edits of a hot document are sequenced, or 0 to let its gateway count decide
+ *     (journal/flush-tick.md)
  */
 public record SequencerSettings(
         long cacheBytes,
@@ -25,8 +26,12 @@ public record SequencerSettings(
         int maxLiveFrameBytes,
         long commitTickNanos) {
     /** Longer than a gateway's flush interval for a room, so that the gateway flushes each commit on arrival. */
-    private static final long DEFAULT_COMMIT_TICK_NANOS = 15_000_000;
+    private static final long SHORT_COMMIT_TICK_NANOS = 10_000_000;
 
+    /** Each commit costs the owner one packet per gateway. */
+    private static final long LONG_COMMIT_TICK_NANOS = 15_000_000;
+
+    private static final int MAX_GATEWAYS_FOR_SHORT_TICK = 8;
     private static final long MAX_COMMIT_TICK_NANOS = 100_000_000;
 
     /** Suits a heap of 1 GiB or more. */
@@ -34,9 +39,9 @@ public record SequencerSettings(
             new SequencerSettings(384L << 20, 60_000, 4096, 50_000, 8192, 128L << 20, 256 << 10);
 
     public SequencerSettings {
-        if (commitTickNanos <= 0 || commitTickNanos > MAX_COMMIT_TICK_NANOS) {
+        if (commitTickNanos < 0 || commitTickNanos > MAX_COMMIT_TICK_NANOS) {
             throw new IllegalArgumentException(
-                    "The commit tick must be from 1 to 100 ms, not commitTickNanos=" + commitTickNanos);
+                    "The commit tick must be at most 100 ms, not commitTickNanos=" + commitTickNanos);
         }
     }
 
@@ -57,7 +62,15 @@ public record SequencerSettings(
                 maxWaitingEdits,
                 maxWaitingBytes,
                 maxLiveFrameBytes,
-                DEFAULT_COMMIT_TICK_NANOS);
+                0);
+    }
+
+    /** Returns the commit tick of a hot document to which {@code gatewayCount} gateway event loops subscribe. */
+    public long getCommitTickNanos(int gatewayCount) {
+        if (commitTickNanos > 0) {
+            return commitTickNanos;
+        }
+        return gatewayCount <= MAX_GATEWAYS_FOR_SHORT_TICK ? SHORT_COMMIT_TICK_NANOS : LONG_COMMIT_TICK_NANOS;
     }
 
     public SequencerSettings withCacheBytes(long newCacheBytes) {

@@ -68,9 +68,10 @@ public final class SequencerCommand implements Callable<Integer> {
     @Option(
             names = "--commit-tick",
             paramLabel = "DURATION",
-            defaultValue = "15ms",
+            defaultValue = "0ms",
             description =
-                    "How often a hot document commits. A longer tick adds latency, and saves CPU on every gateway.")
+                    "How often a hot document commits. A longer tick adds latency, and saves CPU on every gateway."
+                            + " 0ms means 10ms, or 15ms for a document on more than 8 gateways.")
     private Duration commitTick = Duration.ZERO;
 
     @Option(

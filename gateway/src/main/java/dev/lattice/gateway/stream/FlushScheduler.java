@@ -9,8 +9,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Decides when each document's new entries are written to its readers. A socket write costs far more than the entries
- * in it, so a document waits longer between flushes the more readers it has and the busier the event loop is. The first
- * entry after a pause is flushed at once.
+ * in it, so a document waits longer between flushes the more readers it has and the busier the event loop is. Unless the
+ * loop is busy, the first entry after a pause is flushed at once.
  */
 final class FlushScheduler {
     /** A timer lets the loop read its sockets first; a task that is queued by a task may not. */
@@ -20,19 +20,15 @@ final class FlushScheduler {
 
     private static final int UNBATCHED_READER_COUNT = 8;
     private static final long INTERVAL_PER_READER_NANOS = TimeUnit.MICROSECONDS.toNanos(100);
-    /** Shorter than the tick on which an owner commits a hot document, so that the two waits do not add up. */
-    private static final long ROOM_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(11);
-    /** Limits one very large room to about a seventh of the loop's time. */
-    private static final long LARGE_ROOM_INTERVAL_PER_READER_NANOS = TimeUnit.MICROSECONDS.toNanos(35);
+    /** Half the tick on which an owner commits a hot document, so that even a late commit does not delay the next. */
+    private static final long ROOM_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
+    /** Limits one very large room to about a third of the loop's time. */
+    private static final long LARGE_ROOM_INTERVAL_PER_READER_NANOS = TimeUnit.MICROSECONDS.toNanos(30);
 
     private static final long MAX_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(80);
 
-    private static final long LOAD_WINDOW_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
-    private static final long LOAD_STEP_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
-    private static final double HIGH_WRITE_SHARE = 0.35;
-    private static final double LOW_WRITE_SHARE = 0.25;
-
     private final EventLoop loop;
+    private final LoadDelay loadDelay = new LoadDelay();
     private final ArrayDeque<FanOut> dueFlushes = new ArrayDeque<>();
     private final PriorityQueue<FanOut> delayedFlushes =
             new PriorityQueue<>(Comparator.comparingLong(fanOut -> fanOut.dueNanos));
@@ -40,11 +36,6 @@ final class FlushScheduler {
     private boolean turnQueued;
     private EventLoop.@Nullable Timer timer;
     private long timerNanos;
-    /** The interval that the loop's load imposes on every document. */
-    private long loadIntervalNanos;
-
-    private long windowStartNanos;
-    private long windowWriteNanos;
 
     FlushScheduler(EventLoop loop) {
         this.loop = loop;
@@ -52,7 +43,7 @@ final class FlushScheduler {
 
     /** Calls {@link FanOut#flush} once. {@code fanOut} must not be scheduled already. */
     void scheduleFlush(FanOut fanOut, long nowNanos) {
-        fanOut.dueNanos = fanOut.getLastFlushNanos() + getIntervalNanos(fanOut.getReaderCount());
+        fanOut.dueNanos = computeDueNanos(fanOut, nowNanos);
         if (fanOut.dueNanos > nowNanos) {
             delayedFlushes.add(fanOut);
             armTimer(fanOut.dueNanos, nowNanos);
@@ -65,13 +56,17 @@ final class FlushScheduler {
         }
     }
 
-    private long getIntervalNanos(int readerCount) {
-        long roomNanos = readerCount <= UNBATCHED_READER_COUNT
-                ? 0
-                : Math.max(
-                        Math.min(readerCount * INTERVAL_PER_READER_NANOS, ROOM_INTERVAL_NANOS),
-                        readerCount * LARGE_ROOM_INTERVAL_PER_READER_NANOS);
-        return Math.min(Math.max(roomNanos, loadIntervalNanos), MAX_INTERVAL_NANOS);
+    private long computeDueNanos(FanOut fanOut, long nowNanos) {
+        int readerCount = fanOut.getReaderCount();
+        if (readerCount <= UNBATCHED_READER_COUNT) {
+            // Entries are sparse here. For the same longest wait, counting from the first one saves a third of the
+            // writes.
+            return nowNanos + loadDelay.getNanos();
+        }
+        long roomNanos = Math.max(
+                Math.min(readerCount * INTERVAL_PER_READER_NANOS, ROOM_INTERVAL_NANOS),
+                readerCount * LARGE_ROOM_INTERVAL_PER_READER_NANOS);
+        return fanOut.getLastFlushNanos() + Math.min(Math.max(roomNanos, loadDelay.getNanos()), MAX_INTERVAL_NANOS);
     }
 
     private void runQueuedTurn() {
@@ -92,7 +87,7 @@ final class FlushScheduler {
             fanOut.flush(startNanos);
         }
         long endNanos = loop.getNanoTime();
-        recordWriteTime(endNanos - startNanos, endNanos);
+        loadDelay.recordWriteTime(endNanos - startNanos, endNanos);
         if (!dueFlushes.isEmpty()) {
             armTimer(endNanos + YIELD_NANOS, endNanos);
         } else if (!delayedFlushes.isEmpty()) {
@@ -112,22 +107,5 @@ final class FlushScheduler {
             timer = null;
             runTurn();
         });
-    }
-
-    private void recordWriteTime(long writeNanos, long nowNanos) {
-        windowWriteNanos += writeNanos;
-        long windowNanos = nowNanos - windowStartNanos;
-        if (windowNanos < LOAD_WINDOW_NANOS) {
-            return;
-        }
-        double writeShare = (double) windowWriteNanos / windowNanos;
-        if (writeShare > HIGH_WRITE_SHARE) {
-            loadIntervalNanos = Math.min(loadIntervalNanos * 5 / 4 + LOAD_STEP_NANOS, MAX_INTERVAL_NANOS);
-        } else if (writeShare < LOW_WRITE_SHARE) {
-            loadIntervalNanos =
-                    writeShare < LOW_WRITE_SHARE / 4 ? 0 : Math.max(0, loadIntervalNanos * 7 / 8 - LOAD_STEP_NANOS / 4);
-        }
-        windowStartNanos = nowNanos;
-        windowWriteNanos = 0;
     }
 }

@@ -88,8 +88,8 @@ final class DocumentSequencer {
             submission.listener().onFailure(Failures.createOverloaded("too many edits are waiting"));
             return;
         }
-        long delayNanos =
-                commitTick.recordEdit(loop.getNanoTime(), clients.getClientCount(), settings.commitTickNanos());
+        long delayNanos = commitTick.recordEdit(
+                loop.getNanoTime(), clients.getClientCount(), settings.getCommitTickNanos(log.getGatewayCount()));
         if (delayNanos == 0) {
             drainQueue();
         } else if (!tickScheduled) {

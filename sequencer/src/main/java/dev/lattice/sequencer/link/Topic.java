@@ -25,6 +25,11 @@ final class Topic implements DocumentLog.Listener {
     }
 
     @Override
+    public int getGatewayCount() {
+        return subscriptions.size();
+    }
+
+    @Override
     public void onCommitted() {
         for (Subscription subscription : subscriptions) {
             advanceSubscription(subscription);

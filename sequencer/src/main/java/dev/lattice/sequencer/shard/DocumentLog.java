@@ -35,6 +35,11 @@ public final class DocumentLog {
 
     /** Observes a document, and keeps it open. */
     public interface Listener {
+        /** Returns how many gateways this listener sends each commit to. */
+        default int getGatewayCount() {
+            return 0;
+        }
+
         /** {@link #getCommittedSeq} may have advanced. */
         default void onCommitted() {}
 
@@ -140,6 +145,14 @@ public final class DocumentLog {
 
     public boolean isApplied(long recordPosition) {
         return recordPosition <= appliedRecordCount;
+    }
+
+    public int getGatewayCount() {
+        int gatewayCount = 0;
+        for (Listener listener : listeners) {
+            gatewayCount += listener.getGatewayCount();
+        }
+        return gatewayCount;
     }
 
     public void addListener(Listener listener) {
