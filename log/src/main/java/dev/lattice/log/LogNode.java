@@ -53,7 +53,17 @@ public final class LogNode implements ReplicatedLog {
 
     @Override
     public long getCommitIndex(int shard) {
-        return getHost().getCommitIndex(shard);
+        return getHost().getReplica(shard).getCommitIndex();
+    }
+
+    @Override
+    public List<LogEntry> listUnappliedEntries(int shard) {
+        return getHost().getReplica(shard).listUnappliedEntries();
+    }
+
+    @Override
+    public long getResetCount(int shard) {
+        return getHost().getReplica(shard).getResetCount();
     }
 
     @Override

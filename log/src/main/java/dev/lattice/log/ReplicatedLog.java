@@ -25,8 +25,17 @@ public interface ReplicatedLog {
     /** Returns whether this node serves {@code shard} and a quorum answered it within the lease timeout. */
     boolean hasQuorum(int shard);
 
-    /** Returns the last committed index of a served shard. */
+    /** Returns the last index of {@code shard} that this node knows to be committed. */
     long getCommitIndex(int shard);
+
+    /**
+     * Returns the committed entries that the store may not reflect yet, or none if the replica is out of service. This
+     * node need not serve {@code shard}.
+     */
+    List<LogEntry> listUnappliedEntries(int shard);
+
+    /** Returns how often this node's replica was replaced. While the count is unchanged, its committed log only grows. */
+    long getResetCount(int shard);
 
     /** Returns the epoch of a served shard's latest forced recovery, or 0. No committed entry was dropped since. */
     long getRecoveryEpoch(int shard);

@@ -66,7 +66,7 @@ public final class SequencerNode {
         @Override
         public void onClusterJoined(ClusterConfig config) {
             var metrics = new SequencerMetrics(environment.metrics());
-            var shards = new ServedShards(environment, log, config, metrics);
+            var shards = new ServedShards(environment, log, config, settings, metrics);
             var activeDocuments = new ActiveDocuments(environment.loop(), settings, environment.metrics());
             var directory = new ShardDirectory(environment, log, config, shards);
             var context = new ServiceContext(

@@ -38,6 +38,7 @@ final class FakeLog implements ReplicatedLog {
     boolean commitsEntries = true;
     boolean appliesEntries = true;
     boolean admitsEntries = true;
+    long resetCount;
     int corruptionReportCount;
     int connectedGatewayCount;
     final List<String> unreachableReports = new ArrayList<>();
@@ -79,6 +80,16 @@ final class FakeLog implements ReplicatedLog {
     @Override
     public long getCommitIndex(int shard) {
         return commitIndex;
+    }
+
+    @Override
+    public List<LogEntry> listUnappliedEntries(int shard) {
+        return List.copyOf(entries.subList(appliedIndex, commitIndex));
+    }
+
+    @Override
+    public long getResetCount(int shard) {
+        return resetCount;
     }
 
     @Override
@@ -146,12 +157,17 @@ final class FakeLog implements ReplicatedLog {
         startServing();
     }
 
-    private void startServing() {
-        serving = true;
-        getListener().onServingStarted(0, ++epoch, List.copyOf(entries.subList(appliedIndex, commitIndex)));
+    /** Commits a record of another owner, while this node does not serve. */
+    void replicateRecord(LogRecord record) {
+        entries.add(new LogEntry(epoch, ++commitIndex, record.encode()));
     }
 
-    private void stopServing() {
+    void startServing() {
+        serving = true;
+        getListener().onServingStarted(0, ++epoch, listUnappliedEntries(0));
+    }
+
+    void stopServing() {
         serving = false;
         getListener().onServingStopped(0);
         answerConfirmations(false);

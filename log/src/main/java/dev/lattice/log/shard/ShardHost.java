@@ -114,8 +114,8 @@ public final class ShardHost {
         return ownership != null && ownership.hasQuorum();
     }
 
-    public long getCommitIndex(int shard) {
-        return storage.getReplica(shard).getCommitIndex();
+    public Replica getReplica(int shard) {
+        return storage.getReplica(shard);
     }
 
     public long getRecoveryEpoch(int shard) {

@@ -78,6 +78,14 @@ public final class Replica {
         copyCursor = cursor;
     }
 
+    /** Returns the committed entries of users that the store may not reflect yet, or none while a copy is needed. */
+    public List<LogEntry> listUnappliedEntries() {
+        return state.needsCopy()
+                ? List.of()
+                : tail.readBatch(tail.getBase().index(), commitIndex, Long.MAX_VALUE)
+                        .getUserEntries();
+    }
+
     public ReplicaSummary createSummary() {
         return new ReplicaSummary(state, tail.getPosition(commitIndex), tail.getLastPosition());
     }

@@ -13,6 +13,7 @@ import dev.lattice.sequencer.shard.TaskClass;
 import dev.lattice.sequencer.store.BufferedDocument;
 import dev.lattice.sequencer.store.ClientKey;
 import dev.lattice.sequencer.store.ClientRecord;
+import dev.lattice.sequencer.store.DocumentVersion;
 import dev.lattice.sequencer.store.LogRecord;
 import java.util.Map;
 import java.util.Objects;
@@ -66,10 +67,11 @@ final class DocumentSequencer {
     void loadContent(Consumer<Failure> onFailure) {
         record Loaded(Document content, Map<ClientKey, ClientRecord> clients) {}
         long seq = log.getCommittedSeq();
+        DocumentVersion standby = log.findStandbyVersion();
         ContentLoader.loadContent(
                 log,
                 reader -> {
-                    Document loadedContent = reader.readContent(seq);
+                    Document loadedContent = reader.readContent(seq, standby);
                     // The rope caches its checksums, so later calls on the event loop hash only what was edited.
                     loadedContent.getChecksum();
                     return new Loaded(loadedContent, reader.readOverlayClients());

@@ -7,6 +7,7 @@ import dev.lattice.sequencer.store.ClientKey;
 import dev.lattice.sequencer.store.ClientRecord;
 import dev.lattice.sequencer.store.DocumentHead;
 import dev.lattice.sequencer.store.DocumentReader;
+import dev.lattice.sequencer.store.DocumentVersion;
 import dev.lattice.sequencer.store.FreezeStamp;
 import dev.lattice.sequencer.store.LogRecord;
 import java.util.ArrayDeque;
@@ -255,6 +256,11 @@ public final class DocumentLog {
         // The overlay is copied before the store snapshot opens, so a record that leaves it meanwhile is in the
         // snapshot.
         readStore(taskClass, List.copyOf(overlay), query, onSuccess, onFailure);
+    }
+
+    /** Returns a recent committed version that this node built before it became the owner, if any. */
+    public @Nullable DocumentVersion findStandbyVersion() {
+        return shard.node.standbyDocuments.findVersion(shard.shard, documentId, getCommittedHead());
     }
 
     /** Reads the row of a client that has no unapplied record. */

@@ -9,6 +9,7 @@ import dev.lattice.protocol.cluster.ClusterConfig;
 import dev.lattice.protocol.link.DocumentResponse.Failure;
 import dev.lattice.runtime.EventLoop;
 import dev.lattice.runtime.storage.KeyValueStore;
+import dev.lattice.sequencer.SequencerSettings;
 import java.util.Arrays;
 import java.util.EnumMap;
 import java.util.List;
@@ -25,12 +26,18 @@ public final class ServedShards {
     final ReplicatedLog log;
     final SequencerMetrics metrics;
     final ClusterConfig config;
+    final StandbyDocuments standbyDocuments;
     private final Map<TaskClass, TaskQueue> taskQueues = new EnumMap<>(TaskClass.class);
     private final @Nullable ServedShard[] shards;
 
     Consumer<String> firstCommitListener = documentId -> {};
 
-    public ServedShards(LogEnvironment environment, ReplicatedLog log, ClusterConfig config, SequencerMetrics metrics) {
+    public ServedShards(
+            LogEnvironment environment,
+            ReplicatedLog log,
+            ClusterConfig config,
+            SequencerSettings settings,
+            SequencerMetrics metrics) {
         this.loop = environment.loop();
         this.store = environment.store();
         this.log = log;
@@ -41,6 +48,8 @@ public final class ServedShards {
             taskQueues.put(taskClass, new TaskQueue(taskClass, environment.readExecutor()));
         }
         environment.metrics().gauge("lattice.sequencer.open.documents", this, ServedShards::countOpenDocuments);
+        standbyDocuments = new StandbyDocuments(this, config.shardCount(), settings);
+        standbyDocuments.scheduleRefresh();
     }
 
     /** Sets who receives the ID of each document whose first commit of an epoch comes soon after that epoch's start. */

@@ -118,6 +118,19 @@ public final class DocumentReader {
         return Objects.requireNonNull(replay.content, "seq must be positive").createSnapshot();
     }
 
+    /** Returns version {@code seq}, from {@code base} if there is one, which must not be later. */
+    public Document readContent(long seq, @Nullable DocumentVersion base) {
+        if (base == null) {
+            return readContent(seq);
+        }
+        var content = new BufferedDocument(base.content().createSnapshot());
+        visitEntries(base.seq(), seq, (entrySeq, entry) -> {
+            content.applyAccepted(DeltaCodec.decode(entry.delta()));
+            return true;
+        });
+        return content.createSnapshot();
+    }
+
     /** Visits the entries in {@code (afterSeq, lastSeq]}, all of which must exist. */
     public void visitEntries(long afterSeq, long lastSeq, EntryVisitor visitor) {
         var cursor = new EntryCursor(afterSeq, visitor);

@@ -85,6 +85,16 @@ final class ObservedLog implements ReplicatedLog {
     }
 
     @Override
+    public List<LogEntry> listUnappliedEntries(int shard) {
+        return log.listUnappliedEntries(shard);
+    }
+
+    @Override
+    public long getResetCount(int shard) {
+        return log.getResetCount(shard);
+    }
+
+    @Override
     public void reportCorruption(int shard) {
         log.reportCorruption(shard);
     }
