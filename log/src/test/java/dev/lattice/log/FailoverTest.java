@@ -30,6 +30,17 @@ class FailoverTest {
     }
 
     @Test
+    void completesEarlyClaimAsSoonAsSecondReplicaNoticesFailure() {
+        cluster.partitionNodes(owner, cluster.getNode(1));
+        cluster.runFor(Duration.ofSeconds(3));
+
+        owner.kill();
+        cluster.runFor(Duration.ofMillis(60));
+
+        assertThat(cluster.streamShards()).allMatch(cluster::isServed);
+    }
+
+    @Test
     void replacesPausedOwnerWhichCommitsNothingAfterWaking() {
         owner.getProcess().pause();
         assertThat(cluster.measureLongestPause(Duration.ofSeconds(8))).isLessThan(Duration.ofSeconds(3));

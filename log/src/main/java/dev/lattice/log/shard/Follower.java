@@ -7,12 +7,14 @@ import dev.lattice.log.transport.InboundLink;
 import dev.lattice.log.transport.PeerRequest;
 import dev.lattice.log.transport.PeerResponse;
 import dev.lattice.protocol.cluster.ShardRecord;
+import org.jspecify.annotations.Nullable;
 
 /** A replica's side of the protocol: answers the requests of owners and claimants. */
 final class Follower {
     private final ShardServices services;
     private final Replica replica;
     private final int shard;
+    private @Nullable Runnable refusedPreVote;
 
     Follower(ShardServices services, Replica replica) {
         this.services = services;
@@ -29,10 +31,23 @@ final class Follower {
         // A recorded owner that asks has restarted or given up, so its lease does not count against it.
         boolean vacant =
                 record.owner().equals(link.getNodeId()) || !services.leases().isHeld(shard);
+        refusedPreVote = vacant ? null : () -> handlePreVote(link, preVote);
         boolean behind = preVote.lastIndex() < replica.getTail().getBase().index();
         boolean granted = vacant && !behind && services.health().isDiskHealthy();
         link.sendResponse(
                 new PeerResponse.Vote(shard, record.epoch(), granted, vacant && behind, replica.createSummary()));
+    }
+
+    /**
+     * Answers again the last pre-vote that the lease made this replica refuse. Replicas notice a failure up to a tick
+     * apart, and the claimant would otherwise wait for its next attempt.
+     */
+    void handleLeaseExpiry() {
+        Runnable preVote = refusedPreVote;
+        refusedPreVote = null;
+        if (preVote != null) {
+            preVote.run();
+        }
     }
 
     void handleFence(InboundLink link, long epoch) {

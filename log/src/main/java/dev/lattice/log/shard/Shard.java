@@ -83,6 +83,7 @@ final class Shard {
             claim.reset();
             return !services.leases().isRenewed(shard);
         }
+        follower.handleLeaseExpiry();
         claim.pursueLease();
         return true;
     }
