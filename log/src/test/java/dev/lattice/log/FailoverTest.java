@@ -31,6 +31,8 @@ class FailoverTest {
 
     @Test
     void completesEarlyClaimAsSoonAsSecondReplicaNoticesFailure() {
+        cluster.stopLoad();
+        cluster.runFor(Duration.ofMillis(200));
         cluster.partitionNodes(owner, cluster.getNode(1));
         cluster.runFor(Duration.ofSeconds(3));
 
@@ -68,6 +70,23 @@ class FailoverTest {
         cluster.getNetwork().blockRoute("node-2", "node-0");
 
         assertThat(cluster.measureLongestPause(Duration.ofSeconds(4))).isLessThan(Duration.ofSeconds(3));
+    }
+
+    @Test
+    void spreadsPlannedHandoversOverOneSecond() {
+        List<Integer> shards = cluster.streamShards()
+                .filter(owner::isServing)
+                .limit(16)
+                .boxed()
+                .toList();
+        cluster.runFor(Duration.ofSeconds(3));
+
+        shards.forEach(shard -> cluster.setPlan(shard, cluster.getNode(1), cluster.getNodes()));
+        cluster.runFor(Duration.ofMillis(400));
+        assertThat(shards).filteredOn(owner::isServing).hasSizeGreaterThan(4);
+        cluster.runFor(Duration.ofMillis(900));
+
+        assertThat(shards).allMatch(cluster.getNode(1)::isServing);
     }
 
     @Test

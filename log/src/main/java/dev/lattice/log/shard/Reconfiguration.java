@@ -15,11 +15,17 @@ import org.slf4j.LoggerFactory;
 final class Reconfiguration {
     private static final Logger LOGGER = LoggerFactory.getLogger(Reconfiguration.class);
 
+    /** Placement writes plans once a second, and the changes of one round are spread over this many ticks. */
+    private static final int SPREAD_TICKS = 10;
+
+    private static final long NOT_SCHEDULED = -1;
+
     private final ShardServices services;
     private final NodeContext context;
     private final Ownership ownership;
     private final ShardRecord record;
     private final long startNanos;
+    private long changeDueNanos = NOT_SCHEDULED;
 
     Reconfiguration(ShardServices services, Ownership ownership, ShardRecord record) {
         this.services = services;
@@ -69,7 +75,7 @@ final class Reconfiguration {
         if (!context.isWithinLeaseTimeout(startNanos)
                 && services.network().getPeer(preferredOwner).isStable()
                 && ownership.isCaughtUp(preferredOwner)
-                && services.scheduler().tryAcquirePlannedChange()) {
+                && tryAcquireChange()) {
             changeRecord(preferredOwner, record.replicas(), List.of());
         }
     }
@@ -81,9 +87,7 @@ final class Reconfiguration {
         // A shard that is short of replicas takes the learners that are ready without waiting for the rest.
         boolean ready = nextReplicas.size() == targetReplicas.size()
                 || nextReplicas.size() > record.replicas().size();
-        if (!ready
-                || !Quorum.isMajority(nextReplicas, ownership::isCaughtUp)
-                || !services.scheduler().tryAcquirePlannedChange()) {
+        if (!ready || !Quorum.isMajority(nextReplicas, ownership::isCaughtUp) || !tryAcquireChange()) {
             return false;
         }
         changeRecord(context.getNodeId(), record.replicas(), nextReplicas);
@@ -101,6 +105,15 @@ final class Reconfiguration {
         } else if (cancelled || !context.isWithinLeaseTimeout(startNanos)) {
             changeRecord(context.getNodeId(), record.replicas(), List.of());
         }
+    }
+
+    /** Returns whether a change that is possible may start. Many owners would otherwise load one successor at once. */
+    private boolean tryAcquireChange() {
+        if (changeDueNanos == NOT_SCHEDULED) {
+            long spreadNanos = SPREAD_TICKS * context.settings().tickIntervalNanos();
+            changeDueNanos = services.getNanos() + context.getLoop().getRandom().nextLong(spreadNanos);
+        }
+        return services.getNanos() >= changeDueNanos && services.scheduler().tryAcquirePlannedChange();
     }
 
     private boolean differsFromReplicas(ShardPlan plan) {
