@@ -62,36 +62,12 @@ public record LogSettings(
     /** Returns these settings with other compaction limits. Small values make catch-up and shard copies frequent. */
     public LogSettings withCompaction(
             long applyIntervalNanos, long checkpointIntervalNanos, long retentionNanos, int batchBytes) {
-        return new LogSettings(
-                tickIntervalNanos,
-                leaseTimeoutNanos,
-                flushIntervalNanos,
-                applyIntervalNanos,
-                checkpointIntervalNanos,
-                stablePeriodNanos,
-                retentionNanos,
-                retentionBytes,
-                batchBytes,
-                maxShardBacklogBytes,
-                maxNodeBacklogBytes,
-                copyBytesPerSecond);
+        return withTuning(flushIntervalNanos, applyIntervalNanos, checkpointIntervalNanos, retentionNanos, batchBytes);
     }
 
     /** Returns these settings with another flush interval, which trades latency for CPU (journal/log-flush-interval.md). */
     public LogSettings withFlushInterval(long flushIntervalNanos) {
-        return new LogSettings(
-                tickIntervalNanos,
-                leaseTimeoutNanos,
-                flushIntervalNanos,
-                applyIntervalNanos,
-                checkpointIntervalNanos,
-                stablePeriodNanos,
-                retentionNanos,
-                retentionBytes,
-                batchBytes,
-                maxShardBacklogBytes,
-                maxNodeBacklogBytes,
-                copyBytesPerSecond);
+        return withTuning(flushIntervalNanos, applyIntervalNanos, checkpointIntervalNanos, retentionNanos, batchBytes);
     }
 
     /** Returns how long a link may be silent before it is closed. */
@@ -102,5 +78,26 @@ public record LogSettings(
     /** Returns the delay before a failed connection, probe or disk operation is repeated. */
     public long getRetryDelayNanos() {
         return 3 * tickIntervalNanos;
+    }
+
+    private LogSettings withTuning(
+            long flushIntervalNanos,
+            long applyIntervalNanos,
+            long checkpointIntervalNanos,
+            long retentionNanos,
+            int batchBytes) {
+        return new LogSettings(
+                tickIntervalNanos,
+                leaseTimeoutNanos,
+                flushIntervalNanos,
+                applyIntervalNanos,
+                checkpointIntervalNanos,
+                stablePeriodNanos,
+                retentionNanos,
+                retentionBytes,
+                batchBytes,
+                maxShardBacklogBytes,
+                maxNodeBacklogBytes,
+                copyBytesPerSecond);
     }
 }

@@ -77,13 +77,8 @@ public sealed interface PeerRequest extends TypedMessage {
     }
 
     /** Asks whether the receiver would support a claim that replaces {@code record}. */
-    record PreVote(Versioned<ShardRecord> record, long lastIndex) implements PeerRequest, ShardMessage {
+    record PreVote(Versioned<ShardRecord> record, long lastIndex) implements PeerRequest, RecordMessage {
         static final int TYPE = 3;
-
-        @Override
-        public int shard() {
-            return record.value().shard();
-        }
 
         @Override
         public int getType() {
@@ -92,48 +87,28 @@ public sealed interface PeerRequest extends TypedMessage {
 
         @Override
         public void writeFields(ByteWriter writer) {
-            RecordCodec.writeRecord(writer, record);
+            RecordMessage.super.writeFields(writer);
             writer.writeVarint(lastIndex);
         }
     }
 
     /** Tells the new owner about a handover sooner than its watch would. */
-    record RecordNotice(Versioned<ShardRecord> record) implements PeerRequest, ShardMessage {
+    record RecordNotice(Versioned<ShardRecord> record) implements PeerRequest, RecordMessage {
         static final int TYPE = 4;
-
-        @Override
-        public int shard() {
-            return record.value().shard();
-        }
 
         @Override
         public int getType() {
             return TYPE;
-        }
-
-        @Override
-        public void writeFields(ByteWriter writer) {
-            RecordCodec.writeRecord(writer, record);
         }
     }
 
     /** Asks the receiver to promise the epoch of {@code record} and to report its log. Repeats serve as probes. */
-    record Fence(Versioned<ShardRecord> record) implements PeerRequest, ShardMessage {
+    record Fence(Versioned<ShardRecord> record) implements PeerRequest, RecordMessage {
         static final int TYPE = 5;
-
-        @Override
-        public int shard() {
-            return record.value().shard();
-        }
 
         @Override
         public int getType() {
             return TYPE;
-        }
-
-        @Override
-        public void writeFields(ByteWriter writer) {
-            RecordCodec.writeRecord(writer, record);
         }
     }
 

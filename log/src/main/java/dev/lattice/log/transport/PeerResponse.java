@@ -77,22 +77,12 @@ public sealed interface PeerResponse extends TypedMessage {
     }
 
     /** Answers a pre-vote for an outdated record. */
-    record NewerRecord(Versioned<ShardRecord> record) implements PeerResponse, ShardMessage {
+    record NewerRecord(Versioned<ShardRecord> record) implements PeerResponse, RecordMessage {
         static final int TYPE = 3;
-
-        @Override
-        public int shard() {
-            return record.value().shard();
-        }
 
         @Override
         public int getType() {
             return TYPE;
-        }
-
-        @Override
-        public void writeFields(ByteWriter writer) {
-            RecordCodec.writeRecord(writer, record);
         }
     }
 
