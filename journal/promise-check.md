@@ -103,12 +103,24 @@ test's own event loop had a p99 delay of 124 ms, against about 20 ms in the runs
 
 Found by searching the tests' names and sources, so the list may be incomplete.
 
-| Source | Statement | Gap |
+| Source | Statement | Test added since | Remaining gap |
+|---|---|---|---|
+| guarantees.md | An edit is fsynced before anyone learns its number | `SegmentJournalTest` records the real file calls, and finds a sync after each write. `RocksDbStoreTest` finds a sync of the write-ahead log before the journal is discarded | No repeatable test drops unsynced writes of a real disk |
+| guarantees.md | Promise 5 at peak load | | Benchmarks only. It failed during the rebalancing after failovers (peak-on-real-machines.md) |
+| history.md | Deleted text leaves the journal within 5.5 minutes | `SegmentJournalTest` reaches the maximum segment age | |
+| security.md | A revocation applies within 1 s | `RevocationRelayTest` and `SessionRulesTest` allow each hop 0.5 s of simulated time | |
+| security.md | A removed key stops working within 10 minutes; known keys last an hour without the provider | `SessionRulesTest`: the gateway's token cache takes 5 of those minutes | The key set library reads the system clock, so its two times are not tested |
+| security.md | No token in logs, and no user text in metrics | `LocalClusterTest` searches every node's log and metrics | |
+| protocol.md | A client keeps waiting while it receives `QUEUED` | `ClientConnectionTest`, and the SDK's `connection.test.ts` | |
+| runbook.md | A damaged store moves to `damaged-<time>` on restart | `LocalClusterTest` | |
+| runbook.md | A rolling upgrade works | | No test runs a mixed cluster |
+
+### Second reading of the editor's test changes
+
+A model that did not write them read the changes that made the editor's browser tests pass in CI. All are at least as strict as before.
+
+| Commit | Change | Verdict |
 |---|---|---|
-| guarantees.md | An edit is fsynced before anyone learns its number | Checked only on simulated disks. No repeatable test drops unsynced writes of the real journal and RocksDB |
-| guarantees.md | Promise 5 at peak load | Benchmarks only. It failed during the rebalancing after failovers (peak-on-real-machines.md) |
-| history.md | Deleted text leaves the journal within 5.5 minutes | No test reaches the maximum segment age |
-| security.md | A revocation applies within 1 s; a removed key within 10 minutes; known keys last an hour without the provider | The effects are tested, but not these times |
-| security.md | No token in logs, and no user text in metrics | No assertion |
-| protocol.md | A client keeps waiting while it receives `QUEUED` | Only the gateway's side is tested |
-| runbook.md | A rolling upgrade works; a damaged store moves to `damaged-<time>` on restart | No mixed cluster has run; the move was checked once, outside the test suite |
+| 9b885ff | `expectConvergence` also waits for the SDK's copy | Stricter: it adds an assertion and removes none. A test that edits that copy next no longer races with the editor by accident; concurrent editing has its own tests |
+| 54073ff | The 8 s token is signed in the test's process, not by a JVM | As strict: the lifetime and every assertion are unchanged |
+| 2b65962 | The name field is selected by role and exact name | Stricter: the selector matches less |

@@ -25,6 +25,15 @@ describe("opening", () => {
     expect([document.seq, document.getText()]).toEqual([cluster.log.seq, cluster.log.getText()]);
   });
 
+  it("keeps waiting while the gateway sends QUEUED", async () => {
+    const cluster = new FakeCluster("a\n");
+    cluster.isScripted = true;
+    const queueing = setInterval(() => cluster.connections.forEach((connection) => connection.sendMessage(28)), 2000);
+    await expect(cluster.openDocument({ timeoutMillis: 19_000 })).rejects.toMatchObject({ code: "unavailable" });
+    clearInterval(queueing);
+    expect(cluster.connectionCount).toBe(1);
+  });
+
   it("fails at once with a permanent error", async () => {
     const cluster = new FakeCluster("a\n");
     cluster.openError = { code: "document_not_found", isRetryable: false };

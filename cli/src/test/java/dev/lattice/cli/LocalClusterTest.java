@@ -3,7 +3,14 @@ package dev.lattice.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lattice.cli.TestCluster.Response;
+import dev.lattice.cli.local.LocalNode;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse.BodyHandlers;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -84,5 +91,51 @@ class LocalClusterTest {
         assertThat(response.status()).isEqualTo(400);
         assertThat(response.body().path("code").asText()).isEqualTo(expectedCode);
         assertThat(cluster.readText(documentId)).isEqualTo("😀\n");
+    }
+
+    @Test
+    void logsContainNoTokenAndMetricsNoUserOrText() throws Exception {
+        String token = cluster.createEditorToken("private-user");
+        String forgedToken = token.substring(0, token.lastIndexOf('.') + 1) + "A".repeat(43);
+        cluster.sendRequestAs(token, "PUT", "private-deal", "{\"text\":\"private-text\"}");
+        cluster.sendRequestAs(token, "POST", "private-deal/edits", "{\"private-field\":1}");
+        assertThat(cluster.sendRequestAs(forgedToken, "GET", "private-deal", "").statusCode())
+                .isEqualTo(401);
+        try (var editor = new TestEditor(cluster.getCluster().getGatewayUrls(), token, "private-deal")) {
+            editor.prependText("private-edit");
+        }
+
+        String tokenClaims = token.substring(token.indexOf('.'), token.lastIndexOf('.'));
+        for (LocalNode node : cluster.getCluster().getNodes()) {
+            assertThat(Files.readString(Path.of(node.dataDir() + ".log")))
+                    .isNotEmpty()
+                    .doesNotContain(tokenClaims);
+            var request = HttpRequest.newBuilder(URI.create(node.monitoringUrl() + "/metrics"))
+                    .build();
+            assertThat(HttpClient.newHttpClient()
+                            .send(request, BodyHandlers.ofString())
+                            .body())
+                    .contains("lattice_")
+                    .doesNotContain("private-", tokenClaims);
+        }
+    }
+
+    @Test
+    void sequencerMovesDamagedStoreAsideAndCopiesItsReplicas() throws Exception {
+        cluster.createDocument("damaged", "{\"text\":\"kept\"}");
+        Path dataDirectory = Path.of(cluster.getCluster().getNode("sequencer-2").dataDir());
+        cluster.getCluster().stopNode("sequencer-2");
+        Files.writeString(dataDirectory.resolve("replicas/store/CURRENT"), "not a manifest");
+
+        cluster.startNodes("sequencer-2");
+
+        try (Stream<Path> files = Files.list(dataDirectory)) {
+            assertThat(files.filter(file -> String.valueOf(file.getFileName()).startsWith("damaged-")))
+                    .singleElement()
+                    .satisfies(
+                            moved -> assertThat(moved.resolve("store/CURRENT")).hasContent("not a manifest"));
+        }
+        cluster.runAdmin("verify").assertSuccess("0 problems");
+        assertThat(cluster.readText("damaged")).isEqualTo("kept\n");
     }
 }

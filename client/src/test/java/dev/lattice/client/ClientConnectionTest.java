@@ -40,6 +40,21 @@ class ClientConnectionTest {
     }
 
     @Test
+    void keepsWaitingForOpenedWhileGatewaySendsQueued() {
+        fixture.client.open("client-1", 0);
+        FakeSocket socket = fixture.waitForOpenMessage();
+        for (int count = 0; count < 9; count++) {
+            fixture.advanceMillis(2000);
+            socket.deliverMessages(new ServerMessage.Queued());
+        }
+
+        socket.deliverMessages(fixture.createOpened(1, true), ClientFixture.createSnapshot(1, "a\n"));
+
+        assertThat(fixture.transport.sockets).containsExactly(socket);
+        assertThat(fixture.getText()).isEqualTo("a\n");
+    }
+
+    @Test
     void leavesSilentGatewayAfterAnnouncedIntervalPlusMargin() {
         FakeSocket idle = fixture.openDocument("\n");
         fixture.advanceMillis(5400);

@@ -4,6 +4,7 @@ import dev.lattice.ot.Delta;
 import dev.lattice.ot.InvalidDeltaException;
 import dev.lattice.protocol.Entry;
 import dev.lattice.protocol.ErrorCode;
+import dev.lattice.protocol.cluster.Revocation;
 import dev.lattice.protocol.codec.ByteReader;
 import dev.lattice.protocol.codec.DeltaCodec;
 import dev.lattice.protocol.link.DocumentRequest;
@@ -73,6 +74,10 @@ public final class FakeSequencer {
     public void answerHeldSubscriptions() {
         heldSubscriptions.forEach(Runnable::run);
         heldSubscriptions.clear();
+    }
+
+    void sendRevocation(Revocation revocation) {
+        liveLinks.forEach(link -> link.send(new OwnerMessage.Revocations(List.of(revocation))));
     }
 
     public int getSubscriberCount() {

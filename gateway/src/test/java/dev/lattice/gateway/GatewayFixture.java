@@ -87,6 +87,11 @@ final class GatewayFixture {
         return token;
     }
 
+    /** Makes the verifier refuse {@code token}, as if its key had left the key set. */
+    void removeSigningKey(String token) {
+        grants.remove(token);
+    }
+
     String createEditorToken(String user) {
         return createToken(user, DOCUMENT, Role.EDITOR, false, Duration.ofHours(1));
     }

@@ -10,6 +10,7 @@ import dev.lattice.ot.Delta;
 import dev.lattice.protocol.Participant;
 import dev.lattice.protocol.client.ClientMessage;
 import dev.lattice.protocol.client.ServerMessage;
+import dev.lattice.protocol.cluster.Revocation;
 import dev.lattice.protocol.codec.ByteReader;
 import dev.lattice.protocol.codec.ByteWriter;
 import dev.lattice.protocol.codec.MalformedDataException;
@@ -40,6 +41,31 @@ class SessionRulesTest {
                         .getErrorCode())
                 .isEqualTo("forbidden");
         assertThat(fixture.first.getSubscriberCount()).isZero();
+    }
+
+    @Test
+    void verifiesCachedTokenAgainAfterFiveMinutes() {
+        String token = fixture.createEditorToken("alice");
+        fixture.open(token).received.getLast(ServerMessage.Opened.class);
+        fixture.removeSigningKey(token);
+
+        fixture.runMillis(Duration.ofMinutes(5).toMillis());
+
+        assertThat(fixture.open(token).received.getErrorCode()).isEqualTo("invalid_token");
+    }
+
+    @Test
+    void closesRevokedUsersConnectionWithinHalfASecondOfTheSequencersMessage() {
+        FakeConnection revoked = fixture.openEditor("alice");
+        FakeConnection other = fixture.openEditor("bob");
+
+        fixture.first.sendRevocation(new Revocation("alice", DOCUMENT, 1));
+        fixture.runMillis(500);
+
+        assertThat(revoked.received.getErrorCode()).isEqualTo("token_revoked");
+        other.submitInsert(1, 0, "x");
+        fixture.runMillis(50);
+        assertThat(fixture.getStoredText()).isEqualTo("xhello\n");
     }
 
     @Test

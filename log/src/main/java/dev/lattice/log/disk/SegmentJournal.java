@@ -13,6 +13,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,6 +34,7 @@ public final class SegmentJournal implements Journal, AutoCloseable {
     private final Path directory;
     private final Path spareFile;
     private final int segmentBytes;
+    private final LongSupplier nanoClock;
     private final TreeMap<Long, Path> segmentFiles = new TreeMap<>();
     private CompletableFuture<Void> spareFileReady = CompletableFuture.completedFuture(null);
     private @Nullable JournalSegment activeSegment;
@@ -41,10 +43,11 @@ public final class SegmentJournal implements Journal, AutoCloseable {
     private boolean lastAppendFailed;
 
     public SegmentJournal(Path directory) {
-        this(directory, DEFAULT_SEGMENT_BYTES);
+        this(directory, DEFAULT_SEGMENT_BYTES, System::nanoTime);
     }
 
-    SegmentJournal(Path directory, int segmentBytes) {
+    SegmentJournal(Path directory, int segmentBytes, LongSupplier nanoClock) {
+        this.nanoClock = nanoClock;
         this.directory = directory;
         this.spareFile = directory.resolve("spare");
         this.segmentBytes = segmentBytes;
@@ -92,7 +95,7 @@ public final class SegmentJournal implements Journal, AutoCloseable {
             JournalSegment segment = activeSegment;
             if (segment == null
                     || lastAppendFailed
-                    || System.nanoTime() - activeSinceNanos > MAX_SEGMENT_AGE_NANOS
+                    || nanoClock.getAsLong() - activeSinceNanos > MAX_SEGMENT_AGE_NANOS
                     || segment.getSizeBytes() + JournalSegment.HEADER_BYTES + record.length > segmentBytes) {
                 segment = startSegment(recordNumber);
             }
@@ -140,7 +143,7 @@ public final class SegmentJournal implements Journal, AutoCloseable {
         segmentFiles.put(firstRecordNumber, file);
         prepareSpareFile();
         FileOperations.syncPath(directory);
-        activeSinceNanos = System.nanoTime();
+        activeSinceNanos = nanoClock.getAsLong();
         activeSegment = new JournalSegment(file);
         return activeSegment;
     }

@@ -7,9 +7,14 @@ import dev.lattice.runtime.storage.StorageException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.SplittableRandom;
+import jdk.jfr.Recording;
+import jdk.jfr.consumer.RecordedEvent;
+import jdk.jfr.consumer.RecordingFile;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -24,10 +29,11 @@ class SegmentJournalTest {
     private Path directory;
 
     private SegmentJournal journal;
+    private long nowNanos;
 
     @BeforeEach
     void appendTenRecords() {
-        journal = new SegmentJournal(directory, SEGMENT_BYTES);
+        journal = new SegmentJournal(directory, SEGMENT_BYTES, () -> nowNanos);
         for (long number = 1; number <= 10; number++) {
             journal.appendRecord(number, createPayload(number));
         }
@@ -44,6 +50,40 @@ class SegmentJournalTest {
         journal.appendRecord(11, createPayload(11));
 
         assertThat(restartAndReplay()).containsExactly(1L, 2L, 3L, 4L, 5L, 6L, 7L, 8L, 9L, 10L, 11L);
+    }
+
+    @Test
+    void syncsSegmentAfterWritingEachRecord(@TempDir Path recordingDirectory) throws IOException {
+        Path recordingFile = recordingDirectory.resolve("recording.jfr");
+        try (var recording = new Recording()) {
+            recording.enable("jdk.FileWrite").withThreshold(Duration.ZERO);
+            recording.enable("jdk.FileForce").withThreshold(Duration.ZERO);
+            recording.start();
+            for (long number = 11; number <= 13; number++) {
+                journal.appendRecord(number, createPayload(number));
+            }
+            recording.stop();
+            recording.dump(recordingFile);
+        }
+
+        List<String> operations = RecordingFile.readAllEvents(recordingFile).stream()
+                .filter(event -> String.valueOf(event.getString("path")).endsWith(".journal-v1"))
+                .sorted(Comparator.comparing(RecordedEvent::getStartTime))
+                .map(event -> event.getEventType().getName())
+                .toList();
+        assertThat(String.join(" ", operations)).matches("(jdk.FileWrite jdk.FileForce ?){3}");
+    }
+
+    @Test
+    void discardsRecordsOfPartlyFilledSegmentAfterFiveMinutes() {
+        nowNanos += Duration.ofMinutes(5).toNanos() + 1;
+        journal.appendRecord(11, new byte[0]);
+
+        journal.discardRecordsBefore(11);
+
+        var numbers = new ArrayList<Long>();
+        journal.replayRecords((number, record) -> numbers.add(number));
+        assertThat(numbers).containsExactly(11L);
     }
 
     @Test
@@ -106,7 +146,7 @@ class SegmentJournalTest {
 
     private List<Long> restartAndReplay() {
         journal.close();
-        journal = new SegmentJournal(directory, SEGMENT_BYTES);
+        journal = new SegmentJournal(directory, SEGMENT_BYTES, () -> nowNanos);
         var numbers = new ArrayList<Long>();
         journal.replayRecords((number, record) -> {
             assertThat(record).isEqualTo(createPayload(number));

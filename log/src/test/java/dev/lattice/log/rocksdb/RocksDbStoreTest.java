@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.rocksdb.RocksDBException;
 
 class RocksDbStoreTest {
     @TempDir
@@ -38,6 +39,20 @@ class RocksDbStoreTest {
                     .extracting(KeyValue::value)
                     .isEqualTo(toBytes(20));
             assertThat(store.findLast(toBytes(2), toBytes(200))).isNull();
+        }
+    }
+
+    /** The journal is discarded after such a write. */
+    @Test
+    void syncedEmptyWriteSyncsEarlierWrites() throws RocksDBException {
+        try (var store = openStore()) {
+            store.write(new WriteBatch().put(toBytes(1), toBytes(10)), false);
+            assertThat(store.database.getProperty("rocksdb.dbstats")).contains("Cumulative WAL: 1 writes, 0 syncs");
+
+            store.write(new WriteBatch(), true);
+
+            assertThat(store.database.getProperty("rocksdb.dbstats"))
+                    .containsPattern("Cumulative WAL: \\d writes, 1 syncs");
         }
     }
 

@@ -1,0 +1,42 @@
+package dev.lattice.sequencer;
+
+import static dev.lattice.sequencer.FakeGateway.getErrorCode;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.lattice.protocol.ErrorCode;
+import dev.lattice.protocol.cluster.Revocation;
+import dev.lattice.protocol.link.DocumentRequest;
+import dev.lattice.protocol.link.DocumentResponse;
+import dev.lattice.protocol.link.OwnerMessage;
+import org.junit.jupiter.api.Test;
+
+class RevocationRelayTest {
+    private final SequencerFixture fixture = new SequencerFixture();
+    private final FakeGateway gateway = fixture.gateway;
+
+    @Test
+    void sendsRevocationToOtherGatewayWithinHalfASecond() {
+        var otherGateway = new FakeGateway(fixture.simulation, fixture.network, "other");
+        otherGateway.takeMessage(OwnerMessage.Revocations.class);
+        var revocation = new Revocation("ann", "deal", 5);
+
+        gateway.call("deal", new DocumentRequest.Revoke(revocation, "dan"));
+        fixture.runForMillis(500);
+
+        assertThat(otherGateway.listMessages(OwnerMessage.Revocations.class))
+                .anyMatch(message -> message.revocations().contains(revocation));
+    }
+
+    @Test
+    void burstOfOneAdminLeavesQueueCapacityForOthers() {
+        long lastBurstRequestId = 0;
+        for (int index = 0; index < 2_000; index++) {
+            lastBurstRequestId = gateway.sendRequest(
+                    "deal", new DocumentRequest.Revoke(new Revocation("user-" + index, "deal", 5), "mallory"));
+        }
+
+        assertThat(gateway.call("memo", new DocumentRequest.Revoke(new Revocation("ann", "memo", 5), "dan")))
+                .isInstanceOf(DocumentResponse.Committed.class);
+        assertThat(getErrorCode(gateway.awaitResponse(lastBurstRequestId))).isEqualTo(ErrorCode.RATE_LIMITED);
+    }
+}
