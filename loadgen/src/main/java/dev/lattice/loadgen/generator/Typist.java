@@ -50,7 +50,7 @@ final class Typist extends SimulatedClient {
     /** Call it once the content has arrived and the clock is set. Keystrokes that are already due follow at once. */
     void scheduleKeystroke() {
         if (schedule.getNextNanos() < endNanos) {
-            loop.scheduleDuringTyping(schedule.getNextNanos(), this::typeKey);
+            loop.scheduleDuringTyping(schedule.getNextNanos(), this::typeDueKeys);
         }
     }
 
@@ -70,11 +70,17 @@ final class Typist extends SimulatedClient {
         }
     }
 
-    private void typeKey() {
+    private void typeDueKeys() {
+        schedule.consumeDueKeystrokes(Math.min(loop.getElapsedNanos(), endNanos - 1), this::typeKey);
+        if (!isStopped()) {
+            scheduleKeystroke();
+        }
+    }
+
+    private void typeKey(long scheduledNanos) {
         if (isStopped()) {
             return;
         }
-        long scheduledNanos = schedule.getNextNanos();
         if (group.latencyBound() != DocumentGroup.LatencyBound.NEVER) {
             loop.recordLag(scheduledNanos);
         }
@@ -85,7 +91,5 @@ final class Typist extends SimulatedClient {
             addError("could not type: " + exception.getMessage());
             client.close();
         }
-        schedule.advance();
-        scheduleKeystroke();
     }
 }

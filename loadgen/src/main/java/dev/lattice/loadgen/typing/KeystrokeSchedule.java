@@ -1,5 +1,6 @@
 package dev.lattice.loadgen.typing;
 
+import java.util.function.LongConsumer;
 import java.util.random.RandomGenerator;
 
 /** The times of one typist's keystrokes: bursts and pauses with a given mean rate. It never depends on the server. */
@@ -34,6 +35,17 @@ public final class KeystrokeSchedule {
         if (nextNanos >= deadlineNanos) {
             postponedNanos = nextNanos;
             nextNanos = random.nextLong(deadlineNanos);
+        }
+    }
+
+    /**
+     * Passes the time of every keystroke through {@code dueNanos} to {@code typeKey}. With one keystroke per turn of its
+     * event loop, a typist would fall further behind the longer the turns take.
+     */
+    public void consumeDueKeystrokes(long dueNanos, LongConsumer typeKey) {
+        while (nextNanos <= dueNanos) {
+            typeKey.accept(nextNanos);
+            advance();
         }
     }
 

@@ -7,12 +7,25 @@ import dev.lattice.loadgen.measure.RunClock;
 import dev.lattice.ot.Document;
 import dev.lattice.protocol.codec.DeltaJson;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class TypingTest {
+    @Test
+    void typesEveryOverdueKeystrokeAtOnce() {
+        long dueNanos = 10_000_000_000L;
+        var schedule = new KeystrokeSchedule(new SplittableRandom(1), 100, 0);
+        var scheduledTimes = new ArrayList<Long>();
+
+        schedule.consumeDueKeystrokes(dueNanos, scheduledTimes::add);
+
+        assertThat(scheduledTimes).hasSizeBetween(800, 1200).isSorted().allMatch(nanos -> nanos <= dueNanos);
+        assertThat(schedule.getNextNanos()).isGreaterThan(dueNanos);
+    }
+
     @Test
     void schedulesBurstsAtTheMeanRateFromTheFirstSecond() {
         var random = new SplittableRandom(1);
