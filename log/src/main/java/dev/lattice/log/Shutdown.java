@@ -12,7 +12,10 @@ import dev.lattice.runtime.MetadataStore;
  * coordinators, which proves the disk current at the next start. Each phase has a timeout, and none is required.
  */
 final class Shutdown {
-    private static final int PHASE_LEASE_TIMEOUTS = 2;
+    /** Includes the pacing of the handovers. */
+    private static final int HANDOVER_LEASE_TIMEOUTS = 5;
+
+    private static final int RECORDING_LEASE_TIMEOUTS = 2;
 
     private final NodeContext context;
     private final ShardHost host;
@@ -33,7 +36,8 @@ final class Shutdown {
 
     void handleTick() {
         boolean timedOut = context.clock().getNanosSince(phaseStartNanos)
-                > PHASE_LEASE_TIMEOUTS * context.settings().leaseTimeoutNanos();
+                > (hostClosed ? RECORDING_LEASE_TIMEOUTS : HANDOVER_LEASE_TIMEOUTS)
+                        * context.settings().leaseTimeoutNanos();
         if (hostClosed) {
             if (timedOut) {
                 finish();

@@ -57,6 +57,10 @@ final class Ownership {
         return serving && getQuorumValue(Voter::getAvailability) > 0;
     }
 
+    long getUnappliedCount() {
+        return replica.getTail().getLastIndex() - replica.getTail().getBase().index();
+    }
+
     long appendEntry(byte[] payload) {
         services.scheduler().markDirty(shard);
         return replica.appendEntry(record.epoch(), payload);

@@ -64,8 +64,7 @@ final class Reconfiguration {
 
     private void handOverShard() {
         String successor = chooseSuccessor(record.replicas());
-        boolean urgent = !services.health().isStopping();
-        if (!successor.isEmpty() && (urgent || services.scheduler().tryAcquirePlannedChange())) {
+        if (!successor.isEmpty() && services.scheduler().tryAcquireHandover(ownership.getUnappliedCount())) {
             changeRecord(successor, record.replicas(), List.of());
         }
     }

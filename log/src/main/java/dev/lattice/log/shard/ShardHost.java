@@ -17,6 +17,7 @@ import dev.lattice.protocol.cluster.NodeRecord;
 import io.micrometer.core.instrument.Gauge;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -161,7 +162,16 @@ public final class ShardHost {
     /** Starts handing over every shard. */
     public void beginShutdown() {
         services.health().beginShutdown();
-        services.scheduler().paceShutdown((int) countShards(Shard::hasRole));
+        List<Ownership> ownerships = shards.stream()
+                .map(Shard::findServingOwnership)
+                .filter(Objects::nonNull)
+                .toList();
+        services.scheduler()
+                .beginShutdown(new ShutdownPace(
+                        ownerships.size(),
+                        ownerships.stream()
+                                .mapToLong(Ownership::getUnappliedCount)
+                                .sum()));
         services.scheduler().activateAllShards();
         services.scheduler().scheduleReview();
     }

@@ -5,14 +5,12 @@ import dev.lattice.runtime.EventLoop;
 import java.util.BitSet;
 import java.util.function.IntConsumer;
 import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
 
 /** Tracks which shards have work, so that an idle shard costs nothing per tick or per flush. */
 final class ShardScheduler {
     /** Planned changes are spread over ticks, because each one makes the new owner load documents. */
     private static final int MAX_PLANNED_CHANGES_PER_TICK = 16;
-
-    /** A stopping node spreads its handovers over this many ticks, a third of its timeout with the default settings. */
-    private static final int SHUTDOWN_TICKS = 10;
 
     private final EventLoop loop;
     private final GroupCommit groupCommit;
@@ -20,7 +18,7 @@ final class ShardScheduler {
     private final IntPredicate reviewShard;
     private final BitSet activeShards = new BitSet();
     private final BitSet dirtyShards = new BitSet();
-    private int plannedChangeLimit = MAX_PLANNED_CHANGES_PER_TICK;
+    private @Nullable ShutdownPace shutdownPace;
     private int plannedChangeCount;
     private boolean reviewScheduled;
 
@@ -58,17 +56,24 @@ final class ShardScheduler {
         groupCommit.requestFlush();
     }
 
-    /** Sets the rate of planned changes to what a stopping node needs for {@code ownedShardCount} handovers. */
-    void paceShutdown(int ownedShardCount) {
-        plannedChangeLimit = ownedShardCount / SHUTDOWN_TICKS + 1;
+    boolean tryAcquirePlannedChange() {
+        return plannedChangeCount++ < MAX_PLANNED_CHANGES_PER_TICK;
     }
 
-    boolean tryAcquirePlannedChange() {
-        return plannedChangeCount++ < plannedChangeLimit;
+    void beginShutdown(ShutdownPace pace) {
+        shutdownPace = pace;
+    }
+
+    /** Returns whether a shard with {@code unappliedCount} entries may be handed over now. Only a stopping node waits. */
+    boolean tryAcquireHandover(long unappliedCount) {
+        return shutdownPace == null || shutdownPace.tryAcquireHandover(unappliedCount);
     }
 
     void handleTick() {
         plannedChangeCount = 0;
+        if (shutdownPace != null) {
+            shutdownPace.handleTick();
+        }
         reviewActiveShards();
     }
 
