@@ -6,9 +6,9 @@ final class Checksums {
 
     private static final int FNV_OFFSET_BASIS = 0x811C9DC5;
 
-    private static final int MULTIPLIER_2 = MULTIPLIER * MULTIPLIER;
-    private static final int MULTIPLIER_3 = MULTIPLIER_2 * MULTIPLIER;
-    private static final int MULTIPLIER_4 = MULTIPLIER_3 * MULTIPLIER;
+    private static final int MULTIPLIER_2 = concatenate(1, 0, 2);
+    private static final int MULTIPLIER_3 = concatenate(1, 0, 3);
+    private static final int MULTIPLIER_4 = concatenate(1, 0, 4);
 
     private Checksums() {}
 
