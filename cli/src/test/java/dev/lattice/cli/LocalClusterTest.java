@@ -63,8 +63,21 @@ class LocalClusterTest {
     }
 
     @Test
+    void createsLargestDocument() throws Exception {
+        String text = "条".repeat(15_999_999) + "\n";
+
+        assertThat(cluster.sendRequest("PUT", "largest", "{\"text\":\"" + text.replace("\n", "\\n") + "\"}")
+                        .status())
+                .isEqualTo(201);
+
+        assertThat(cluster.readText("largest").equals(text)).isTrue();
+    }
+
+    @Test
     void acceptsEditOfTwoMillionCharactersInDocumentOfTenMillion() throws Exception {
-        cluster.createDocument("large", "{\"text\":\"" + "§".repeat(10_000_000) + "\"}");
+        assertThat(cluster.sendRequest("PUT", "large", "{\"text\":\"" + "§".repeat(10_000_000) + "\"}")
+                        .status())
+                .isEqualTo(201);
 
         assertThat(cluster.submitEdit("large", "a", 1, 1, "[{\"insert\":\"" + "条".repeat(2_000_000) + "\"}]")
                         .status())

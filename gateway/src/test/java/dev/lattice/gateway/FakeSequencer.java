@@ -5,6 +5,7 @@ import dev.lattice.ot.InvalidDeltaException;
 import dev.lattice.protocol.Entry;
 import dev.lattice.protocol.ErrorCode;
 import dev.lattice.protocol.cluster.Revocation;
+import dev.lattice.protocol.codec.ByteChunks;
 import dev.lattice.protocol.codec.ByteReader;
 import dev.lattice.protocol.codec.DeltaCodec;
 import dev.lattice.protocol.link.DocumentRequest;
@@ -21,6 +22,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 
@@ -39,6 +41,7 @@ public final class FakeSequencer {
     public boolean holdsSubscriptions;
 
     private final List<Runnable> heldSubscriptions = new ArrayList<>();
+    private final TreeMap<Integer, byte[]> stagedParts = new TreeMap<>();
     private final EventLoop loop;
     private final String nodeId;
     private final List<NodeAddress> nodes;
@@ -129,6 +132,14 @@ public final class FakeSequencer {
             }
             store.createDocument(documentId, DeltaCodec.decode(create.content()));
             return new DocumentResponse.Committed(1);
+        } else if (request instanceof DocumentRequest.StagePart part) {
+            stagedParts.put(part.index(), part.bytes());
+            return new DocumentResponse.Committed(0);
+        } else if (request instanceof DocumentRequest.CreateFromParts create) {
+            byte[] content = new ByteChunks(List.copyOf(
+                            stagedParts.headMap(create.content().getPartCount()).values()))
+                    .joinChunks();
+            return answerRequest(documentId, new DocumentRequest.Create(create.user(), content));
         } else if (log == null) {
             return createFailure(ErrorCode.DOCUMENT_NOT_FOUND);
         } else if (request instanceof DocumentRequest.ReadContent) {

@@ -8,6 +8,7 @@ import dev.lattice.gateway.http.ApiRequest;
 import dev.lattice.gateway.http.HttpApi;
 import dev.lattice.ot.Delta;
 import dev.lattice.protocol.ErrorCode;
+import dev.lattice.protocol.codec.ByteChunks;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -47,7 +48,10 @@ class HttpMemoryTest {
         api.admitRequest(
                 new ApiRequest("GET", "/v1/documents/" + documentId, Map.of(), "Bearer " + token),
                 admission -> admission.execute(
-                        new byte[0], reserveMemory, response -> statuses.add(response.status()), onRefused),
+                        ByteChunks.wrap(new byte[0]),
+                        reserveMemory,
+                        response -> statuses.add(response.status()),
+                        onRefused),
                 onRefused);
         fixture.runMillis(1_000);
         return statuses;

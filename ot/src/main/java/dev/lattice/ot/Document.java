@@ -26,25 +26,6 @@ public final class Document {
         return new Document(RopeBuilder.buildRope(content, 0, content.getComponentCount()));
     }
 
-    /**
-     * Returns {@code fromContent(content).getChecksum()} without building the document.
-     *
-     * @throws InvalidDeltaException if {@code content} is not a valid document
-     */
-    public static int computeChecksum(Delta content) {
-        Schema.validateContent(content);
-        var block = new char[RopeLeaf.MAX_LENGTH];
-        int checksum = 0;
-        for (Component insert : content.getComponents()) {
-            for (int start = 0; start < insert.length(); start += block.length) {
-                int blockLength = Math.min(block.length, insert.length() - start);
-                insert.text().getChars(start, start + blockLength, block, 0);
-                checksum = Checksums.appendRun(checksum, block, 0, blockLength, insert.attributes());
-            }
-        }
-        return checksum;
-    }
-
     /** Creates a document without attributes. {@code text} must end in a newline. */
     public static Document fromText(String text) {
         return fromContent(Delta.insertAt(0, text));

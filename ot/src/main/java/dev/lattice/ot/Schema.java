@@ -82,12 +82,22 @@ public final class Schema {
         if (content.getBaseLength() != 0) {
             throw createInvalidDelta("Content must have only inserts, but has baseLength=" + content.getBaseLength());
         }
-        requireAtMost(Reason.DOCUMENT_TOO_LARGE, "documentLength", content.getInsertedLength(), MAX_DOCUMENT_LENGTH);
-        requireAtMost(Reason.DOCUMENT_TOO_LARGE, "formatBytes", content.getFormatBytes(), MAX_FORMAT_BYTES);
+        requireContentLimits(content.getInsertedLength(), content.getFormatBytes());
         List<Component> components = content.getComponents();
         components.forEach(Schema::validateInsert);
-        if (components.isEmpty()
-                || !components.get(components.size() - 1).text().endsWith("\n")) {
+        requireFinalNewline(
+                components.isEmpty()
+                        ? ""
+                        : components.get(components.size() - 1).text());
+    }
+
+    static void requireContentLimits(long length, long formatBytes) {
+        requireAtMost(Reason.DOCUMENT_TOO_LARGE, "documentLength", length, MAX_DOCUMENT_LENGTH);
+        requireAtMost(Reason.DOCUMENT_TOO_LARGE, "formatBytes", formatBytes, MAX_FORMAT_BYTES);
+    }
+
+    static void requireFinalNewline(String lastText) {
+        if (!lastText.endsWith("\n")) {
             throw createSchemaViolation("Content must end in a newline");
         }
     }
@@ -175,7 +185,7 @@ public final class Schema {
         }
     }
 
-    private static void validateInsert(Component insert) {
+    static void validateInsert(Component insert) {
         String text = insert.text();
         validateText(text, true);
         if (insert.attributes().hasNullValue()) {

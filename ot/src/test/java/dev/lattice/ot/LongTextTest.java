@@ -33,7 +33,9 @@ class LongTextTest {
             }
         }
 
-        assertThat(Document.computeChecksum(content)).isEqualTo(expectedChecksum);
+        var scanner = new ContentScanner();
+        content.getComponents().forEach(scanner::addComponent);
+        assertThat(scanner.finishContent()).isEqualTo(expectedChecksum);
         assertThat(Document.fromContent(content).getChecksum()).isEqualTo(expectedChecksum);
     }
 }

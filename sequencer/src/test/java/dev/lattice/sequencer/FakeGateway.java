@@ -36,6 +36,11 @@ final class FakeGateway {
     Consumer<OwnerMessage> messageListener = messages::add;
     boolean liveLinkClosed;
 
+    /** False by default, as in a gateway of release 0.1.0. */
+    boolean acceptsParts;
+
+    final List<byte[]> contentParts = new ArrayList<>();
+
     private final Simulation simulation;
     private final Link liveLink;
     private final Link requestLink;
@@ -61,8 +66,13 @@ final class FakeGateway {
         requestLink = network.connect(SequencerFixture.NODE_ID, Network.Service.REQUEST, new LinkListener() {
             @Override
             public void onFrame(Link link, ByteReader frame) {
-                assertThat(responses.put(frame.readVarint(), DocumentResponse.readFrom(frame)))
-                        .isNull();
+                long requestId = frame.readVarint();
+                DocumentResponse response = DocumentResponse.readFrom(frame);
+                if (response instanceof DocumentResponse.ContentPart part) {
+                    contentParts.add(part.bytes());
+                } else {
+                    assertThat(responses.put(requestId, response)).isNull();
+                }
             }
 
             @Override
@@ -118,7 +128,12 @@ final class FakeGateway {
 
     long sendRequest(String documentId, DocumentRequest request) {
         long requestId = ++nextRequestId;
-        requestLink.send(writer -> request.writeTo(writer.writeVarint(requestId).writeString(documentId)));
+        requestLink.send(writer -> {
+            request.writeTo(writer.writeVarint(requestId).writeString(documentId));
+            if (acceptsParts) {
+                writer.writeBoolean(true);
+            }
+        });
         return requestId;
     }
 

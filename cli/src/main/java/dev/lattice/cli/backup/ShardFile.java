@@ -48,6 +48,10 @@ record ShardFile(Path path) {
                     throw new IllegalStateException(
                             "Cannot back up document " + documentId + ": its restore is incomplete");
                 }
+                if (!document.readHead().exists()) {
+                    // Only the parts of an unfinished creation are stored.
+                    continue;
+                }
                 byte[] encoded = document.toBytes();
                 output.writeInt(encoded.length);
                 output.write(encoded);

@@ -163,7 +163,7 @@ class BackupTest {
 
     /** Its history takes several log records to restore. */
     private static void createLargeDocument(TestCluster cluster) throws Exception {
-        cluster.sendRequest("PUT", "large", "");
+        cluster.sendRequest("PUT", "large", "{\"text\":\"" + "0".repeat(600_000) + "\"}");
         for (int edit = 1; edit <= LARGE_EDIT_COUNT; edit++) {
             assertThat(cluster.submitEdit(
                                     "large",

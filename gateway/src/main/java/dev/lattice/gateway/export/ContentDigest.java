@@ -14,9 +14,13 @@ public final class ContentDigest {
 
     /** Returns the SHA-256 of the UTF-8 canonical form, in lowercase hexadecimal. */
     public static String computeSha256(Delta content) {
+        byte[] canonicalForm = createCanonicalForm(content).getBytes(StandardCharsets.UTF_8);
+        return HexFormat.of().formatHex(createSha256().digest(canonicalForm));
+    }
+
+    public static MessageDigest createSha256() {
         try {
-            byte[] canonicalForm = createCanonicalForm(content).getBytes(StandardCharsets.UTF_8);
-            return HexFormat.of().formatHex(MessageDigest.getInstance("SHA-256").digest(canonicalForm));
+            return MessageDigest.getInstance("SHA-256");
         } catch (NoSuchAlgorithmException exception) {
             throw new IllegalStateException("Every Java platform must provide SHA-256", exception);
         }

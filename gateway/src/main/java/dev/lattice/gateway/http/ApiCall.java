@@ -4,6 +4,7 @@ import dev.lattice.gateway.auth.Grant;
 import dev.lattice.gateway.common.RefusalException;
 import dev.lattice.gateway.routing.RequestClient;
 import dev.lattice.gateway.routing.SharedContentReads;
+import dev.lattice.protocol.codec.ByteChunks;
 import dev.lattice.protocol.link.DocumentRequest;
 import dev.lattice.protocol.link.DocumentResponse;
 import dev.lattice.runtime.BackgroundExecutor;
@@ -22,6 +23,8 @@ public final class ApiCall {
     /** Converting this much takes about as long as a handoff to another thread. */
     private static final int MAX_INLINE_BYTES = 4 << 10;
 
+    private static final int MAX_REFUSAL_COUNT = 50;
+
     private final RequestClient requests;
     private final SharedContentReads contentReads;
     private final long startMillis;
@@ -29,7 +32,7 @@ public final class ApiCall {
     private final Grant grant;
     private final Map<String, String> pathParameters;
     private final Map<String, List<String>> query;
-    private final byte[] body;
+    private final ByteChunks body;
     private final LongConsumer reserveMemory;
 
     ApiCall(
@@ -40,7 +43,7 @@ public final class ApiCall {
             Grant grant,
             Map<String, String> pathParameters,
             Map<String, List<String>> query,
-            byte[] body,
+            ByteChunks body,
             LongConsumer reserveMemory) {
         this.requests = requests;
         this.contentReads = contentReads;
@@ -96,7 +99,7 @@ public final class ApiCall {
     }
 
     public <T> CompletableFuture<T> parseBody(Function<byte[], T> parser) {
-        return convert(body.length, () -> parser.apply(body));
+        return convert(body.size(), () -> parser.apply(body.joinChunks()));
     }
 
     /** Runs {@code conversion} of about {@code byteCount} bytes, off the event loop unless that is little. */
@@ -106,7 +109,7 @@ public final class ApiCall {
             return result.completeAsync(conversion, Runnable::run);
         }
         // Owners answer faster than large documents are converted, so the answers that wait must be bounded.
-        reserveMemory.accept(Math.max(body.length, byteCount));
+        reserveMemory.accept(Math.max(body.size(), byteCount));
         executor.submit(conversion, result::complete, result::completeExceptionally);
         return result;
     }
@@ -124,6 +127,23 @@ public final class ApiCall {
         } else {
             requests.send(getDocumentId(), request, result::complete);
         }
+        return requireSuccess(result, responseType);
+    }
+
+    /** Like {@link #requestOwner}, but repeats an unconditional request for several seconds while the owner is overloaded. */
+    <T extends DocumentResponse> CompletableFuture<T> requestBusyOwner(DocumentRequest request, Class<T> responseType) {
+        if (findQueryNumber("generation", 1).isPresent()) {
+            return requestOwner(request, responseType);
+        }
+        var result = new CompletableFuture<DocumentResponse>();
+        int[] refusalCount = {0};
+        requests.sendWhileNeeded(
+                getDocumentId(), request, () -> ++refusalCount[0] < MAX_REFUSAL_COUNT, result::complete);
+        return requireSuccess(result, responseType);
+    }
+
+    private static <T> CompletableFuture<T> requireSuccess(
+            CompletableFuture<DocumentResponse> result, Class<T> responseType) {
         return result.thenApply(response -> {
             if (response instanceof DocumentResponse.Failure failure) {
                 throw new RefusalException(failure);

@@ -32,8 +32,7 @@ final class DocumentRoutes {
 
     private static CompletableFuture<ApiResponse> createDocument(ApiCall call) {
         return call.parseBody(CreateBody::parseContent)
-                .thenCompose(content -> call.requestOwner(
-                        new DocumentRequest.Create(call.getGrant().user(), content), DocumentResponse.Committed.class))
+                .thenCompose(content -> ContentUpload.createDocument(call, content))
                 .thenApply(committed -> ApiResponse.createJson(201, json -> {
                     json.writeStringField("id", call.getDocumentId());
                     json.writeNumberField("seq", committed.seq());
@@ -43,7 +42,7 @@ final class DocumentRoutes {
     private static CompletableFuture<ApiResponse> readDocument(ApiCall call) {
         return HistoryRoutes.readSelectedVersion(call)
                 .thenCompose(content -> call.convert(
-                        content.content().length,
+                        content.chunks().size(),
                         () -> ApiResponse.createJson(200, json -> {
                                     json.writeStringField("id", call.getDocumentId());
                                     json.writeNumberField("seq", content.seq());

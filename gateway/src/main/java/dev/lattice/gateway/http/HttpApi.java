@@ -6,6 +6,7 @@ import dev.lattice.gateway.common.RefusalException;
 import dev.lattice.gateway.routing.SharedContentReads;
 import dev.lattice.protocol.ErrorCode;
 import dev.lattice.protocol.Limits;
+import dev.lattice.protocol.codec.ByteChunks;
 import dev.lattice.runtime.BackgroundExecutor;
 import java.util.List;
 import java.util.Map;
@@ -58,7 +59,7 @@ public final class HttpApi {
          * @param reserveMemory sets the bytes that the call holds, or throws a {@link RefusalException}
          */
         public void execute(
-                byte[] body,
+                ByteChunks body,
                 LongConsumer reserveMemory,
                 Consumer<ApiResponse> onResponse,
                 Consumer<RefusalException> onRefused) {
@@ -78,13 +79,13 @@ public final class HttpApi {
                     });
         }
 
-        private CompletableFuture<ApiResponse> startCall(byte[] body, LongConsumer reserveMemory) {
+        private CompletableFuture<ApiResponse> startCall(ByteChunks body, LongConsumer reserveMemory) {
             if (callCount > MAX_CONCURRENT_CALLS) {
                 throw new RefusalException(ErrorCode.OVERLOADED, "The gateway is processing too many HTTP requests");
             }
             // The token may have been revoked while the body was arriving.
             core.getRevocations().requireNotRevoked(grant, ApiCall.getDocumentId(pathParameters));
-            int retryAfterMillis = core.getQuotas().getQuota(grant.user()).chargeEdit(body.length);
+            int retryAfterMillis = core.getQuotas().getQuota(grant.user()).chargeEdit(body.size());
             if (retryAfterMillis > 0) {
                 throw new RefusalException(ErrorCode.RATE_LIMITED, "The user exceeds the rate limit", retryAfterMillis);
             }

@@ -41,7 +41,7 @@ final class LifecycleRoutes {
         }
         return HistoryRoutes.readSelectedVersion(call)
                 .thenCompose(version -> call.convert(
-                        version.content().length,
+                        version.chunks().size(),
                         () -> createExport(call.getDocumentId(), version, format.equals("html"))));
     }
 
@@ -72,7 +72,7 @@ final class LifecycleRoutes {
         return call.requestOwner(request, DocumentResponse.Frozen.class)
                 .thenCompose(freeze -> HistoryRoutes.readVersion(call, 0)
                         .thenCompose(version ->
-                                call.convert(version.content().length, () -> createFreezeResponse(freeze, version))));
+                                call.convert(version.chunks().size(), () -> createFreezeResponse(freeze, version))));
     }
 
     private static ApiResponse createFreezeResponse(DocumentResponse.Frozen freeze, DocumentResponse.Content version) {

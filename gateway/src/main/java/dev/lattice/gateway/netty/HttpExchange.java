@@ -6,7 +6,7 @@ import dev.lattice.gateway.http.ApiResponse;
 import dev.lattice.gateway.http.HttpApi;
 import dev.lattice.gateway.http.Json;
 import dev.lattice.protocol.ErrorCode;
-import dev.lattice.protocol.codec.ByteWriter;
+import dev.lattice.protocol.codec.ByteChunks;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
@@ -36,7 +36,7 @@ final class HttpExchange {
     private String path = "";
     private @Nullable String allowedOrigin;
     private HttpApi.@Nullable Admission admission;
-    private @Nullable ByteWriter body;
+    private ByteChunks.@Nullable Builder body;
     private boolean executing;
     private boolean responded;
 
@@ -73,9 +73,9 @@ final class HttpExchange {
             refuse(refusal);
             return;
         }
-        body.writeRaw(ByteBufUtil.getBytes(content));
+        body.appendBytes(ByteBufUtil.getBytes(content));
         if (isLast) {
-            byte[] completeBody = body.toByteArray();
+            ByteChunks completeBody = body.build();
             body = null;
             connection.suspendInput();
             executing = true;
@@ -151,7 +151,7 @@ final class HttpExchange {
     private void acceptBody(HttpApi.Admission newAdmission) {
         requireBodyLimit(HttpUtil.getContentLength(head, 0L), newAdmission);
         admission = newAdmission;
-        body = new ByteWriter();
+        body = new ByteChunks.Builder();
         connection.resumeInput(HttpUtil.is100ContinueExpected(head));
     }
 

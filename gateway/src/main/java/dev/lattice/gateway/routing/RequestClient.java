@@ -1,6 +1,7 @@
 package dev.lattice.gateway.routing;
 
 import dev.lattice.protocol.ErrorCode;
+import dev.lattice.protocol.codec.ByteChunks;
 import dev.lattice.protocol.codec.ByteReader;
 import dev.lattice.protocol.link.DocumentRequest;
 import dev.lattice.protocol.link.DocumentResponse;
@@ -8,6 +9,7 @@ import dev.lattice.runtime.EventLoop;
 import dev.lattice.runtime.Link;
 import dev.lattice.runtime.LinkListener;
 import dev.lattice.runtime.Network;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -25,6 +27,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class RequestClient {
     private static final int MAX_PENDING_REQUESTS = 16_384;
+    private static final boolean ACCEPTS_PARTS = true;
     /** Covers the longest failover that the service promises. */
     private static final long FAILOVER_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
     /** Applies while a responsive owner holds the request. */
@@ -35,6 +38,7 @@ public final class RequestClient {
         final DocumentRequest request;
         final Consumer<DocumentResponse> callback;
         final long startNanos;
+        final List<byte[]> receivedParts = new ArrayList<>(0);
         int shard;
 
         @Nullable
@@ -49,6 +53,14 @@ public final class RequestClient {
             this.request = request;
             this.callback = callback;
             this.startNanos = startNanos;
+        }
+
+        DocumentResponse prependParts(DocumentResponse response) {
+            if (receivedParts.isEmpty() || !(response instanceof DocumentResponse.Content content)) {
+                return response;
+            }
+            receivedParts.add(content.content());
+            return content.withChunks(new ByteChunks(receivedParts));
         }
     }
 
@@ -106,8 +118,11 @@ public final class RequestClient {
             call.link = requestLink;
             call.requestId = ++lastRequestId;
             sentCalls.put(call.requestId, call);
-            requestLink.link.send(writer ->
-                    call.request.writeTo(writer.writeVarint(call.requestId).writeString(call.documentId)));
+            call.receivedParts.clear();
+            requestLink.link.send(writer -> {
+                call.request.writeTo(writer.writeVarint(call.requestId).writeString(call.documentId));
+                writer.writeBoolean(ACCEPTS_PARTS);
+            });
         }
     }
 
@@ -178,9 +193,12 @@ public final class RequestClient {
         public void onFrame(Link source, ByteReader frame) {
             long requestId = frame.readVarint();
             DocumentResponse response = DocumentResponse.readFrom(frame);
-            Call call = sentCalls.remove(requestId);
-            if (call != null) {
-                handleResponse(call, response);
+            Call call = sentCalls.get(requestId);
+            if (call != null && response instanceof DocumentResponse.ContentPart part) {
+                call.receivedParts.add(part.bytes());
+            } else if (call != null) {
+                sentCalls.remove(requestId);
+                handleResponse(call, call.prependParts(response));
             }
         }
 

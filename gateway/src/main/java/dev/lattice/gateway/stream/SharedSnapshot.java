@@ -2,7 +2,6 @@ package dev.lattice.gateway.stream;
 
 import dev.lattice.protocol.client.ServerMessage;
 import dev.lattice.protocol.link.DocumentResponse;
-import java.util.Arrays;
 
 /** A snapshot that readers send from. It counts against the budget while it is retained. */
 final class SharedSnapshot {
@@ -26,11 +25,11 @@ final class SharedSnapshot {
     }
 
     int getByteCount() {
-        return content.content().length;
+        return content.chunks().size();
     }
 
     ServerMessage.Snapshot readPart(int offset) {
-        byte[] part = Arrays.copyOfRange(content.content(), offset, Math.min(offset + PART_BYTES, getByteCount()));
+        byte[] part = content.chunks().copyRange(offset, PART_BYTES);
         return new ServerMessage.Snapshot(content.seq(), content.checksum(), getByteCount(), part);
     }
 

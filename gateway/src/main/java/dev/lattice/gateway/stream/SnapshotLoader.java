@@ -126,7 +126,7 @@ final class SnapshotLoader extends TimerWheel.Task {
             return;
         }
 
-        lastByteCount = content.content().length;
+        lastByteCount = content.chunks().size();
         if (!budget.hasRoomToSend(lastByteCount)) {
             return;
         }

@@ -36,7 +36,12 @@ public final class SegmentJournal implements Journal, AutoCloseable {
     private final int segmentBytes;
     private final LongSupplier nanoClock;
     private final TreeMap<Long, Path> segmentFiles = new TreeMap<>();
+
+    /** Belongs to the background thread until {@link #deletionFinished}. */
+    private final TreeMap<Long, Path> discardedFiles = new TreeMap<>();
+
     private CompletableFuture<Void> spareFileReady = CompletableFuture.completedFuture(null);
+    private CompletableFuture<Void> deletionFinished = CompletableFuture.completedFuture(null);
     private @Nullable JournalSegment activeSegment;
     private long activeSinceNanos;
     private long lastRecordNumber = -1;
@@ -110,12 +115,18 @@ public final class SegmentJournal implements Journal, AutoCloseable {
     public void discardRecordsBefore(long recordNumber) {
         Long firstNeededSegment = segmentFiles.floorKey(recordNumber);
         if (firstNeededSegment != null) {
-            runOperation("discard", () -> deleteSegments(segmentFiles.headMap(firstNeededSegment, false)));
+            finishDeletion();
+            NavigableMap<Long, Path> oldFiles = segmentFiles.headMap(firstNeededSegment, false);
+            discardedFiles.putAll(oldFiles);
+            oldFiles.clear();
+            // Each file takes milliseconds, and after a large upload there are dozens. Appends must not wait for that.
+            deletionFinished = CompletableFuture.runAsync(this::deleteDiscardedFiles);
         }
     }
 
     @Override
     public void discardAllRecords() {
+        finishDeletion();
         runOperation("discard", () -> {
             closeActiveSegment();
             // Newest first: a crash then leaves an old journal, which the log detects, and not one without its start.
@@ -127,7 +138,9 @@ public final class SegmentJournal implements Journal, AutoCloseable {
     /** Closes the active file and waits for the background thread. */
     @Override
     public void close() {
-        spareFileReady.exceptionally(failure -> null).join();
+        CompletableFuture.allOf(spareFileReady, deletionFinished)
+                .exceptionally(failure -> null)
+                .join();
         runOperation("close", this::closeActiveSegment);
     }
 
@@ -158,6 +171,16 @@ public final class SegmentJournal implements Journal, AutoCloseable {
             activeSegment = null;
             deleteEmptySegments();
         }
+    }
+
+    /** Waits for the background deletion, and repeats what has failed. */
+    private void finishDeletion() {
+        deletionFinished.exceptionally(failure -> null).join();
+        deleteDiscardedFiles();
+    }
+
+    private void deleteDiscardedFiles() {
+        runOperation("discard", () -> deleteSegments(discardedFiles));
     }
 
     private void deleteEmptySegments() throws IOException {

@@ -34,7 +34,11 @@ public final class GroupCommit {
     private final Timer syncTimer;
     private final Runnable flushTask = this::flushGroup;
     private Runnable flushListener = () -> {};
-    private ByteWriter openRecord = new ByteWriter(INITIAL_BUFFER_BYTES);
+    private ByteWriter openRecord = ByteWriter.createGathering(INITIAL_BUFFER_BYTES);
+
+    /** The next open record. It may be the one in flight, which the journal's thread copies. */
+    private ByteWriter idleRecord = ByteWriter.createGathering(INITIAL_BUFFER_BYTES);
+
     private List<Runnable> openCallbacks = new ArrayList<>();
     private long groupNumber;
     private long lastRecordNumber;
@@ -156,18 +160,18 @@ public final class GroupCommit {
             callbacks.forEach(Runnable::run);
             return;
         }
-        byte[] record = openRecord.toByteArray();
+        ByteWriter record = openRecord;
+        openRecord = idleRecord;
         openRecord.clear();
-        if (record.length > MAX_REUSED_BUFFER_BYTES) {
-            openRecord = new ByteWriter(INITIAL_BUFFER_BYTES);
-        }
+        idleRecord =
+                record.size() > MAX_REUSED_BUFFER_BYTES ? ByteWriter.createGathering(INITIAL_BUFFER_BYTES) : record;
         writing = true;
         writeStartNanos = context.clock().getNanos();
-        writtenBytes += record.length;
+        writtenBytes += record.size();
         writeRecord(record, callbacks);
     }
 
-    private void writeRecord(byte[] record, List<Runnable> callbacks) {
+    private void writeRecord(ByteWriter record, List<Runnable> callbacks) {
         if (closed) {
             return;
         }
@@ -178,7 +182,7 @@ public final class GroupCommit {
                 .journalExecutor()
                 .submit(
                         () -> {
-                            journal.appendRecord(recordNumber, record);
+                            journal.appendRecord(recordNumber, record.toByteArray());
                             return recordNumber;
                         },
                         syncedNumber -> completeWrite(syncedNumber, callbacks),

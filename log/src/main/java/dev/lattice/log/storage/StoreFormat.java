@@ -128,7 +128,7 @@ public final class StoreFormat {
     }
 
     private static byte[] encodeValue(Encodable value) {
-        var writer = new ByteWriter().writeByte(VERSION);
+        var writer = ByteWriter.createGathering(64).writeByte(VERSION);
         value.writeTo(writer);
         return writer.toByteArray();
     }

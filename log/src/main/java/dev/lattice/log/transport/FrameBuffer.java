@@ -9,7 +9,7 @@ final class FrameBuffer implements Encodable {
     private static final int INITIAL_BYTES = 1 << 10;
     private static final int FULL_BYTES = 256 << 10;
 
-    private ByteWriter messages = new ByteWriter(INITIAL_BYTES);
+    private ByteWriter messages = ByteWriter.createGathering(INITIAL_BYTES);
 
     void addMessage(Encodable message) {
         message.writeTo(messages);
@@ -26,13 +26,13 @@ final class FrameBuffer implements Encodable {
         }
         link.send(this);
         if (isFull()) {
-            messages = new ByteWriter(INITIAL_BYTES);
+            messages = ByteWriter.createGathering(INITIAL_BYTES);
         }
         messages.clear();
     }
 
     @Override
     public void writeTo(ByteWriter writer) {
-        writer.writeRaw(messages.getBuffer(), 0, messages.size());
+        writer.writeAll(messages);
     }
 }

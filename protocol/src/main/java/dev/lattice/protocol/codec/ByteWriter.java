@@ -1,14 +1,27 @@
 package dev.lattice.protocol.codec;
 
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.List;
 import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
 
 /** A growable buffer that writes the primitive types of docs/protocol.md. */
 public final class ByteWriter {
     private static final int MAX_VARINT_BYTES = 10;
 
+    private static final int MIN_REFERENCED_BYTES = 64 << 10;
+
+    /** A value that belongs before {@code offset} of the buffer. */
+    private record Reference(int offset, byte[] value) {}
+
+    /** Null unless this writer gathers. */
+    private @Nullable List<Reference> references;
+
+    private int referencedBytes;
     private byte[] buffer;
     private int size;
 
@@ -18,6 +31,16 @@ public final class ByteWriter {
 
     public ByteWriter(int initialCapacity) {
         buffer = new byte[initialCapacity];
+    }
+
+    /**
+     * Returns a writer whose {@link #writeBytes} keeps a large value by reference, so that an event loop does not copy
+     * it. Such a value must never change. See journal/large-creations.md.
+     */
+    public static ByteWriter createGathering(int initialCapacity) {
+        var writer = new ByteWriter(initialCapacity);
+        writer.references = new ArrayList<>(0);
+        return writer;
     }
 
     /** Returns the number of bytes that {@link #writeVarint} writes for {@code value}. */
@@ -57,7 +80,7 @@ public final class ByteWriter {
 
     /** Writes the length, then the bytes. */
     public ByteWriter writeBytes(byte[] value) {
-        return writeVarint(value.length).writeRaw(value);
+        return writeVarint(value.length).writeImmutable(value);
     }
 
     /** Writes the UTF-8 length, then the UTF-8 bytes. {@code value} must be well-formed UTF-16. */
@@ -76,6 +99,16 @@ public final class ByteWriter {
         return this;
     }
 
+    /** Writes what {@code source} holds, and shares its references. */
+    public ByteWriter writeAll(ByteWriter source) {
+        int offset = 0;
+        for (Reference reference : source.getReferences()) {
+            writeRaw(source.buffer, offset, reference.offset() - offset).writeImmutable(reference.value());
+            offset = reference.offset();
+        }
+        return writeRaw(source.buffer, offset, source.size - offset);
+    }
+
     /** Writes the element count, then each element. */
     public <T> ByteWriter writeList(Collection<T> elements, BiConsumer<ByteWriter, T> writeElement) {
         writeVarint(elements.size());
@@ -88,34 +121,82 @@ public final class ByteWriter {
     /** Writes the encoded length of {@code value}, then its encoding. */
     public ByteWriter writeDelimited(Encodable value) {
         int lengthOffset = size;
-        writeByte(0);
+        int startSize = writeByte(0).size();
         value.writeTo(this);
-        int length = size - lengthOffset - 1;
+        int length = size() - startSize;
         int extraBytes = getVarintSize(length) - 1;
         if (extraBytes > 0) {
             reserveBytes(extraBytes);
-            System.arraycopy(buffer, lengthOffset + 1, buffer, lengthOffset + 1 + extraBytes, length);
+            System.arraycopy(buffer, lengthOffset + 1, buffer, lengthOffset + 1 + extraBytes, size - lengthOffset - 1);
             size += extraBytes;
+            moveReferencesAfter(lengthOffset, extraBytes);
         }
         putVarint(lengthOffset, length);
         return this;
     }
 
     public int size() {
-        return size;
+        return size + referencedBytes;
     }
 
-    /** Returns the backing array, whose first {@link #size} bytes are valid until the next write. */
+    public boolean hasReferences() {
+        return referencedBytes > 0;
+    }
+
+    /** Returns the backing array, whose first {@link #size} bytes are valid until the next write. There must be no references. */
     public byte[] getBuffer() {
+        if (hasReferences()) {
+            throw new IllegalStateException("The buffer lacks referencedBytes=" + referencedBytes);
+        }
         return buffer;
     }
 
+    /** Returns views of the content in order, which are valid until the next write. */
+    public List<ByteBuffer> listSegments() {
+        List<ByteBuffer> segments = new ArrayList<>();
+        int offset = 0;
+        for (Reference reference : getReferences()) {
+            segments.add(ByteBuffer.wrap(buffer, offset, reference.offset() - offset));
+            segments.add(ByteBuffer.wrap(reference.value()));
+            offset = reference.offset();
+        }
+        segments.add(ByteBuffer.wrap(buffer, offset, size - offset));
+        return segments;
+    }
+
     public byte[] toByteArray() {
-        return Arrays.copyOf(buffer, size);
+        return hasReferences() ? new ByteWriter(size()).writeAll(this).buffer : Arrays.copyOf(buffer, size);
     }
 
     public void clear() {
         size = 0;
+        referencedBytes = 0;
+        if (references != null) {
+            references.clear();
+        }
+    }
+
+    private ByteWriter writeImmutable(byte[] value) {
+        if (references == null || value.length < MIN_REFERENCED_BYTES) {
+            return writeRaw(value);
+        }
+        references.add(new Reference(size, value));
+        referencedBytes = Math.addExact(referencedBytes, value.length);
+        return this;
+    }
+
+    private List<Reference> getReferences() {
+        return references == null ? List.of() : references;
+    }
+
+    private void moveReferencesAfter(int offset, int distance) {
+        List<Reference> list = getReferences();
+        for (int index = list.size() - 1; index >= 0 && list.get(index).offset() > offset; index--) {
+            list.set(
+                    index,
+                    new Reference(
+                            list.get(index).offset() + distance, list.get(index).value()));
+        }
     }
 
     private int putVarint(int startOffset, long value) {

@@ -2,6 +2,7 @@ package dev.lattice.protocol.codec;
 
 import dev.lattice.ot.Attributes;
 import dev.lattice.ot.Component;
+import dev.lattice.ot.ContentScanner;
 import dev.lattice.ot.Delta;
 import dev.lattice.ot.InvalidDeltaException;
 import dev.lattice.ot.InvalidDeltaException.Reason;
@@ -39,7 +40,8 @@ public final class DeltaCodec {
     private DeltaCodec() {}
 
     public static byte[] encode(Delta delta) {
-        var writer = new ByteWriter(32 + delta.getInsertedLength());
+        // Room for attributes and some non-ASCII text, so that the buffer of a large content does not double.
+        var writer = new ByteWriter(32 + delta.getInsertedLength() / 8 * 9 + 8 * delta.getComponentCount());
         writeDelta(writer, delta);
         return writer.toByteArray();
     }
@@ -51,11 +53,23 @@ public final class DeltaCodec {
     /** Reads a delta that occupies all remaining bytes of {@code reader}. */
     public static Delta decode(ByteReader reader) {
         Delta delta = readDelta(reader);
-        if (reader.hasRemaining()) {
-            throw InvalidDeltaException.createInvalidDelta(
-                    "The delta is followed by remainingBytes=" + reader.getRemainingBytes());
-        }
+        requireEnd(reader);
         return delta;
+    }
+
+    /** Checks that {@code bytes} are a whole document, and returns its checksum. */
+    public static int scanContent(byte[] bytes) {
+        var reader = new ByteReader(bytes);
+        var scanner = new ContentScanner();
+        try {
+            for (int remainingCount = readComponentCount(reader); remainingCount > 0; remainingCount--) {
+                scanner.addComponent(readComponent(reader));
+            }
+        } catch (MalformedDataException exception) {
+            throw createMalformedDelta(exception);
+        }
+        requireEnd(reader);
+        return scanner.finishContent();
     }
 
     /** The text of {@code delta} must be well-formed UTF-16, as that of every validated delta is. */
@@ -80,12 +94,27 @@ public final class DeltaCodec {
 
     public static Delta readDelta(ByteReader reader) {
         try {
-            long componentCount = reader.readVarint();
-            requireComponentCount(componentCount);
-            return readComponents(reader, (int) componentCount);
+            return readComponents(reader, readComponentCount(reader));
         } catch (MalformedDataException exception) {
-            throw InvalidDeltaException.createInvalidDelta("Malformed delta: " + exception.getMessage());
+            throw createMalformedDelta(exception);
         }
+    }
+
+    private static int readComponentCount(ByteReader reader) {
+        long componentCount = reader.readVarint();
+        requireComponentCount(componentCount);
+        return (int) componentCount;
+    }
+
+    private static void requireEnd(ByteReader reader) {
+        if (reader.hasRemaining()) {
+            throw InvalidDeltaException.createInvalidDelta(
+                    "The delta is followed by remainingBytes=" + reader.getRemainingBytes());
+        }
+    }
+
+    private static InvalidDeltaException createMalformedDelta(MalformedDataException cause) {
+        return InvalidDeltaException.createInvalidDelta("Malformed delta: " + cause.getMessage());
     }
 
     static void requireComponentCount(long componentCount) {

@@ -1,5 +1,6 @@
 package dev.lattice.protocol.link;
 
+import dev.lattice.protocol.StagedContent;
 import dev.lattice.protocol.cluster.Revocation;
 import dev.lattice.protocol.cluster.StoredRevocation;
 import dev.lattice.protocol.codec.ByteReader;
@@ -7,7 +8,7 @@ import dev.lattice.protocol.codec.ByteWriter;
 import dev.lattice.protocol.codec.MalformedDataException;
 import dev.lattice.protocol.codec.TypedMessage;
 
-/** A request to a document's owner. A frame holds {@code requestId: varint}, {@code documentId: string} and the message. Any request may be answered by {@link DocumentResponse.Failure}. */
+/** A request to a document's owner. A frame holds {@code requestId: varint}, {@code documentId: string}, the message and, except from release 0.1.0, {@code acceptsParts: bool}. Any request may be answered by {@link DocumentResponse.Failure}. */
 public sealed interface DocumentRequest extends TypedMessage {
     /** Reads one message. */
     static DocumentRequest readFrom(ByteReader reader) {
@@ -15,6 +16,8 @@ public sealed interface DocumentRequest extends TypedMessage {
         ByteReader fields = reader.readDelimited();
         return switch (type) {
             case Create.TYPE -> new Create(fields.readString(), fields.readBytes());
+            case StagePart.TYPE -> new StagePart(fields.readInt64(), fields.readVarint32(), fields.readBytes());
+            case CreateFromParts.TYPE -> new CreateFromParts(fields.readString(), StagedContent.readFrom(fields));
             case ReadContent.TYPE -> new ReadContent(fields.readVarint());
             case ReadEntries.TYPE -> new ReadEntries(fields.readVarint(), fields.readVarint32());
             case SubmitEdit.TYPE ->
@@ -55,6 +58,36 @@ public sealed interface DocumentRequest extends TypedMessage {
         @Override
         public void writeFields(ByteWriter writer) {
             writer.writeString(user).writeBytes(content);
+        }
+    }
+
+    /** Stores one part of the content of a document that does not exist yet. Answered by {@code Committed} with {@code seq} 0. */
+    record StagePart(long uploadId, int index, byte[] bytes) implements DocumentRequest {
+        public static final int TYPE = 32;
+
+        @Override
+        public int getType() {
+            return TYPE;
+        }
+
+        @Override
+        public void writeFields(ByteWriter writer) {
+            writer.writeInt64(uploadId).writeVarint(index).writeBytes(bytes);
+        }
+    }
+
+    /** Like {@link Create}, for content whose parts have all been committed. */
+    record CreateFromParts(String user, StagedContent content) implements DocumentRequest {
+        public static final int TYPE = 33;
+
+        @Override
+        public int getType() {
+            return TYPE;
+        }
+
+        @Override
+        public void writeFields(ByteWriter writer) {
+            content.writeTo(writer.writeString(user));
         }
     }
 

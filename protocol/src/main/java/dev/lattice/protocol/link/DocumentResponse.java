@@ -1,6 +1,7 @@
 package dev.lattice.protocol.link;
 
 import dev.lattice.protocol.ErrorCode;
+import dev.lattice.protocol.codec.ByteChunks;
 import dev.lattice.protocol.codec.ByteReader;
 import dev.lattice.protocol.codec.ByteWriter;
 import dev.lattice.protocol.codec.MalformedDataException;
@@ -21,6 +22,7 @@ public sealed interface DocumentResponse extends TypedMessage {
             case Committed.TYPE -> new Committed(fields.readVarint());
             case Content.TYPE ->
                 new Content(fields.readVarint(), fields.readVarint(), fields.readInt32(), fields.readBytes());
+            case ContentPart.TYPE -> new ContentPart(fields.readBytes());
             case Entries.TYPE ->
                 new Entries(fields.readVarint(), fields.readVarint(), fields.readList(ByteReader::readBytes));
             case Placement.TYPE ->
@@ -68,8 +70,21 @@ public sealed interface DocumentResponse extends TypedMessage {
     }
 
     /** The content as an encoded delta. */
-    record Content(long generation, long seq, int checksum, byte[] content) implements DocumentResponse {
+    record Content(long generation, long seq, int checksum, ByteChunks chunks) implements DocumentResponse {
         public static final int TYPE = 3;
+
+        public Content(long generation, long seq, int checksum, byte[] content) {
+            this(generation, seq, checksum, ByteChunks.wrap(content));
+        }
+
+        /** Returns the delta in one array. That may copy megabytes, so an event loop uses {@link #chunks}. */
+        public byte[] content() {
+            return chunks.joinChunks();
+        }
+
+        public Content withChunks(ByteChunks newChunks) {
+            return new Content(generation, seq, checksum, newChunks);
+        }
 
         @Override
         public int getType() {
@@ -78,7 +93,25 @@ public sealed interface DocumentResponse extends TypedMessage {
 
         @Override
         public void writeFields(ByteWriter writer) {
-            writer.writeVarint(generation).writeVarint(seq).writeInt32(checksum).writeBytes(content);
+            writer.writeVarint(generation).writeVarint(seq).writeInt32(checksum).writeBytes(content());
+        }
+    }
+
+    /**
+     * The next bytes of a large {@link Content}, which follows with the same {@code requestId} and the last bytes. Sent
+     * only if the request's frame has {@code acceptsParts}.
+     */
+    record ContentPart(byte[] bytes) implements DocumentResponse {
+        public static final int TYPE = 32;
+
+        @Override
+        public int getType() {
+            return TYPE;
+        }
+
+        @Override
+        public void writeFields(ByteWriter writer) {
+            writer.writeBytes(bytes);
         }
     }
 

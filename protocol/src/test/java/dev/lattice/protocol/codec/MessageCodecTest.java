@@ -129,7 +129,9 @@ class MessageCodecTest {
                         String.class,
                         "§" + fieldNumber,
                         byte[].class,
-                        new byte[] {(byte) fieldNumber})
+                        new byte[] {(byte) fieldNumber},
+                        ByteChunks.class,
+                        ByteChunks.wrap(new byte[] {(byte) fieldNumber}))
                 .get(valueClass));
     }
 }

@@ -23,6 +23,7 @@ import org.slf4j.LoggerFactory;
 final class NettyLink extends ChannelInboundHandlerAdapter implements Link {
     private static final Logger LOGGER = LoggerFactory.getLogger(NettyLink.class);
     private static final int HIGH_WATER_BYTES = 2 << 20;
+    private static final int INITIAL_OUTPUT_BYTES = 64;
     private static final int CHUNK_BYTES = 256 << 10;
 
     /** A sender that ignores {@link #isWritable} loses the link at this backlog. */
@@ -37,7 +38,7 @@ final class NettyLink extends ChannelInboundHandlerAdapter implements Link {
     private long deferredBytes;
     private LinkListener listener;
     private int maxFrameBytes;
-    private ByteWriter output = new ByteWriter();
+    private ByteWriter output = ByteWriter.createGathering(INITIAL_OUTPUT_BYTES);
     private @Nullable Channel channel;
     private boolean flushScheduled;
     private boolean wasFull;
@@ -162,15 +163,15 @@ final class NettyLink extends ChannelInboundHandlerAdapter implements Link {
             notifyClose();
             return;
         }
-        if (deferredBytes > 0 || output.size() > HIGH_WATER_BYTES) {
-            deferredOutput.add(ByteBuffer.wrap(output.getBuffer(), 0, output.size()));
+        if (deferredBytes > 0 || output.size() > HIGH_WATER_BYTES || output.hasReferences()) {
+            deferredOutput.addAll(output.listSegments());
             deferredBytes += output.size();
-            output = new ByteWriter();
+            output = ByteWriter.createGathering(INITIAL_OUTPUT_BYTES);
             wasFull = true;
         } else {
             ByteBuf bytes = copyToDirectBuffer(channel, output.getBuffer(), 0, output.size());
             if (output.getBuffer().length > HIGH_WATER_BYTES) {
-                output = new ByteWriter();
+                output = ByteWriter.createGathering(INITIAL_OUTPUT_BYTES);
             }
             output.clear();
             channel.writeAndFlush(bytes, channel.voidPromise());

@@ -1,10 +1,10 @@
 package dev.lattice.sequencer.link;
 
 import dev.lattice.ot.InvalidDeltaException;
-import dev.lattice.ot.Schema;
 import dev.lattice.protocol.Entry;
 import dev.lattice.protocol.ErrorCode;
 import dev.lattice.protocol.Limits;
+import dev.lattice.protocol.StagedContent;
 import dev.lattice.protocol.codec.DeltaCodec;
 import dev.lattice.protocol.link.DocumentRequest;
 import dev.lattice.protocol.link.DocumentResponse;
@@ -19,14 +19,47 @@ import dev.lattice.sequencer.store.LogRecord;
 import java.util.Optional;
 import java.util.function.Consumer;
 
-/** Creates a document, without activating it. */
+/** Creates a document, without activating it. Large content arrives in parts; see {@link StagedContent}. */
 record CreateRequest(ServiceContext context, DocumentLog document, Consumer<DocumentResponse> respond) {
+    /** Keeps an upload from filling the backlog that its shard's other documents share. */
+    private static final int MAX_UNAPPLIED_PART_COUNT = 16;
+
     static void handleRequest(
             ServiceContext context,
             String documentId,
             DocumentRequest.Create request,
             Consumer<DocumentResponse> respond) {
-        int byteCount = request.content().length;
+        admitRequest(
+                context, documentId, request.content().length, respond, creation -> creation.validateContent(request));
+    }
+
+    static void handlePart(
+            ServiceContext context,
+            String documentId,
+            DocumentRequest.StagePart part,
+            Consumer<DocumentResponse> respond) {
+        admitRequest(context, documentId, part.bytes().length, respond, creation -> creation.appendPart(part));
+    }
+
+    static void handleCompletion(
+            ServiceContext context,
+            String documentId,
+            DocumentRequest.CreateFromParts request,
+            Consumer<DocumentResponse> respond) {
+        admitRequest(
+                context,
+                documentId,
+                request.content().byteCount(),
+                respond,
+                creation -> creation.validateParts(request));
+    }
+
+    private static void admitRequest(
+            ServiceContext context,
+            String documentId,
+            int byteCount,
+            Consumer<DocumentResponse> respond,
+            Consumer<CreateRequest> action) {
         ByteBudget budget = context.activeDocuments().getWaitingBytes();
         if (byteCount > Limits.MAX_CONTENT_BYTES) {
             respond.accept(Failures.createPermanent(
@@ -42,14 +75,13 @@ record CreateRequest(ServiceContext context, DocumentLog document, Consumer<Docu
             context.shards()
                     .openDocument(
                             documentId,
-                            document -> new CreateRequest(context, document, finish).validateContent(request),
+                            document -> action.accept(new CreateRequest(context, document, finish)),
                             finish::accept);
         }
     }
 
     private void validateContent(DocumentRequest.Create request) {
-        long timeMillis = Math.max(0, context.loop().getWallClockMillis());
-        var entry = new Entry(request.user(), "", 0, timeMillis, request.content());
+        Entry entry = createEntry(request.user(), request.content());
         record Prepared(Optional<Failure> violation, byte[] entry) {}
         document.runInBackground(
                 TaskClass.selectForContent(request.content().length),
@@ -58,9 +90,46 @@ record CreateRequest(ServiceContext context, DocumentLog document, Consumer<Docu
                 respond::accept);
     }
 
+    private void appendPart(DocumentRequest.StagePart part) {
+        if (document.getAssignedSeq() == 0
+                && !document.isApplied(document.getRecordPosition() - MAX_UNAPPLIED_PART_COUNT)) {
+            respond.accept(Failures.createOverloaded("it has not yet stored the earlier parts"));
+        } else {
+            appendIfAbsent(
+                    new LogRecord.ContentPart(document.getDocumentId(), part.uploadId(), part.index(), part.bytes()),
+                    0);
+        }
+    }
+
+    private void validateParts(DocumentRequest.CreateFromParts request) {
+        byte[] entry =
+                createEntry(request.user(), request.content().toStoredDelta()).toBytes();
+        document.readCommitted(
+                TaskClass.CONTENT,
+                reader -> {
+                    byte[] content = reader.readStagedContent(request.content());
+                    return content == null
+                            ? Optional.of(Failures.createInternalError(document.getDocumentId()))
+                            : findViolation(content);
+                },
+                violation -> {
+                    // Another creation discards the parts.
+                    if (violation.isPresent() && document.getAssignedSeq() == 0) {
+                        respond.accept(violation.get());
+                    } else {
+                        appendCreation(entry);
+                    }
+                },
+                respond::accept);
+    }
+
+    private Entry createEntry(String user, byte[] delta) {
+        return new Entry(user, "", 0, Math.max(0, context.loop().getWallClockMillis()), delta);
+    }
+
     private static Optional<Failure> findViolation(byte[] content) {
         try {
-            Schema.validateContent(DeltaCodec.decode(content));
+            DeltaCodec.scanContent(content);
             return Optional.empty();
         } catch (InvalidDeltaException exception) {
             ClientRecord.Rejection rejection = Edits.createRejection(exception);
@@ -69,6 +138,10 @@ record CreateRequest(ServiceContext context, DocumentLog document, Consumer<Docu
     }
 
     private void appendCreation(byte[] entry) {
+        appendIfAbsent(new LogRecord.Creation(document.getDocumentId(), document.createNonce(), entry), 1);
+    }
+
+    private void appendIfAbsent(LogRecord record, long seq) {
         String documentId = document.getDocumentId();
         if (document.getAssignedSeq() > 0) {
             // The other creation may yet be lost in a failover.
@@ -78,8 +151,8 @@ record CreateRequest(ServiceContext context, DocumentLog document, Consumer<Docu
         } else if (!document.canAppend()) {
             respond.accept(Failures.createBacklogFull());
         } else {
-            document.appendRecord(new LogRecord.Creation(documentId, document.createNonce(), entry));
-            document.awaitCommit(() -> respond.accept(new DocumentResponse.Committed(1)), respond::accept);
+            document.appendRecord(record);
+            document.awaitCommit(() -> respond.accept(new DocumentResponse.Committed(seq)), respond::accept);
         }
     }
 }

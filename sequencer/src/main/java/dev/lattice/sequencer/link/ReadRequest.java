@@ -88,7 +88,8 @@ record ReadRequest(ServiceContext context, DocumentLog document, Consumer<Docume
         long missingCount = Math.max(0, document.getCommittedSeq() - afterSeq);
         int count = (int) Math.min(missingCount, maxCount);
         List<byte[]> latestEntries = document.getLatestEntries(afterSeq, MAX_PAGE_BYTES);
-        if (latestEntries.size() == missingCount) {
+        // In memory, entry 1 may only refer to its content.
+        if (afterSeq > 0 && latestEntries.size() == missingCount) {
             respond.accept(new DocumentResponse.Entries(generation, afterSeq + 1, latestEntries.subList(0, count)));
             return;
         }

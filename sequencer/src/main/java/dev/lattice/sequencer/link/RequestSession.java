@@ -23,14 +23,17 @@ public final class RequestSession implements LinkListener {
 
     private final ServiceContext context;
     private final GatewayLink link;
+    private final ResponseSender sender;
     private final ReadQueue contentReads = new ReadQueue(MAX_RUNNING_CONTENT_READS);
     private final ReadQueue entryReads = new ReadQueue(MAX_RUNNING_ENTRY_READS);
     private final ReadQueue historyReads = new ReadQueue(MAX_RUNNING_HISTORY_READS);
     private int unansweredCount;
 
+    @SuppressWarnings("NullAway") // The sender only stores its callback.
     public RequestSession(ServiceContext context, Link link) {
         this.context = context;
         this.link = new GatewayLink(link, context.loop(), () -> {});
+        this.sender = new ResponseSender(this.link, context.loop(), this::startReads);
     }
 
     @Override
@@ -38,9 +41,10 @@ public final class RequestSession implements LinkListener {
         long requestId = frame.readVarint();
         String documentId = frame.readString();
         DocumentRequest request = DocumentRequest.readFrom(frame);
+        boolean acceptsParts = frame.hasRemaining() && frame.readBoolean();
         Consumer<DocumentResponse> respond = response -> {
             unansweredCount--;
-            link.sendFrame(writer -> response.writeTo(writer.writeVarint(requestId)));
+            sender.sendResponse(requestId, response, acceptsParts);
         };
         if (++unansweredCount > MAX_UNANSWERED_COUNT) {
             respond.accept(Failures.createOverloaded("the link has too many unanswered requests"));
@@ -72,6 +76,10 @@ public final class RequestSession implements LinkListener {
     private void handleRequest(String documentId, DocumentRequest request, Consumer<DocumentResponse> respond) {
         if (request instanceof DocumentRequest.Create create) {
             CreateRequest.handleRequest(context, documentId, create, respond);
+        } else if (request instanceof DocumentRequest.StagePart part) {
+            CreateRequest.handlePart(context, documentId, part, respond);
+        } else if (request instanceof DocumentRequest.CreateFromParts create) {
+            CreateRequest.handleCompletion(context, documentId, create, respond);
         } else if (request instanceof DocumentRequest.ReadContent read) {
             if (read.seq() == 0) {
                 contentReads.addRead(documentId, respond, ReadRequest::readCurrentContent);
@@ -108,6 +116,11 @@ public final class RequestSession implements LinkListener {
 
     @Override
     public void onWritable(Link writableLink) {
+        startReads();
+        sender.continueTransfers();
+    }
+
+    private void startReads() {
         entryReads.startReads();
         contentReads.startReads();
         historyReads.startReads();
@@ -156,7 +169,9 @@ public final class RequestSession implements LinkListener {
                 return;
             }
             starting = true;
-            while (runningCount < maxRunningCount && link.isWritable() && !queuedReads.isEmpty()) {
+            while (runningCount + sender.getTransferCount() < maxRunningCount
+                    && link.isWritable()
+                    && !queuedReads.isEmpty()) {
                 runningCount++;
                 queuedReads.remove().run();
             }

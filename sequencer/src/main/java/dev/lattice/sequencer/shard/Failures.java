@@ -47,7 +47,7 @@ public final class Failures {
                 ErrorCode.UNAVAILABLE, "The owner of shard=" + shard + " lost its quorum", OVERLOAD_RETRY_MILLIS);
     }
 
-    static Failure createInternalError(String documentId) {
+    public static Failure createInternalError(String documentId) {
         return new Failure(
                 ErrorCode.INTERNAL_ERROR,
                 "Cannot read or process document " + documentId + "; the owner's log has the cause",

@@ -4,6 +4,7 @@ import dev.lattice.log.EntryApplier;
 import dev.lattice.log.LogEntry;
 import dev.lattice.ot.InvalidDeltaException;
 import dev.lattice.protocol.Entry;
+import dev.lattice.protocol.StagedContent;
 import dev.lattice.protocol.codec.MalformedDataException;
 import dev.lattice.runtime.storage.KeyValueReader;
 import dev.lattice.runtime.storage.StorageException;
@@ -86,6 +87,8 @@ public final class DocumentApplier implements EntryApplier {
             for (LogRecord record : records) {
                 if (record instanceof LogRecord.Numbered numbered) {
                     addToHistory(numbered, clientChanges);
+                } else if (record instanceof LogRecord.ContentPart part) {
+                    writePart(part);
                 } else if (record instanceof LogRecord.ClientClosure closure) {
                     clientChanges.addClosure(closure);
                 } else if (record instanceof LogRecord.VersionName versionName) {
@@ -115,6 +118,23 @@ public final class DocumentApplier implements EntryApplier {
                     StoredFormat.encodeValue(new DocumentMetadata(head, SnapshotSchedule.INITIAL)));
         }
 
+        private void writePart(LogRecord.ContentPart part) {
+            batch.put(
+                    keys.createPartKey(part.uploadId(), part.index()),
+                    StoredFormat.startValue(8 + part.bytes().length)
+                            .writeBytes(part.bytes())
+                            .toByteArray());
+            schedule = schedule.addPart(part.bytes().length);
+        }
+
+        private void deleteAbandonedParts(Entry firstEntry) {
+            StagedContent staged = StagedContent.parseStoredDelta(firstEntry.delta());
+            // A range deletion causes a compaction, so it is left out if no other part was staged.
+            if (schedule.latestBytes() > (staged == null ? 0 : staged.byteCount())) {
+                keys.deleteOtherParts(batch, staged);
+            }
+        }
+
         private void writeName(LogRecord.VersionName record) {
             byte[] key = keys.createNameKey(record.seq());
             if (record.name().isEmpty()) {
@@ -133,6 +153,8 @@ public final class DocumentApplier implements EntryApplier {
             Entry entry = DocumentReader.decodeEntry(record);
             if (record instanceof LogRecord.Edit) {
                 clientChanges.addEdit(record.seq(), entry);
+            } else {
+                deleteAbandonedParts(entry);
             }
             schedule = schedule.addEntry(record.seq(), entry.delta());
             chunk.add(entry);

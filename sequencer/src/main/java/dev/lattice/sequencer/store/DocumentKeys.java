@@ -1,12 +1,14 @@
 package dev.lattice.sequencer.store;
 
 import dev.lattice.log.EntryApplier;
+import dev.lattice.protocol.StagedContent;
 import dev.lattice.protocol.codec.ByteReader;
 import dev.lattice.protocol.codec.ByteWriter;
 import dev.lattice.protocol.codec.MalformedDataException;
 import dev.lattice.runtime.storage.WriteBatch;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /** The store keys of one document: the shard's prefix, the document ID, a zero byte, a kind, then fields of that kind. */
 final class DocumentKeys {
@@ -14,6 +16,7 @@ final class DocumentKeys {
     private static final int HISTORY = 'h';
     private static final int METADATA = 'm';
     private static final int NAME = 'n';
+    private static final int PART = 'p';
     private static final int RESTORING = 'r';
     private static final int SNAPSHOT = 's';
 
@@ -89,6 +92,20 @@ final class DocumentKeys {
 
     byte[] createNameKey(long seq) {
         return startKey(NAME).writeInt64(seq).toByteArray();
+    }
+
+    byte[] createPartKey(long uploadId, int index) {
+        return startKey(PART).writeInt64(uploadId).writeInt32(index).toByteArray();
+    }
+
+    /** Deletes the parts of every upload but {@code keptContent}. */
+    void deleteOtherParts(WriteBatch batch, @Nullable StagedContent keptContent) {
+        byte[] startKey = startKey(PART).toByteArray();
+        if (keptContent != null) {
+            batch.deleteRange(startKey, createPartKey(keptContent.uploadId(), 0));
+            startKey = createPartKey(keptContent.uploadId(), keptContent.getPartCount());
+        }
+        batch.deleteRange(startKey, startKey(PART + 1).toByteArray());
     }
 
     /** Deletes every key of the document. */

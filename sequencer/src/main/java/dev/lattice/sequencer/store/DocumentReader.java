@@ -4,7 +4,9 @@ import dev.lattice.ot.Delta;
 import dev.lattice.ot.Document;
 import dev.lattice.ot.InvalidDeltaException;
 import dev.lattice.protocol.Entry;
+import dev.lattice.protocol.StagedContent;
 import dev.lattice.protocol.codec.ByteReader;
+import dev.lattice.protocol.codec.ByteWriter;
 import dev.lattice.protocol.codec.DeltaCodec;
 import dev.lattice.protocol.codec.MalformedDataException;
 import dev.lattice.runtime.storage.KeyValueReader;
@@ -75,7 +77,11 @@ public final class DocumentReader {
         SnapshotSchedule schedule = DocumentMetadata.load(store, keys).schedule();
         long byteCount = schedule.latestBytes() + schedule.tailWeight();
         for (LogRecord record : overlay) {
-            byteCount += record instanceof LogRecord.Numbered numbered ? numbered.entry().length : 0;
+            if (record instanceof LogRecord.Numbered numbered) {
+                byteCount += numbered.entry().length;
+            } else if (record instanceof LogRecord.ContentPart part) {
+                byteCount += part.bytes().length;
+            }
         }
         return byteCount;
     }
@@ -133,7 +139,8 @@ public final class DocumentReader {
 
     /** Visits the entries in {@code (afterSeq, lastSeq]}, all of which must exist. */
     public void visitEntries(long afterSeq, long lastSeq, EntryVisitor visitor) {
-        var cursor = new EntryCursor(afterSeq, visitor);
+        var cursor = new EntryCursor(
+                afterSeq, (seq, entry) -> visitor.visitEntry(seq, seq == 1 ? resolveFirstEntry(entry) : entry));
         long lastStoredSeq = Math.min(lastSeq, findFirstOverlaySeq() - 1);
         if (afterSeq < lastStoredSeq) {
             scanChunks(afterSeq, chunk -> {
@@ -157,6 +164,19 @@ public final class DocumentReader {
             throw new MalformedDataException("Document %s lacks the entry with seq=%d, although lastSeq=%d"
                     .formatted(documentId, cursor.visitedSeq + 1, lastSeq));
         }
+    }
+
+    /** Returns the joined parts of {@code content}, or null if one is missing. */
+    public byte @Nullable [] readStagedContent(StagedContent content) {
+        var joined = new ByteWriter(content.byteCount());
+        for (int index = 0; index < content.getPartCount(); index++) {
+            ByteReader part = findPart(content.uploadId(), index);
+            if (part == null) {
+                return null;
+            }
+            joined.writeRaw(part.getBuffer(), part.getPosition(), part.getRemainingBytes());
+        }
+        return joined.size() == content.byteCount() ? joined.getBuffer() : null;
     }
 
     /** Returns the stored row of {@code client}. The overlay supersedes it; see {@link #readOverlayClients}. */
@@ -226,6 +246,28 @@ public final class DocumentReader {
 
     static Entry decodeEntry(LogRecord.Numbered record) {
         return Entry.readFrom(new ByteReader(record.entry()));
+    }
+
+    private Entry resolveFirstEntry(Entry entry) {
+        StagedContent staged = StagedContent.parseStoredDelta(entry.delta());
+        if (staged == null) {
+            return entry;
+        }
+        byte[] content = readStagedContent(staged);
+        if (content == null) {
+            throw new MalformedDataException("Document %s lacks a part of %s".formatted(documentId, staged));
+        }
+        return new Entry(entry.user(), entry.clientId(), entry.clientSeq(), entry.timeMillis(), content);
+    }
+
+    private @Nullable ByteReader findPart(long uploadId, int index) {
+        for (LogRecord record : overlay) {
+            if (record instanceof LogRecord.ContentPart part && part.uploadId() == uploadId && part.index() == index) {
+                return new ByteReader(part.bytes());
+            }
+        }
+        byte[] stored = store.get(keys.createPartKey(uploadId, index));
+        return stored == null ? null : StoredFormat.openValue(stored).readDelimited();
     }
 
     /** Visits the history from the chunk that holds the entry after {@code afterSeq}, until {@code visitor} returns false. */

@@ -11,6 +11,6 @@ public record EncodedContent(int checksum, byte[] delta) {
 
     /** Checks an encoded content and computes its checksum, without building a rope. */
     static EncodedContent fromDelta(byte[] delta) {
-        return new EncodedContent(Document.computeChecksum(DeltaCodec.decode(delta)), delta);
+        return new EncodedContent(DeltaCodec.scanContent(delta), delta);
     }
 }

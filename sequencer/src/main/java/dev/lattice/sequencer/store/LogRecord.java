@@ -29,6 +29,8 @@ public sealed interface LogRecord {
             case Deletion.KIND -> new Deletion(documentId);
             case Restoration.KIND ->
                 new Restoration(documentId, reader.readBoolean(), reader.readList(StoredDocument::readValue));
+            case ContentPart.KIND ->
+                new ContentPart(documentId, reader.readInt64(), reader.readVarint32(), reader.readBytes());
             default -> throw new MalformedDataException("Unknown log record kind=" + kind);
         };
     }
@@ -61,6 +63,20 @@ public sealed interface LogRecord {
             return startRecord(KIND, documentId, entry.length)
                     .writeInt64(nonce)
                     .writeBytes(entry)
+                    .toByteArray();
+        }
+    }
+
+    /** One part of a {@link dev.lattice.protocol.StagedContent}. It precedes the {@link Creation}, which discards the parts of other uploads. */
+    record ContentPart(String documentId, long uploadId, int index, byte[] bytes) implements LogRecord {
+        private static final int KIND = 8;
+
+        @Override
+        public byte[] encode() {
+            return startRecord(KIND, documentId, bytes.length)
+                    .writeInt64(uploadId)
+                    .writeVarint(index)
+                    .writeBytes(bytes)
                     .toByteArray();
         }
     }

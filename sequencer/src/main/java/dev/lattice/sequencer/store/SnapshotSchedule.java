@@ -1,5 +1,6 @@
 package dev.lattice.sequencer.store;
 
+import dev.lattice.protocol.StagedContent;
 import dev.lattice.protocol.codec.ByteReader;
 import dev.lattice.protocol.codec.ByteWriter;
 import dev.lattice.protocol.codec.DeltaCodec;
@@ -14,6 +15,7 @@ import dev.lattice.protocol.codec.Encodable;
  * snapshots per edit, and the cost of a read per byte of content, depend on neither the history nor the document size.
  *
  * @param latestSeq the latest snapshot; entry 1 serves as the first one
+ * @param latestBytes its size; before entry 1, the size of all staged parts
  * @param tailWeight the weight of the entries after {@code latestSeq}
  * @param unretainedWeight the weight between the last retained snapshot and {@code latestSeq}; 0 if that is retained
  */
@@ -33,9 +35,14 @@ record SnapshotSchedule(long latestSeq, long latestBytes, long tailWeight, long 
         return new SnapshotSchedule(reader.readVarint(), reader.readVarint(), reader.readVarint(), reader.readVarint());
     }
 
+    SnapshotSchedule addPart(int byteCount) {
+        return new SnapshotSchedule(0, latestBytes + byteCount, 0, 0);
+    }
+
     SnapshotSchedule addEntry(long seq, byte[] delta) {
         if (seq == 1) {
-            return new SnapshotSchedule(1, delta.length, 0, 0);
+            StagedContent staged = StagedContent.parseStoredDelta(delta);
+            return new SnapshotSchedule(1, staged == null ? delta.length : staged.byteCount(), 0, 0);
         }
         // A few bytes can format the whole document.
         int formattedLength = delta.length < MIN_FORMAT_DELTA_BYTES

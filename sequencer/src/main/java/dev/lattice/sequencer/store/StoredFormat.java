@@ -8,11 +8,16 @@ import dev.lattice.protocol.codec.MalformedDataException;
 /** The format version that starts every log record and every stored value of this package. */
 final class StoredFormat {
     private static final int VERSION = 1;
+    private static final int MAX_PREALLOCATED_BYTES = 128 << 10;
 
     private StoredFormat() {}
 
     static ByteWriter startValue(int expectedBytes) {
-        return new ByteWriter(expectedBytes).writeByte(VERSION);
+        // A large value is then copied once, by toByteArray.
+        ByteWriter writer = expectedBytes <= MAX_PREALLOCATED_BYTES
+                ? new ByteWriter(expectedBytes)
+                : ByteWriter.createGathering(64);
+        return writer.writeByte(VERSION);
     }
 
     static byte[] encodeValue(Encodable value) {

@@ -1,0 +1,62 @@
+package dev.lattice.gateway.http;
+
+import dev.lattice.gateway.export.ContentDigest;
+import dev.lattice.protocol.StagedContent;
+import dev.lattice.protocol.codec.ByteChunks;
+import dev.lattice.protocol.link.DocumentRequest;
+import dev.lattice.protocol.link.DocumentResponse.Committed;
+import java.nio.ByteBuffer;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+
+/** Sends the content of a new document to its owner: in one request, or in parts if it is large. */
+final class ContentUpload {
+    private static final int MAX_UNSPLIT_BYTES = 2 * StagedContent.PART_BYTES;
+
+    /** The parts in flight, which is the most that an edit of another document can wait behind. */
+    private static final int WINDOW_PART_COUNT = 2;
+
+    private final ApiCall call;
+    private final ByteChunks content;
+    private final StagedContent staged;
+    private int nextIndex;
+
+    private ContentUpload(ApiCall call, byte[] content) {
+        this.call = call;
+        this.content = ByteChunks.wrap(content);
+        // With a hash as the ID, a repeated request overwrites the parts that its first attempt left.
+        long uploadId =
+                ByteBuffer.wrap(ContentDigest.createSha256().digest(content)).getLong() >>> 2;
+        staged = new StagedContent(uploadId, content.length);
+    }
+
+    static CompletableFuture<Committed> createDocument(ApiCall call, byte[] content) {
+        return content.length <= MAX_UNSPLIT_BYTES
+                ? call.requestOwner(new DocumentRequest.Create(call.getGrant().user(), content), Committed.class)
+                : call.convert(content.length, () -> new ContentUpload(call, content))
+                        .thenCompose(ContentUpload::uploadParts);
+    }
+
+    private CompletableFuture<Committed> uploadParts() {
+        var completion = new DocumentRequest.CreateFromParts(call.getGrant().user(), staged);
+        return CompletableFuture.allOf(IntStream.range(0, WINDOW_PART_COUNT)
+                        .mapToObj(lane -> sendRemainingParts())
+                        .toArray(CompletableFuture[]::new))
+                .thenCompose(done -> call.requestBusyOwner(completion, Committed.class));
+    }
+
+    private CompletableFuture<Void> sendRemainingParts() {
+        if (nextIndex == staged.getPartCount()) {
+            return CompletableFuture.completedFuture(null);
+        }
+        int index = nextIndex++;
+        byte[] part = content.copyRange(index * StagedContent.PART_BYTES, StagedContent.PART_BYTES);
+        return call.requestBusyOwner(new DocumentRequest.StagePart(staged.uploadId(), index, part), Committed.class)
+                .whenComplete((committed, failure) -> {
+                    if (failure != null) {
+                        nextIndex = staged.getPartCount();
+                    }
+                })
+                .thenCompose(committed -> sendRemainingParts());
+    }
+}
