@@ -113,7 +113,7 @@ Found by searching the tests' names and sources, so the list may be incomplete.
 | security.md | No token in logs, and no user text in metrics | `LocalClusterTest` searches every node's log and metrics | |
 | protocol.md | A client keeps waiting while it receives `QUEUED` | `ClientConnectionTest`, and the SDK's `connection.test.ts` | |
 | runbook.md | A damaged store moves to `damaged-<time>` on restart | `LocalClusterTest` | |
-| runbook.md | A rolling upgrade works | | No test runs a mixed cluster |
+| runbook.md | A rolling upgrade works | `scripts/test-upgrade.sh`, from 0.1.0 with its clients: 36,474 entries, no violation and no lost connection | It is in no suite, and injects no fault while the cluster is mixed |
 
 ### Second reading of the editor's test changes
 

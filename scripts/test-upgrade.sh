@@ -1,0 +1,90 @@
+#!/usr/bin/env bash
+# Starts a local cluster on an earlier commit and upgrades it node by node, as docs/runbook.md describes. Clients of the
+# earlier commit edit throughout, and the benchmark's checker compares what they saw with the stored logs.
+set -euo pipefail
+
+if (($# != 1)); then
+  echo "Usage: scripts/test-upgrade.sh EARLIER_COMMIT. Set BASE_PORT to the first of 200 free ports; the default is 8080." >&2
+  exit 2
+fi
+readonly BASE_PORT=${BASE_PORT:-8080}
+readonly TIMEOUT_SECONDS=120
+readonly LOAD_SECONDS=120
+
+source_directory=$(realpath "$(dirname "${BASH_SOURCE[0]}")/..")
+work_directory=$(mktemp -d)
+readonly current=$source_directory/lattice earlier=$work_directory/earlier/lattice cluster=$work_directory/cluster
+
+clean_up() {
+  local exit_code=$?
+  for pid in $(jobs -p); do
+    kill "$pid" 2>/dev/null || true
+  done
+  [[ ! -d $cluster ]] || "$current" cluster stop --data-dir "$cluster"
+  if ((exit_code == 0)); then
+    rm -rf "$work_directory"
+  else
+    echo "The upgrade test failed. Logs and data are in $work_directory" >&2
+  fi
+}
+trap clean_up EXIT
+
+# Prints the field $2 of the node $1.
+read_node_field() {
+  node -p 'require(process.argv[1]).nodes.find(({ id }) => id === process.argv[2])[process.argv[3]].toString()' \
+    "$cluster/cluster.json" "$1" "$2"
+}
+
+wait_until() {
+  local deadline_seconds=$((SECONDS + TIMEOUT_SECONDS))
+  until "$@"; do
+    if ((SECONDS > deadline_seconds)); then
+      echo "Timed out after $TIMEOUT_SECONDS s: $*" >&2
+      exit 1
+    fi
+    sleep 0.2
+  done
+}
+
+# Succeeds if the response to the monitoring path $2 of the node $1 matches the pattern $3.
+has_response() {
+  grep -Eq "$3" < <(curl --silent "$(read_node_field "$1" monitoringUrl)$2")
+}
+
+# The process of a detached node can remain as a zombie.
+has_exited() {
+  [[ $(ps -o state= -p "$1") != *[RSD]* ]]
+}
+
+upgrade_node() {
+  local pid
+  pid=$(read_node_field "$1" pid)
+  kill -TERM "$pid"
+  wait_until has_exited "$pid"
+  "$current" cluster start-node "$1" --data-dir "$cluster"
+  wait_until has_response "$1" /readyz '^ready'
+  echo "Upgraded $1 after $SECONDS s."
+}
+
+mkdir "$work_directory/earlier"
+git -C "$source_directory" archive "$1" | tar -x -C "$work_directory/earlier"
+"$source_directory/scripts/build.sh"
+"$earlier" cluster start --detach --no-sample --data-dir "$cluster" --base-port "$BASE_PORT"
+"$earlier" admin revoke before-upgrade --data-dir "$cluster"
+"$earlier" bench hot-room --data-dir "$cluster" --scale 0.2 --warmup 2s --duration "${LOAD_SECONDS}s" --ignore-timing &
+bench_pid=$!
+wait_until has_response gateway-1 /metrics '^lattice_gateway_submits_total [1-9][0-9]{2}'
+
+load_start_seconds=$SECONDS
+for node_id in coordinator-{1..3} sequencer-{1..3} gateway-{1..2}; do
+  upgrade_node "$node_id"
+  "$current" admin revoke "after-$node_id" --data-dir "$cluster"
+done
+if ((SECONDS - load_start_seconds > LOAD_SECONDS)); then
+  echo "The upgrade outlasted the load of $LOAD_SECONDS s." >&2
+  exit 1
+fi
+
+wait "$bench_pid"
+"$current" admin verify --data-dir "$cluster"
+echo "The upgrade from $1 passed in $SECONDS s."
