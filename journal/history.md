@@ -27,6 +27,17 @@ through HTTP, but one from version 500,000 took 1.5 to 2.1 s, although it covers
 hundreds of thousands of keystrokes into a rope. **The 1 s target is met for recorded typing and missed for these two cases.** Next to try:
 retain snapshots by entry count too, and build a past version from a composed change list instead of edit by edit.
 
+The benchmark's `room` workload (2.6 million characters) later confirmed that guess: replay took 38% of the samples in comparisons, and composition 49%. At a load average of 20 to 40,
+one run each:
+
+| Change, by itself | Redline of various ranges in `room`: median, maximum | Redline of all scattered edits |
+|---|---|---|
+| None | 829, 1,278 ms (with the profiler on) | 728, 1,023 ms |
+| An inner loop in `compose` that copies spans within a plain retain. Dropped | 813, 1,274 ms | 837, 1,005 ms |
+| The later version continues from the earlier one unless a snapshot is nearer. Kept | 802, 956 ms | 789, 1,015 ms |
+
+The inner loop gained nothing, presumably because two random lists interleave almost span by span. The scattered case stays at the target, with no margin.
+
 ## Time: scan, no index
 
 Entry times need not ascend, so a binary search over history chunks is wrong. An index of the running maximum would add a write to

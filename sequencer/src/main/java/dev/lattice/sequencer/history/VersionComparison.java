@@ -6,6 +6,7 @@ import dev.lattice.ot.Delta;
 import dev.lattice.ot.Document;
 import dev.lattice.protocol.codec.DeltaCodec;
 import dev.lattice.sequencer.store.DocumentReader;
+import dev.lattice.sequencer.store.DocumentVersion;
 
 /** The net changes between two versions, derived from the edits between them and not from a diff of their text. */
 public final class VersionComparison {
@@ -27,7 +28,7 @@ public final class VersionComparison {
     /** Reads the entries in {@code (fromSeq, toSeq]}. Blocks. */
     public VersionComparison(DocumentReader reader, long fromSeq, long toSeq) {
         earlier = reader.readContent(fromSeq);
-        later = reader.readContent(toSeq);
+        later = reader.readLaterContent(toSeq, new DocumentVersion(fromSeq, earlier));
         reader.visitEntries(fromSeq, toSeq, (seq, entry) -> {
             tracker.addEdit(entry.user(), DeltaCodec.decode(entry.delta()));
             return true;

@@ -137,6 +137,13 @@ public final class DocumentReader {
         return content.createSnapshot();
     }
 
+    /** Returns version {@code seq}, from {@code earlier} or from a snapshot, whichever is nearer. */
+    public Document readLaterContent(long seq, DocumentVersion earlier) {
+        KeyValueReader.KeyValue stored = findStoredSnapshot(seq);
+        boolean hasNearerSnapshot = stored != null && DocumentKeys.parseSeq(stored.key()) > earlier.seq();
+        return readContent(seq, hasNearerSnapshot ? null : earlier);
+    }
+
     /** Visits the entries in {@code (afterSeq, lastSeq]}, all of which must exist. */
     public void visitEntries(long afterSeq, long lastSeq, EntryVisitor visitor) {
         var cursor = new EntryCursor(

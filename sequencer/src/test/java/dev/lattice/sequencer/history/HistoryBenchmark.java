@@ -3,6 +3,7 @@ package dev.lattice.sequencer.history;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.lattice.log.rocksdb.RocksDbStore;
+import dev.lattice.ot.Attributes;
 import dev.lattice.ot.Delta;
 import dev.lattice.protocol.link.DocumentRequest;
 import dev.lattice.sequencer.store.DocumentReader;
@@ -21,7 +22,8 @@ import java.util.zip.GZIPInputStream;
 /**
  * Times the owner's work for each history operation on a million edits in RocksDB. Arguments: an empty data directory, and
  * a gzipped editing trace ({@code txns[].patches} of {@code [index, deleteCount, text]}) that is repeated, or else {@code
- * scattered} for 300 users who type every keystroke at a random position.
+ * scattered} for 300 users who type every keystroke at a random position, or {@code room} for 300 who type at their
+ * carets and sometimes paste.
  */
 public final class HistoryBenchmark {
     private static final int EDIT_COUNT = 1_000_000;
@@ -34,6 +36,8 @@ public final class HistoryBenchmark {
             var history = new StoredHistory(store, Delta.insertAt(0, "\n"));
             if (arguments[1].equals("scattered")) {
                 addScatteredEdits(history);
+            } else if (arguments[1].equals("room")) {
+                addRoomEdits(history);
             } else {
                 addTraceEdits(history, Path.of(arguments[1]));
             }
@@ -115,6 +119,27 @@ public final class HistoryBenchmark {
             Delta edit = length > 0 && random.nextInt(3) == 0
                     ? Delta.deleteAt(random.nextInt(length), 1)
                     : Delta.insertAt(random.nextInt(length + 1), "x");
+            length += edit.getLengthChange();
+            history.addEdit("user-" + user, ++clientSeqs[user], edit);
+        }
+    }
+
+    private static void addRoomEdits(StoredHistory history) {
+        var random = new SplittableRandom(1);
+        long[] clientSeqs = new long[300];
+        int[] carets = new int[clientSeqs.length];
+        int length = 0;
+        while (history.getSeq() <= EDIT_COUNT) {
+            int user = random.nextInt(clientSeqs.length);
+            int caret = random.nextInt(50) == 0 ? random.nextInt(length + 1) : carets[user];
+            Delta edit = caret > 0 && random.nextInt(10) == 0
+                    ? Delta.deleteAt(caret - 1, 1)
+                    : Delta.insertAt(
+                            caret,
+                            "x".repeat(random.nextInt(500) == 0 ? 1_000 : 1),
+                            user % 10 == 0 ? Attributes.of("bold", true) : Attributes.NONE);
+            Arrays.setAll(carets, index -> edit.transformPosition(carets[index], true));
+            carets[user] = caret + edit.getLengthChange();
             length += edit.getLengthChange();
             history.addEdit("user-" + user, ++clientSeqs[user], edit);
         }
