@@ -54,7 +54,9 @@ class ResultMergerTest {
 
         assertThat(report.violations().getFailures()).containsOnlyKeys(Check.LATENCY);
         assertThat(report.classes().get(0).steadyState().p99Millis()).isLessThan(11);
-        assertThat(report.classesWithWarmup().get("hot").p99Millis()).isBetween(900.0, 910.0);
+        assertThat(report.classesWithWarmup())
+                .hasEntrySatisfying(
+                        "hot", latency -> assertThat(latency.p99Millis()).isBetween(900.0, 910.0));
     }
 
     @Test
