@@ -64,7 +64,7 @@ class LiveLinkTest {
         fixture.log.failOver(0);
         fixture.log.hasQuorum = false;
 
-        reader.sendMessage(new GatewayMessage.Subscribe(1, DOCUMENT_ID, generation, 1, true));
+        reader.sendMessage(new GatewayMessage.Subscribe(1, DOCUMENT_ID, generation, 1, true, false));
 
         assertThat(reader.takeMessage(OwnerMessage.Subscribed.class).headSeq()).isEqualTo(2);
         assertThat(reader.listStreamedEntries()).hasSize(1);
@@ -77,11 +77,23 @@ class LiveLinkTest {
         long generation = gateway.subscribe(DOCUMENT_ID).generation();
         gateway.call(DOCUMENT_ID, createEdit("typist", 1, 1, Delta.insertAt(0, "x")));
 
-        reader.sendMessage(new GatewayMessage.Subscribe(1, DOCUMENT_ID, generation + 1, 1, false));
+        reader.sendMessage(new GatewayMessage.Subscribe(1, DOCUMENT_ID, generation + 1, 1, false, false));
 
         assertThat(reader.takeMessage(OwnerMessage.Subscribed.class).generation())
                 .isEqualTo(generation);
         assertThat(reader.listStreamedEntries()).isEmpty();
+    }
+
+    @Test
+    void answersSubscriptionAheadOfIdleOnes() {
+        for (int id = 1; id <= 2_000; id++) {
+            reader.sendMessage(new GatewayMessage.Subscribe(id, "idle-" + id, 1, 1, false, true));
+        }
+
+        reader.sendMessage(new GatewayMessage.Subscribe(2_001, DOCUMENT_ID));
+
+        reader.takeMessage(OwnerMessage.Subscribed.class);
+        assertThat(reader.listMessages(OwnerMessage.SubscriptionEnded.class)).hasSizeLessThan(1_000);
     }
 
     @Test

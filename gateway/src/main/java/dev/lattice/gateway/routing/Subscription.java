@@ -105,6 +105,6 @@ public final class Subscription {
 
     GatewayMessage.Subscribe createRequest() {
         boolean expectsEdits = subscriptions.getTick() - lastEditTick <= IDLE_TICKS;
-        return new GatewayMessage.Subscribe(id, documentId, generation, headSeq, expectsEdits);
+        return new GatewayMessage.Subscribe(id, documentId, generation, headSeq, expectsEdits, isIdle());
     }
 }

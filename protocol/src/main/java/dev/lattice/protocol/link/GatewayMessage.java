@@ -54,14 +54,16 @@ public sealed interface GatewayMessage extends TypedMessage {
      * @param generation that of the subscription which this one resumes, or 0
      * @param afterSeq the last entry that the resumed subscription announced; the owner first sends the later ones
      * @param expectsEdits whether clients are about to resend, so that the owner should load the content now
+     * @param idle whether no client waits for the answer, so that the owner may serve others first
      */
-    record Subscribe(int subscriptionId, String documentId, long generation, long afterSeq, boolean expectsEdits)
+    record Subscribe(
+            int subscriptionId, String documentId, long generation, long afterSeq, boolean expectsEdits, boolean idle)
             implements GatewayMessage {
         public static final int TYPE = 2;
 
         /** Resumes nothing. */
         public Subscribe(int subscriptionId, String documentId) {
-            this(subscriptionId, documentId, 0, 0, false);
+            this(subscriptionId, documentId, 0, 0, false, false);
         }
 
         /** The first release ended the message after {@code documentId}. */
@@ -70,7 +72,12 @@ public sealed interface GatewayMessage extends TypedMessage {
             String documentId = fields.readString();
             return fields.hasRemaining()
                     ? new Subscribe(
-                            subscriptionId, documentId, fields.readVarint(), fields.readVarint(), fields.readBoolean())
+                            subscriptionId,
+                            documentId,
+                            fields.readVarint(),
+                            fields.readVarint(),
+                            fields.readBoolean(),
+                            fields.readBoolean())
                     : new Subscribe(subscriptionId, documentId);
         }
 
@@ -85,7 +92,8 @@ public sealed interface GatewayMessage extends TypedMessage {
                     .writeString(documentId)
                     .writeVarint(generation)
                     .writeVarint(afterSeq)
-                    .writeBoolean(expectsEdits);
+                    .writeBoolean(expectsEdits)
+                    .writeBoolean(idle);
         }
     }
 

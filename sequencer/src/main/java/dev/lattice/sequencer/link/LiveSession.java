@@ -10,6 +10,7 @@ import dev.lattice.runtime.LinkListener;
 import dev.lattice.sequencer.document.Submission;
 import dev.lattice.sequencer.shard.DocumentLog;
 import dev.lattice.sequencer.shard.Failures;
+import dev.lattice.sequencer.shard.TaskClass;
 import dev.lattice.sequencer.store.ClientKey;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
@@ -139,6 +140,7 @@ final class LiveSession implements LinkListener {
         context.shards()
                 .openDocument(
                         message.documentId(),
+                        message.idle() ? TaskClass.IDLE_LOOKUP : TaskClass.LOOKUP,
                         document -> {
                             if (canResume(message, document)) {
                                 resumeSubscription(subscription, document, message);

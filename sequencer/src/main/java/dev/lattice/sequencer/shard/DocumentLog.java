@@ -286,7 +286,7 @@ public final class DocumentLog {
                 exception -> endOperation(() -> onFailure.accept(reportException(exception)), onFailure));
     }
 
-    void open(Consumer<DocumentLog> onOpened, Consumer<Failure> onFailure) {
+    void open(TaskClass taskClass, Consumer<DocumentLog> onOpened, Consumer<Failure> onFailure) {
         if (committedHead != null) {
             beginOperation(onFailure);
             endOperation(() -> onOpened.accept(this), onFailure);
@@ -300,7 +300,7 @@ public final class DocumentLog {
         List<Waiter> waiters = new ArrayList<>(List.of(waiter));
         openWaiters = waiters;
         readCommitted(
-                TaskClass.LOOKUP,
+                taskClass,
                 reader -> reader.isRestoring() ? Optional.<DocumentHead>empty() : Optional.of(reader.readHead()),
                 storedHead -> {
                     DocumentHead head = storedHead.orElse(DocumentHead.ABSENT);

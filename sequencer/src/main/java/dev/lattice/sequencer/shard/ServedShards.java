@@ -95,8 +95,15 @@ public final class ServedShards {
      * {@code onOpened} only while it has a listener or an unfinished operation.
      */
     public void openDocument(String documentId, Consumer<DocumentLog> onOpened, Consumer<Failure> onFailure) {
-        openForRestore(
+        openDocument(documentId, TaskClass.LOOKUP, onOpened, onFailure);
+    }
+
+    /** Like {@link #openDocument(String, Consumer, Consumer)}, and reads the head in {@code taskClass}. */
+    public void openDocument(
+            String documentId, TaskClass taskClass, Consumer<DocumentLog> onOpened, Consumer<Failure> onFailure) {
+        loadHead(
                 documentId,
+                taskClass,
                 document -> {
                     if (document.isRestoring()) {
                         onFailure.accept(Failures.createRestoring(documentId));
@@ -109,6 +116,11 @@ public final class ServedShards {
 
     /** Like {@link #openDocument}, but also opens a document whose restore is incomplete. */
     public void openForRestore(String documentId, Consumer<DocumentLog> onOpened, Consumer<Failure> onFailure) {
+        loadHead(documentId, TaskClass.LOOKUP, onOpened, onFailure);
+    }
+
+    private void loadHead(
+            String documentId, TaskClass taskClass, Consumer<DocumentLog> onOpened, Consumer<Failure> onFailure) {
         if (!Limits.isValidDocumentId(documentId)) {
             onFailure.accept(
                     Failures.createPermanent(ErrorCode.MALFORMED_REQUEST, "documentId is not a valid document ID"));
@@ -119,7 +131,7 @@ public final class ServedShards {
         if (servedShard == null) {
             onFailure.accept(Failures.createNotOwner(shard));
         } else {
-            servedShard.getDocument(documentId).open(onOpened, onFailure);
+            servedShard.getDocument(documentId).open(taskClass, onOpened, onFailure);
         }
     }
 

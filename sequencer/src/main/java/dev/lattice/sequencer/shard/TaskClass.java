@@ -7,6 +7,8 @@ package dev.lattice.sequencer.shard;
 public enum TaskClass {
     /** A point read, one page of history, or work on a small document. */
     LOOKUP(64, 65_536),
+    /** The head of a document that no client waits for. Thousands arrive after an owner change. */
+    IDLE_LOOKUP(32, 65_536),
     /** Work in proportion to the size of a document or an edit. */
     CONTENT(4, 65_536),
     /** Work in proportion to a span of history. */
