@@ -105,6 +105,19 @@ class LiveLinkTest {
     }
 
     @Test
+    void reportsDocumentWhoseCommitThePreviousOwnerMayNotHaveDelivered() {
+        fixture.log.appliesEntries = false;
+        gateway.call(DOCUMENT_ID, createEdit("typist", 1, 1, Delta.insertAt(0, "x")));
+        fixture.runForMillis(10);
+        reader.messages.clear();
+
+        fixture.log.failOver(0);
+
+        assertThat(reader.takeMessage(OwnerMessage.DocumentChanged.class).documentId())
+                .isEqualTo(DOCUMENT_ID);
+    }
+
+    @Test
     void reportsEachDocumentOnceAtStartOfEpoch() {
         fixture.log.failOver(0);
         fixture.runForMillis(10);

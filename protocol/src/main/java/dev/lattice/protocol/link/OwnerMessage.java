@@ -223,7 +223,7 @@ public sealed interface OwnerMessage extends TypedMessage {
     }
 
     /**
-     * Reports a document's first commit under a new owner, so that a gateway which has deferred its subscription sends
+     * Reports a commit that a new owner has inherited, or a document's first one under it, so that a gateway which has deferred its subscription sends
      * it now. Sent to every gateway, during the first {@link #PERIOD_MILLIS} of the epoch.
      */
     record DocumentChanged(String documentId) implements OwnerMessage {

@@ -30,7 +30,7 @@ public final class LiveService {
         context.directory().startWatching(this::broadcastMessage);
         context.revocations().startWatching(this::broadcastMessage);
         context.shards()
-                .setFirstCommitListener(documentId -> broadcastMessage(new OwnerMessage.DocumentChanged(documentId)));
+                .setRecentCommitListener(documentId -> broadcastMessage(new OwnerMessage.DocumentChanged(documentId)));
         network.listen(Network.Service.LIVE, link -> new LiveSession(this, link));
         scheduleTick();
     }

@@ -43,6 +43,9 @@ final class ServedShard {
             document.inheritRecord(record);
             unappliedRecords.add(new AppendedRecord(entry.index(), document, record, 0));
         }
+        // The previous owner may not have delivered these. The task runs after gateways have been sent the route.
+        List<String> inheritedIds = documents.keySet().stream().sorted().toList();
+        node.loop.execute(() -> inheritedIds.forEach(node.recentCommitListener));
     }
 
     DocumentLog getDocument(String documentId) {
@@ -88,7 +91,7 @@ final class ServedShard {
             changedDocuments.stream()
                     .map(DocumentLog::getDocumentId)
                     .filter(announcedDocumentIds::add)
-                    .forEach(node.firstCommitListener);
+                    .forEach(node.recentCommitListener);
         } else if (!announcedDocumentIds.isEmpty()) {
             announcedDocumentIds.clear();
         }

@@ -30,7 +30,7 @@ public final class ServedShards {
     private final Map<TaskClass, TaskQueue> taskQueues = new EnumMap<>(TaskClass.class);
     private final @Nullable ServedShard[] shards;
 
-    Consumer<String> firstCommitListener = documentId -> {};
+    Consumer<String> recentCommitListener = documentId -> {};
 
     public ServedShards(
             LogEnvironment environment,
@@ -52,9 +52,9 @@ public final class ServedShards {
         standbyDocuments.scheduleRefresh();
     }
 
-    /** Sets who receives the ID of each document whose first commit of an epoch comes soon after that epoch's start. */
-    public void setFirstCommitListener(Consumer<String> listener) {
-        firstCommitListener = listener;
+    /** Sets who receives the ID of each document that has a commit shortly before or after the start of an epoch. */
+    public void setRecentCommitListener(Consumer<String> listener) {
+        recentCommitListener = listener;
     }
 
     public void startServing(int shard, long epoch, List<LogEntry> unappliedEntries) {
