@@ -9,7 +9,7 @@
   </parent>
   <artifactId>lattice-runtime</artifactId>
 
-  <dependencies><dependency><groupId>io.netty</groupId><artifactId>netty-transport-classes-io_uring</artifactId></dependency><dependency><groupId>io.netty</groupId><artifactId>netty-transport-native-io_uring</artifactId><classifier>linux-x86_64</classifier></dependency>
+  <dependencies>
     <dependency>
       <groupId>dev.lattice</groupId>
       <artifactId>lattice-protocol</artifactId>

@@ -47,11 +47,6 @@ final class WebSocketOutput implements ClientConnection {
         if (closed) {
             return;
         }
-        if (dev.lattice.runtime.netty.NettyTransport.URING == 2 && !writing && message.length < 60000) {
-            ByteBuffer f = frameBuffer.getFrame(message);
-            channel.writeAndFlush(channel.alloc().ioBuffer(f.limit()).writeBytes(f.duplicate()), channel.voidPromise());
-            return;
-        }
         // A closed descriptor's number may already belong to another client.
         if (writing
                 || directSocket == null

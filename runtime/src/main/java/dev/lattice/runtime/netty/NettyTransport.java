@@ -18,26 +18,21 @@ import java.time.Duration;
 
 /** The socket implementation: epoll on Linux, NIO elsewhere. */
 public final class NettyTransport {
-    public static final int URING = System.getProperty("sun.java.command").contains(" gateway ") || System.getProperty("sun.java.command").contains(" sequencer ") ? Integer.getInteger("uring", 0) : 0;
-static { if (URING > 0) io.netty.channel.uring.IoUring.ensureAvailability(); }
     private NettyTransport() {}
 
     public static boolean isEpoll() {
-        return URING == 0 && Epoll.isAvailable();
+        return Epoll.isAvailable();
     }
 
     public static Class<? extends SocketChannel> getSocketChannelClass() {
-        if (URING > 0) return io.netty.channel.uring.IoUringSocketChannel.class;
-return isEpoll() ? EpollSocketChannel.class : NioSocketChannel.class;
+        return isEpoll() ? EpollSocketChannel.class : NioSocketChannel.class;
     }
 
     public static Class<? extends ServerSocketChannel> getServerChannelClass() {
-        if (URING > 0) return io.netty.channel.uring.IoUringServerSocketChannel.class;
-return isEpoll() ? EpollServerSocketChannel.class : NioServerSocketChannel.class;
+        return isEpoll() ? EpollServerSocketChannel.class : NioServerSocketChannel.class;
     }
 
     static IoHandlerFactory createIoHandlerFactory(Duration pollInterval) {
-if (URING > 0) return io.netty.channel.uring.IoUringIoHandler.newFactory(new io.netty.channel.uring.IoUringIoHandlerConfig().setRingSize(4096).setCqSize(32768));
         SelectStrategyFactory strategies = pollInterval.isZero()
                 ? DefaultSelectStrategyFactory.INSTANCE
                 : () -> new PacedSelectStrategy(pollInterval.toNanos());
