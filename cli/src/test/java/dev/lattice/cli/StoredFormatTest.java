@@ -91,12 +91,12 @@ class StoredFormatTest {
                 .containsExactly("0", "1", "2");
         assertThat(cluster.sendRequest("GET", "contract/versions", "").body().findValuesAsText("name"))
                 .contains("First draft");
-        assertThat(cluster.submitEdit("contract", "a", 2, 2, "[]")
+        assertThat(cluster.submitEditWithGeneration("contract", "a", 2, 2, "[]")
                         .body()
                         .path("seq")
                         .asLong())
                 .isEqualTo(3);
-        assertThat(cluster.submitEdit("contract", "closed", 1, 1, "[]")
+        assertThat(cluster.submitEditWithGeneration("contract", "closed", 1, 1, "[]")
                         .body()
                         .path("code")
                         .asText())
