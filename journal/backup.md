@@ -29,6 +29,12 @@ an unchanged generation.
 HTTP edits and freezes name only a `seq`, so they had the same hazard. They now take an optional `?generation=`. [generations.md](generations.md) covers callers
 that omit it, and a forced recovery of the coordinators.
 
+## Revocation quotas
+
+One document's admin could fill the revocation table for everybody. A quota per document alone would not stop the admin of many, and buckets keyed by requester would
+block whoever shares one (neither was built). Each revocation now stores its requester, and a bucket checks quotas per requester, per document and for all such requesters. Checking them
+within the bucket keeps a revocation one compare-and-set. The cost is that an uneven hash refuses the first one at about 1,000 of a nominal 2,500 (calculated, for UUIDs).
+
 ## Figures
 
 One run on a local cluster with default options, on 32 cores shared with other work at a load average near 100. It held 10,013 documents, about 530 MiB of stored values.

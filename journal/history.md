@@ -38,6 +38,12 @@ one run each:
 
 The inner loop gained nothing, presumably because two random lists interleave almost span by span. The scattered case stays at the target, with no margin.
 
+## Concurrent restores
+
+Two restores from one version both inserted the restored passages. Requiring `baseSeq` to be the latest version would refuse every restore while somebody types, and a
+shared edit ID would cover only identical requests (neither was built). The owner instead refuses a restore if another one follows its `baseSeq`. That needs no stored state: the
+sequencer remembers its own latest restore, and an edit that precedes its entries is rebased through stored history, which is searched then.
+
 ## Time: scan, no index
 
 Entry times need not ascend, so a binary search over history chunks is wrong. An index of the running maximum would add a write to
