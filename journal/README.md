@@ -42,6 +42,7 @@ time of writing; [docs/](../README.md#documentation) has the current ones.
 |---|---|
 | [flush-tick](flush-tick.md) | Batching a hot document's edits at the gateway or at the owner |
 | [reconnect-storm](reconnect-storm.md) | Admitting 10,000 reconnecting clients, with and without TLS |
+| [rolling-restart](rolling-restart.md) | Moving a stopping gateway's clients without a pause, and filling it again |
 | [overload](overload.md) | A saturated gateway that accepted nobody, rolling restarts, and slow readers in the kernel |
 
 ## Clients and editor

@@ -17,6 +17,23 @@ that resumes are compiled. I did not build a version that warms up while serving
 One run each, over three commits. Neither the flags nor the warm-up helps this room alone. The warm-up also compiles the client and the other role, which is wasted work.
 
 **Cost.** Five nodes that warm up for 10 s on four shared cores start in 25 to 30 s instead of 9 s. An empty node then holds 60 to 100 MB more, and a cluster's peak
-resident memory is about 2 GB higher. A node that is killed during the warm-up leaves its `lattice-warmup-*` directory behind.
+resident memory is about 2 GB higher.
 
-**Choice.** Off by default. With the chosen flags a cold cluster keeps the promise at 1,200 typists and at 30,000 edits/s, and after a crash a replica should return at once.
+**First choice.** Off by default. With the chosen flags a cold cluster keeps the promise at 1,200 typists and at 30,000 edits/s, and after a crash a replica should return at once.
+
+## On by default
+
+That choice broke promise 5 for anyone who did not set the option, and the files in `deploy/` set it unconditionally, so they lengthened every outage. With 1,000 documents starting at once on
+three shared cores, the first second had a p99 of 980 ms on cold nodes (one run) and 220 to 540 ms on warm ones (five runs). What remains is the loading of those documents.
+
+| Option | Verdict |
+|---|---|
+| Always warm up | A total outage lasts 13 s longer |
+| Skip it after an unclean stop | A single crashed node would return cold although nobody waits for it, and a gateway keeps no state |
+| Count the clients that try to connect meanwhile | Health checks and ordinary opens look the same as an outage |
+| Ask the cluster twice a second, and stop if users wait for this node | Chosen: `OutageDetector` |
+
+A sequencer is awaited if the coordinators or another replica of one of its shards are down. A gateway is awaited if a sequencer answers that no gateway is connected. A gateway that starts a few seconds
+after the first one therefore still warms up, and one that is the first of a new cluster does not. Nodes without `--credentials` share one machine, where a warm-up would take the cores of the serving nodes, so their default stays 0.
+
+A restarted gateway or sequencer is ready after 16 s (one run each, JDK 25, six cores shared with the other nodes). SIGTERM ends the warm-up and deletes its files; the next start deletes those of a killed process.

@@ -38,3 +38,29 @@ the checker compares them with prefix sums of the log. Every client is checked, 
   The warm-up is therefore left out, but reported.
 
 These runs shared a 32-core machine with other work, at a load average of 30 to 70.
+
+## Generators on small machines
+
+With 1,000,000 connections on real machines, keystrokes of the first seconds waited 18 s, and the generators lagged by up to 6 s. I could not repeat that size. At a small size the first second was slow for two reasons: the generator's
+own JVM, and the loading of documents ([jit-warmup.md](jit-warmup.md)). Each row is one run of a cold generator on JDK 25, against a shared local cluster.
+
+| Generator | JVM options | Lag p99, first second | Later seconds | Cores |
+|---|---|---|---|---|
+| 1 core, 1,100 connections, 23,000 deliveries/s | G1, both compilers | 302 ms | 6 to 31 ms | 0.89 |
+| The same | Serial collector, C1 only | 39 ms | 4 to 25 ms | 0.46 |
+| 2 cores, 7,000 connections | G1, both compilers | 80 ms | 2 to 21 ms | 1.19 |
+| The same | G1, C1 only | 18 ms | 4 to 54 ms | 0.96 |
+| The same | Serial, C1 only | 19 ms | 3 to 10 ms | 0.88 |
+| 3 cores, 13,700 connections | Serial, C1 only | 24 ms | 6 to 13 ms | 1.07 |
+| The same | Also a pretouched heap and one survivor copy (chosen) | 14 ms | 1 to 11 ms | 1.09 |
+| The same | Parallel collector instead | 13 ms | 3 to 16 ms | 1.13 |
+| The same | ZGC instead, with twice the memory | 12 ms | 1 to 7 ms | 1.30 |
+
+On one core C2 competes with the event loop for the whole run. G1 grew its heap to 23 GB for 150 MB of objects, in pauses of up to 130 ms. `bench` on one machine keeps both compilers, because its largest rooms need them.
+I did not ramp up the typists, which would only hide the start.
+
+Each process used to keep 8 reads and 16 or 32 creations in flight: 29,000 creations for 900 processes, and three minutes of verification for 14,000 documents at an 80 ms round trip. The processes now divide a fixed total.
+Two generators of `--count 900` at five times the peak used 0.2 cores each and wrote 23 and 25 kB; merging 900 copies took 12 s on one core.
+
+**A lagging typist was not open-loop.** It typed one key per turn of its event loop. In `overload`, turns grew longer than the 10 ms between keys, so the generator offered less than it declared, and needed 38 s after the end to work off its
+own backlog, which looked like a cluster that did not recover. It now types all overdue keys at once.

@@ -4,6 +4,7 @@ import dev.lattice.coordination.ClusterView;
 import dev.lattice.coordination.zookeeper.AdminException;
 import dev.lattice.coordination.zookeeper.ClusterAdmin;
 import dev.lattice.coordination.zookeeper.Ensemble;
+import dev.lattice.coordination.zookeeper.EnsembleAdmin;
 import dev.lattice.protocol.cluster.MetadataTable;
 import dev.lattice.protocol.cluster.ShardRecord;
 import dev.lattice.protocol.codec.ByteReader;
@@ -46,14 +47,22 @@ abstract class OutageDetector implements AutoCloseable {
         };
     }
 
-    /** A sequencer is awaited if another replica of one of its shards is down too, which leaves no majority. */
-    static OutageDetector createForSequencer(String nodeId, Ensemble ensemble) {
+    /**
+     * A sequencer is awaited if another replica of one of its shards is down too, which leaves no majority.
+     *
+     * @param hasReplicas whether it has run before; if not, coordinators that are down belong to a new cluster
+     */
+    static OutageDetector createForSequencer(String nodeId, boolean hasReplicas, Ensemble ensemble) {
         return new OutageDetector(ensemble.credentials()) {
             private final ClusterAdmin admin = new ClusterAdmin(ensemble);
 
             @Override
             boolean isNodeAwaited() {
-                try {
+                try (var coordinators = new EnsembleAdmin(ensemble)) {
+                    if (coordinators.fetchReports().values().stream()
+                            .noneMatch(report -> report.state().isServing())) {
+                        return hasReplicas;
+                    }
                     List<ShardRecord> shards = admin.readTable(MetadataTable.SHARDS).values().stream()
                             .map(Versioned::value)
                             .filter(shard -> shard.replicas().contains(nodeId))
@@ -68,8 +77,7 @@ abstract class OutageDetector implements AutoCloseable {
                     return shards.stream().anyMatch(shard -> shard.replicas().size() < ClusterView.REPLICATION_FACTOR)
                             || countGateways(peerAddresses).contains(OptionalInt.empty());
                 } catch (AdminException exception) {
-                    // Without the coordinators the node could not join anyway.
-                    return false;
+                    return hasReplicas;
                 }
             }
 

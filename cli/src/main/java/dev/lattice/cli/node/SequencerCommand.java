@@ -96,7 +96,7 @@ public final class SequencerCommand implements Callable<Integer> {
                 WARMUP_SEQUENCER_COUNT,
                 dataDirectory,
                 credentials,
-                () -> OutageDetector.createForSequencer(nodeId, ensemble));
+                () -> OutageDetector.createForSequencer(nodeId, SequencerDisk.exists(dataDirectory), ensemble));
         var loop = new NettyEventLoop("sequencer");
         var network = new NettyNetwork(loop, credentials);
         var metadata = new ZooKeeperMetadataStore(ensemble, loop);

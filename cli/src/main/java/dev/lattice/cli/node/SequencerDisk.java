@@ -15,6 +15,7 @@ import org.slf4j.LoggerFactory;
 /** The files of a sequencer: its journal, its store and its crash marker. */
 final class SequencerDisk {
     private static final Logger LOGGER = LoggerFactory.getLogger(SequencerDisk.class);
+    private static final String REPLICA_DIRECTORY = "replicas";
 
     final RocksDbStore store;
     final Journal journal;
@@ -26,9 +27,13 @@ final class SequencerDisk {
         crashMarker = new MappedCrashMarker(CrashMarkerFiles.prepareMarkerFile(replicaDirectory.toRealPath()));
     }
 
+    static boolean exists(Path dataDirectory) {
+        return Files.isDirectory(dataDirectory.resolve(REPLICA_DIRECTORY));
+    }
+
     /** Opens the files. If they are too damaged to open, it moves them aside, and the node starts as an empty replica. */
     static SequencerDisk open(Path dataDirectory) throws IOException {
-        Path replicaDirectory = dataDirectory.resolve("replicas");
+        Path replicaDirectory = dataDirectory.resolve(REPLICA_DIRECTORY);
         try {
             return new SequencerDisk(replicaDirectory);
         } catch (StorageException exception) {

@@ -19,8 +19,8 @@ class OutageDetectorTest {
             LocalCluster cluster = testCluster.getCluster();
             int basePort = cluster.getSpec().basePort();
             var ensemble = Ensemble.parse("127.0.0.1:" + (basePort + 80), null);
-            try (var sequencer = OutageDetector.createForSequencer("sequencer-1", ensemble);
-                    var newSequencer = OutageDetector.createForSequencer("sequencer-4", ensemble);
+            try (var sequencer = OutageDetector.createForSequencer("sequencer-1", true, ensemble);
+                    var newSequencer = OutageDetector.createForSequencer("sequencer-4", false, ensemble);
                     var gateway = OutageDetector.createForGateway(List.of("127.0.0.1:" + (basePort + 42)), null)) {
                 cluster.killNode("sequencer-1");
                 cluster.killNode("gateway-1");
@@ -33,7 +33,9 @@ class OutageDetectorTest {
                 assertThat(newSequencer.isNodeAwaited()).isFalse();
                 assertThat(gateway.isNodeAwaited()).isTrue();
 
-                cluster.killNode("sequencer-3");
+                cluster.killAllNodes();
+                assertThat(sequencer.isNodeAwaited()).isTrue();
+                assertThat(newSequencer.isNodeAwaited()).isFalse();
                 assertThat(gateway.isNodeAwaited()).isFalse();
             }
         }
