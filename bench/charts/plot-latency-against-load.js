@@ -11,7 +11,7 @@ const MAX_MILLIS = 2000;
 const COLORS = ["#c0392b", "#d68910", "#1f6fb2", "#2e8b57", "#6c3483"];
 const PANELS = [
   { scenario: "hot-room", title: "typists in one document", maxLoad: 1600, loadStep: 400 },
-  { scenario: "many-documents", title: "edits/s over three-person documents", maxLoad: 50_000, loadStep: 10_000 },
+  { scenario: "many-documents", title: "edits/s over three-person documents", maxLoad: 60_000, loadStep: 10_000 },
 ];
 
 const [header, ...records] = readFileSync(process.argv[2], "utf8")

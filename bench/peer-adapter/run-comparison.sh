@@ -30,7 +30,6 @@ npm --prefix "$output_directory/harness" ci --loglevel error
 "$adapter_directory/../../lattice" --help >/dev/null
 
 lattice=(--adapter "$adapter_directory/lattice.js")
-warm=(--option jitWarmup=10s)
 for option in ${LATTICE_OPTIONS:-}; do
   lattice+=(--option "$option")
 done
@@ -53,22 +52,20 @@ for scenario in "${scenarios[@]}"; do
         --option commitTick=50ms --option pollInterval=5ms
       ;;
     largest-room)
-      run_harness hot-room 400,500,600 --adapter hocuspocus --option flushDelay=50
-      run_harness hot-room 1200,1500,2000 "${lattice[@]}"
+      run_harness hot-room 500,600 --adapter hocuspocus --option flushDelay=50
+      run_harness hot-room 1200,1500 "${lattice[@]}"
       ;;
     many-documents)
       run_harness many-documents 20000,24000,30000,36000 --adapter y-websocket
-      run_harness many-documents 30000 "${lattice[@]}"
-      run_harness many-documents 40000,45000,60000 "${lattice[@]}" "${warm[@]}" --option routing=document --option gateways=3
+      run_harness many-documents 40000,50000,60000 "${lattice[@]}"
       ;;
     idle-connections)
       run_harness idle-connections 10002 --adapter sharedb-memory
       run_harness idle-connections 10002 "${lattice[@]}"
-      run_harness idle-connections 10002 "${lattice[@]}" "${warm[@]}"
       ;;
     reconnect)
       run_harness reconnect 10002 --adapter y-websocket
-      run_harness reconnect 10002 "${lattice[@]}" "${warm[@]}"
+      run_harness reconnect 10002 "${lattice[@]}"
       ;;
   esac
 done
