@@ -30,6 +30,7 @@ final class Ownership {
     private final List<Voter> nextVoters;
     private final EpochConfirmations confirmations;
     private final long epochStartIndex;
+    private final AppendRate appendRate;
     private long flushedIndex;
     private boolean serving;
     private boolean stopped;
@@ -43,6 +44,7 @@ final class Ownership {
         this.localVoter = new LocalVoter(replica);
         this.confirmations = new EpochConfirmations(services.context());
         this.epochStartIndex = replica.appendEntry(record.epoch(), new byte[0]);
+        this.appendRate = new AppendRate(services.getNanos(), epochStartIndex);
         setLearners(List.of());
         this.voters = record.replicas().stream().map(this::getVoter).toList();
         this.nextVoters = record.nextReplicas().stream().map(this::getVoter).toList();
@@ -57,8 +59,8 @@ final class Ownership {
         return serving && getQuorumValue(Voter::getAvailability) > 0;
     }
 
-    long getUnappliedCount() {
-        return replica.getTail().getLastIndex() - replica.getTail().getBase().index();
+    long getEntriesPerSecond() {
+        return appendRate.sampleRate(services.getNanos(), replica.getTail().getLastIndex());
     }
 
     long appendEntry(byte[] payload) {
@@ -117,6 +119,7 @@ final class Ownership {
 
     /** Handles timeouts, and returns whether a later review is needed. */
     boolean review() {
+        appendRate.sampleRate(services.getNanos(), replica.getTail().getLastIndex());
         boolean pending = false;
         for (FollowerProgress follower : followers) {
             pending |= follower.review();

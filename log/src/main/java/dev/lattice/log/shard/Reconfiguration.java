@@ -18,6 +18,10 @@ final class Reconfiguration {
     /** Placement writes plans once a second, and the changes of one round are spread over this many ticks. */
     private static final int SPREAD_TICKS = 10;
 
+    /** A busy shard stalls on a node that has just restarted, and is still compiling and catching up. */
+    private static final long BUSY_ENTRIES_PER_SECOND = 500;
+
+    private static final int WARM_STABLE_PERIODS = 6;
     private static final long NOT_SCHEDULED = -1;
 
     private final ShardServices services;
@@ -64,7 +68,7 @@ final class Reconfiguration {
 
     private void handOverShard() {
         String successor = chooseSuccessor(record.replicas());
-        if (!successor.isEmpty() && services.scheduler().tryAcquireHandover(ownership.getUnappliedCount())) {
+        if (!successor.isEmpty() && services.scheduler().tryAcquireHandover(ownership.getEntriesPerSecond())) {
             changeRecord(successor, record.replicas(), List.of());
         }
     }
@@ -72,7 +76,7 @@ final class Reconfiguration {
     private void moveToPreferredOwner(String preferredOwner) {
         // A node that has just handed this shard over may still look eligible until its next heartbeat reply.
         if (!context.isWithinLeaseTimeout(startNanos)
-                && services.network().getPeer(preferredOwner).isStable()
+                && services.network().getPeer(preferredOwner).isEligibleFor(1)
                 && ownership.isCaughtUp(preferredOwner)
                 && tryAcquireChange()) {
             changeRecord(preferredOwner, record.replicas(), List.of());
@@ -123,8 +127,14 @@ final class Reconfiguration {
         List<String> candidates = nodeIds.stream()
                 .filter(nodeId -> !context.isLocalNode(nodeId) && ownership.isCaughtUp(nodeId))
                 .toList();
+        List<String> warmCandidates = candidates.stream()
+                .filter(nodeId -> services.network().getPeer(nodeId).isEligibleFor(WARM_STABLE_PERIODS))
+                .toList();
+        boolean needsWarmNode = ownership.getEntriesPerSecond() >= BUSY_ENTRIES_PER_SECOND && !warmCandidates.isEmpty();
         return ShardSpread.chooseNode(
-                record.shard(), services.directory().getPreferredOwner(record.shard()), candidates);
+                record.shard(),
+                services.directory().getPreferredOwner(record.shard()),
+                needsWarmNode ? warmCandidates : candidates);
     }
 
     private void changeRecord(String owner, List<String> replicas, List<String> nextReplicas) {

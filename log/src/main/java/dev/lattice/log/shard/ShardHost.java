@@ -170,7 +170,7 @@ public final class ShardHost {
                 .beginShutdown(new ShutdownPace(
                         ownerships.size(),
                         ownerships.stream()
-                                .mapToLong(Ownership::getUnappliedCount)
+                                .mapToLong(Ownership::getEntriesPerSecond)
                                 .sum()));
         services.scheduler().activateAllShards();
         services.scheduler().scheduleReview();

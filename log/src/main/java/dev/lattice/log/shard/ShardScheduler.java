@@ -64,9 +64,9 @@ final class ShardScheduler {
         shutdownPace = pace;
     }
 
-    /** Returns whether a shard with {@code unappliedCount} entries may be handed over now. Only a stopping node waits. */
-    boolean tryAcquireHandover(long unappliedCount) {
-        return shutdownPace == null || shutdownPace.tryAcquireHandover(unappliedCount);
+    /** Returns whether a shard with {@code entriesPerSecond} may be handed over now. Only a stopping node waits. */
+    boolean tryAcquireHandover(long entriesPerSecond) {
+        return shutdownPace == null || shutdownPace.tryAcquireHandover(entriesPerSecond);
     }
 
     void handleTick() {

@@ -2,37 +2,37 @@ package dev.lattice.log.shard;
 
 /**
  * Limits the handovers of a stopping node, by their count and by their load, so that successors take them on gradually.
- * A shard's unapplied entries, which span about 1.6 s on average, stand for its load. See journal/handover-at-peak.md.
+ * Loads are in entries per second. See journal/handover-at-peak.md.
  */
 final class ShutdownPace {
     private static final int MIN_TICKS = 10;
     private static final int MAX_TICKS = 35;
-    private static final long MIN_ENTRIES_PER_TICK = 300;
+    private static final long MIN_LOAD_PER_TICK = 200;
 
     private final int shardsPerTick;
-    private final long entriesPerTick;
+    private final long loadPerTick;
     private int remainingShardCount;
 
     /** Negative after the handover of a busy shard, which delays the next one. */
-    private long remainingEntryCount;
+    private long remainingLoad;
 
-    ShutdownPace(int shardCount, long entryCount) {
+    ShutdownPace(int shardCount, long load) {
         shardsPerTick = shardCount / MIN_TICKS + 1;
-        entriesPerTick = Math.max(MIN_ENTRIES_PER_TICK, entryCount / MAX_TICKS);
+        loadPerTick = Math.max(MIN_LOAD_PER_TICK, load / MAX_TICKS);
         handleTick();
     }
 
     void handleTick() {
         remainingShardCount = shardsPerTick;
-        remainingEntryCount = Math.min(0, remainingEntryCount) + entriesPerTick;
+        remainingLoad = Math.min(0, remainingLoad) + loadPerTick;
     }
 
-    boolean tryAcquireHandover(long entryCount) {
-        if (remainingShardCount == 0 || remainingEntryCount <= 0) {
+    boolean tryAcquireHandover(long load) {
+        if (remainingShardCount == 0 || remainingLoad <= 0) {
             return false;
         }
         remainingShardCount--;
-        remainingEntryCount -= entryCount;
+        remainingLoad -= load;
         return true;
     }
 }

@@ -58,11 +58,11 @@ public final class Peer {
         return eligible;
     }
 
-    /** Returns whether the peer has been an eligible owner throughout the stable period. */
-    public boolean isStable() {
+    /** Returns whether the peer has been an eligible owner throughout the last {@code stablePeriodCount} stable periods. */
+    public boolean isEligibleFor(int stablePeriodCount) {
         return eligible
                 && context.clock().getNanosSince(eligibleSinceNanos)
-                        >= context.settings().stablePeriodNanos();
+                        >= stablePeriodCount * context.settings().stablePeriodNanos();
     }
 
     public boolean isWritable() {
