@@ -1,6 +1,7 @@
 package dev.lattice.coordination.placement;
 
 import dev.lattice.coordination.ClusterView;
+import dev.lattice.coordination.NodeView.Liveness;
 import dev.lattice.coordination.ShardView;
 import dev.lattice.protocol.cluster.NodeIntent.Action;
 import java.util.Comparator;
@@ -27,6 +28,12 @@ final class OwnerPlanner {
 
     private static final double CONTINUING_LOAD_RATIO = 0.9;
 
+    /**
+     * While a node is expected back, only an imbalance of loads or counts below this ratio is corrected. Its return would
+     * undo finer moves, and a rolling restart would keep shards moving throughout.
+     */
+    private static final double DEGRADED_RATIO = 0.6;
+
     /** A larger shard, as the first load of a restarted node, stalls for seconds (journal/peak-on-real-machines.md). */
     private static final double SLOW_START_EDITS_PER_SECOND = 500;
 
@@ -38,6 +45,7 @@ final class OwnerPlanner {
     private final Map<Integer, String> owners = new HashMap<>();
     private final Map<String, Integer> shardCounts = new HashMap<>();
     private final Map<String, Double> nodeLoads = new HashMap<>();
+    private final boolean degraded;
     private int remainingHandovers;
 
     private OwnerPlanner(ClusterView cluster, Map<Integer, List<String>> targets, ShardLoads loads, int maxHandovers) {
@@ -45,6 +53,9 @@ final class OwnerPlanner {
         this.targets = targets;
         this.loads = loads;
         this.remainingHandovers = maxHandovers;
+        this.degraded = cluster.nodes().values().stream()
+                .anyMatch(node ->
+                        node.action() == Action.ACTIVE && node.liveness() != Liveness.GONE && !node.acceptsShards());
     }
 
     /** Returns the preferred owner of every shard, which is one of its {@code targets}. */
@@ -86,7 +97,8 @@ final class OwnerPlanner {
 
     /** Starts at most one move, because loads are measured with a delay. It picks the largest drop in a node's load. */
     private void balanceLoad(Predicate<String> isInSlowStart) {
-        double maxRatio = loads.isRebalancing() ? CONTINUING_LOAD_RATIO : STARTING_LOAD_RATIO;
+        double steadyRatio = loads.isRebalancing() ? CONTINUING_LOAD_RATIO : STARTING_LOAD_RATIO;
+        double maxRatio = degraded ? DEGRADED_RATIO : steadyRatio;
         findHandovers(shard -> loads.isHot(shard) && !loads.isCoolingDown(shard))
                 .filter(handover -> getNodeLoad(handover.source()) >= BUSY_NODE_EDITS_PER_SECOND)
                 .filter(handover -> !isInSlowStart.test(handover.destination())
@@ -105,6 +117,9 @@ final class OwnerPlanner {
         while (true) {
             Optional<Handover> handover = findHandovers(shard -> !loads.isHot(shard) && !loads.isCoolingDown(shard))
                     .filter(candidate -> getCountDifference(candidate) > 1)
+                    .filter(candidate -> !degraded
+                            || getShardCount(candidate.destination())
+                                    < DEGRADED_RATIO * getShardCount(candidate.source()))
                     .max(Comparator.comparingInt(this::getCountDifference)
                             .thenComparingDouble(candidate -> -loads.getEditsPerSecond(candidate.shard())));
             if (handover.isEmpty()) {

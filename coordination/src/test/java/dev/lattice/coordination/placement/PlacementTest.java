@@ -251,12 +251,20 @@ class PlacementTest {
     }
 
     @Test
+    void leavesLoadUnevenWhileNodeIsExpectedBack() {
+        ModelCluster cluster = createPeakCluster();
+        cluster.runSeconds(300);
+        cluster.handoverCount = 0;
+
+        cluster.stopNode("n0");
+        cluster.runSeconds(40);
+
+        assertThat(cluster.handoverCount).isZero();
+    }
+
+    @Test
     void settlesUnderNoisyPeakLoad() {
-        ModelCluster cluster = createCluster(256, "abcabcabcabc");
-        cluster.loadNoise = 0.3;
-        var random = new SplittableRandom(1);
-        IntStream.range(0, 256).forEach(shard -> cluster.shardLoads.put(shard, random.nextInt(50, 300)));
-        random.ints(10, 0, 256).forEach(shard -> cluster.shardLoads.merge(shard, 1_500, Integer::sum));
+        ModelCluster cluster = createPeakCluster();
         double meanLoad =
                 cluster.shardLoads.values().stream().mapToInt(Integer::intValue).sum() / 12.0;
 
@@ -269,6 +277,15 @@ class PlacementTest {
             assertThat(load / meanLoad).isLessThan(1.2);
         }
         assertSteady(cluster);
+    }
+
+    private static ModelCluster createPeakCluster() {
+        ModelCluster cluster = createCluster(256, "abcabcabcabc");
+        cluster.loadNoise = 0.3;
+        var random = new SplittableRandom(1);
+        IntStream.range(0, 256).forEach(shard -> cluster.shardLoads.put(shard, random.nextInt(50, 300)));
+        random.ints(10, 0, 256).forEach(shard -> cluster.shardLoads.merge(shard, 1_500, Integer::sum));
+        return cluster;
     }
 
     private static void assertSteady(ModelCluster cluster) {
