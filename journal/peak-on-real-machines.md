@@ -48,8 +48,8 @@ No edit was lost, duplicated or reordered, and every pause was under 10 s. Promi
 
 - Ten seconds after a sequencer restarted, placement gave it the shard with the largest load first: a room of 300. On uncompiled code and a saturated machine that room stalled for 4 s; the
   same happened after the power loss. A restarted node now gets only shards under 500 edits/s for 30 s.
-- Each failover unbalances the load, and placement then moves one shard a second for half a minute. At the peak each move holds that shard's 230 edits/s for up to a second. This is not fixed:
-  the new owner should load the shard's active documents, and gateways should subscribe to it, before the handover.
+- Each failover unbalances the load, and placement then moves one shard a second for half a minute. At the peak each move holds that shard's 230 edits/s for up to a second. See
+  [handover-at-peak](handover-at-peak.md) for the fixes.
 
 Detection takes the same 1.5 s as on an idle cluster. The rest of the 3 to 5.6 s was not profiled; 45,000 subscriptions and 450 active documents move at once, onto machines that are already saturated.
 
