@@ -37,6 +37,12 @@ public final class FakeSequencer {
     /** Answers the next request in place of its real answer, after the request has taken effect. */
     public final ArrayDeque<DocumentResponse> forcedResponses = new ArrayDeque<>();
 
+    /** Sends the first bytes of each content as a part. */
+    public boolean splitsContents;
+
+    /** Follows the next part in place of the rest of its content. */
+    public final ArrayDeque<DocumentResponse> forcedEndings = new ArrayDeque<>();
+
     /** While set, subscriptions wait for {@link #answerHeldSubscriptions}. */
     public boolean holdsSubscriptions;
 
@@ -244,7 +250,16 @@ public final class FakeSequencer {
             requests.add(request);
             DocumentResponse realResponse = answerRequest(documentId, request);
             DocumentResponse response = forcedResponses.isEmpty() ? realResponse : forcedResponses.remove();
-            link.send(writer -> response.writeTo(writer.writeVarint(requestId)));
+            if (splitsContents && response instanceof DocumentResponse.Content content) {
+                var part = new DocumentResponse.ContentPart(content.chunks().copyRange(0, 3));
+                link.send(writer -> part.writeTo(writer.writeVarint(requestId)));
+                DocumentResponse last = forcedEndings.isEmpty()
+                        ? content.withChunks(ByteChunks.wrap(content.chunks().copyRange(3, Integer.MAX_VALUE)))
+                        : forcedEndings.remove();
+                link.send(writer -> last.writeTo(writer.writeVarint(requestId)));
+            } else {
+                link.send(writer -> response.writeTo(writer.writeVarint(requestId)));
+            }
         }
 
         @Override

@@ -186,6 +186,18 @@ class OpenAndResumeTest {
     }
 
     @Test
+    void joinsOnlyContentPartsOfLastTransmission() {
+        fixture.first.splitsContents = true;
+        fixture.first.forcedEndings.add(new DocumentResponse.Failure(ErrorCode.NOT_OWNER, "Deposed", 0));
+
+        FakeConnection client = fixture.startOpen(fixture.createEditorToken("alice"));
+        fixture.runMillis(500);
+
+        assertThat(fixture.first.requests).hasSize(2);
+        assertThat(client.received.getText()).isEqualTo("hello\n");
+    }
+
+    @Test
     void waitsOutOverloadedOwner() {
         fixture.first.forcedResponses.add(new DocumentResponse.Failure(ErrorCode.OVERLOADED, "Busy", 200));
 

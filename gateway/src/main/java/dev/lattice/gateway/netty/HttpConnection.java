@@ -2,17 +2,20 @@ package dev.lattice.gateway.netty;
 
 import dev.lattice.gateway.common.TimerWheel;
 import dev.lattice.gateway.http.Json;
+import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.socket.SocketChannel;
 import io.netty.handler.codec.DecoderException;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
-import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.DefaultHttpContent;
+import io.netty.handler.codec.http.DefaultLastHttpContent;
 import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpResponse;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.codec.http.HttpVersion;
@@ -35,6 +38,8 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     /** Closing with unread input resets the connection, which could discard the response before the client reads it. */
     private static final long CLOSE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
 
+    private static final int BODY_SLICE_BYTES = 256 << 10;
+    private static final long YIELD_NANOS = 50_000;
     private static final HttpDecoderConfig DECODER_CONFIG =
             new HttpDecoderConfig().setMaxHeaderSize(16 << 10).setMaxChunkSize(64 << 10);
     private static final Logger LOGGER = LoggerFactory.getLogger(HttpConnection.class);
@@ -81,17 +86,35 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         processInput();
     }
 
-    void sendResponse(FullHttpResponse response, boolean keepAlive) {
+    void sendResponse(HttpResponse head, byte[] body, boolean keepAlive) {
         suspended = true;
-        channel.writeAndFlush(response).addListener(write -> {
-            reservation.release();
-            if (keepAlive && write.isSuccess()) {
-                timeout.restart(IDLE_TIMEOUT_NANOS);
-            } else {
-                closeGracefully();
-            }
-            resumeInput(false);
-        });
+        channel.write(head);
+        writeBody(body, 0, keepAlive);
+    }
+
+    /** Netty copies each write to direct memory, so a large body takes one turn of the event loop per slice. */
+    private void writeBody(byte[] body, int offset, boolean keepAlive) {
+        int endOffset = Math.min(body.length, offset + BODY_SLICE_BYTES);
+        ByteBuf slice = Unpooled.wrappedBuffer(body, offset, endOffset - offset);
+        boolean isLast = endOffset == body.length;
+        channel.writeAndFlush(isLast ? new DefaultLastHttpContent(slice) : new DefaultHttpContent(slice))
+                .addListener(write -> {
+                    if (write.isSuccess() && !isLast) {
+                        worker.loop().schedule(YIELD_NANOS, () -> writeBody(body, endOffset, keepAlive));
+                    } else {
+                        finishResponse(keepAlive && write.isSuccess());
+                    }
+                });
+    }
+
+    private void finishResponse(boolean keepAlive) {
+        reservation.release();
+        if (keepAlive) {
+            timeout.restart(IDLE_TIMEOUT_NANOS);
+        } else {
+            closeGracefully();
+        }
+        resumeInput(false);
     }
 
     /** The decoder must reach the end of the request before it is removed. */

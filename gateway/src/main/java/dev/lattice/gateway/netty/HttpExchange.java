@@ -9,13 +9,12 @@ import dev.lattice.protocol.ErrorCode;
 import dev.lattice.protocol.codec.ByteChunks;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
-import io.netty.buffer.Unpooled;
-import io.netty.handler.codec.http.DefaultFullHttpResponse;
-import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.DefaultHttpResponse;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpResponse;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
@@ -185,14 +184,11 @@ final class HttpExchange {
                 && head.decoderResult().isSuccess()
                 && (admission != null || !HttpUtil.is100ContinueExpected(head))
                 && !worker.core().isDraining();
-        connection.sendResponse(toHttpResponse(response, keepAlive), keepAlive);
+        connection.sendResponse(createResponseHead(response, keepAlive), response.body(), keepAlive);
     }
 
-    private FullHttpResponse toHttpResponse(ApiResponse response, boolean keepAlive) {
-        var httpResponse = new DefaultFullHttpResponse(
-                HttpVersion.HTTP_1_1,
-                HttpResponseStatus.valueOf(response.status()),
-                Unpooled.wrappedBuffer(response.body()));
+    private HttpResponse createResponseHead(ApiResponse response, boolean keepAlive) {
+        var httpResponse = new DefaultHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.valueOf(response.status()));
         HttpHeaders headers = httpResponse
                 .headers()
                 .set(HttpHeaderNames.CONTENT_TYPE, response.contentType())
