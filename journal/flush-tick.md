@@ -34,12 +34,50 @@ The client count keeps one importing client, whose throughput is its window divi
 Holding edits in the gateways before forwarding them would also save the owner's wakeups. We did not try it: unless the gateways'
 ticks are in phase, an edit waits at one gateway to be sent and again at another to be flushed.
 
+## The two waits did add up
+
+The claim above was wrong at the tail. A commit that arrives 5 ms late, after a slow fsync, leaves 10 ms until the next one, which then waits for the gateway's 11 ms interval.
+The peer harness, 300 typists, a cold cluster on 4 cores of an idle machine, one run each:
+
+| Gateway interval | Commit tick | p50, ms | p99, ms | µs per delivery |
+|---|---|---|---|---|
+| 11 ms | 15 ms | 13.1 | 26.8 | 1.98 |
+| 5 ms | 15 ms | 12.6 | 22.4 | 2.08 |
+| 5 ms | 10 ms (chosen) | 9.3 | 17.9 | 2.29 |
+| 5 ms | 8 ms | 8.3 | 17.0 | 2.60 |
+
+I found this by accident: the second row was meant to have an 8 ms tick, but the adapter dropped the variable. Each commit costs the owner one packet per gateway, so a document on
+more than 8 gateways keeps 15 ms. That threshold was not measured.
+
 ## Small documents
 
 A document with up to 8 readers is flushed at once. When writes take over 35% of the loop's time, a controller raises a minimum
 interval for all documents, up to 80 ms. At 60,000 edits/s over 4,000 three-person documents it reached about three entries per
 flush, but both gateway threads were saturated (p50 257 ms), with `send` at 54% and `recv` at 7%. That load needs a second event loop
 per gateway, or cheaper system calls than this machine had.
+
+### Counting from the first entry
+
+That interval ran from the previous flush. With entries 67 ms apart, an 80 ms interval then gives a flush every 100 ms. Waiting 80 ms from the first unflushed entry gives one every 147 ms,
+for the same longest wait. Three-person documents, two gateways, otherwise as above:
+
+| Variant | Edits/s | Gateways, CPU s | All kernel time, s | p50, ms | p99, ms |
+|---|---|---|---|---|---|
+| From the previous flush, up to 80 ms | 30,000 | 17.7 | 15.7 | 43 | 103 |
+| From the first entry | 30,000 | 14.6 | 12.9 | 86 | 117 |
+| From the previous flush | 40,000 | 18.9 | 17.0 | 58 | 164 |
+| From the first entry (two runs) | 40,000 | 16.5, 17.0 | 14.3 | 89, 90 | 264, 120 |
+| The same, up to 110 ms | 40,000 | 15.8 | 13.3 | 104 | 141 |
+| The same, tolerating a write share that grows with the delay | 40,000 | 16.9 | 14.2 | 84 | 136 |
+
+We chose the last, with up to 120 ms: a fixed target of 35% pinned the delay at its limit well before the loop was full. The cost is a higher median under heavy load.
+
+| Not adopted | Result |
+|---|---|
+| `--flush-interval 5ms` | Sequencers 12.9 instead of 13.8 CPU s at 40,000 edits/s, for 14 ms more at p99 |
+| `--poll-interval 4ms` | 34.9 instead of 36.0 CPU s at 60,000 edits/s, and no better p99: a saturated loop batches by itself |
+| Rounding due times down to 8 ms, so that writes come in bursts | No difference, in one run on a contended host |
+| Holding back a message with only the reader's own edits | Not built. With the longer wait, I estimate 7 to 12% fewer writes |
 
 ## A mistake
 

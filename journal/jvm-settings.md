@@ -34,6 +34,13 @@ itself here; it is meant to prevent recompilation when a failover takes new bran
 | A small initial heap, lower free ratios, `MALLOC_ARENA_MAX=2` and a fixed mmap threshold | 48 |
 | A young generation of at most 96 MB, huge pages, the compiler flags | 40 |
 | Block cache 8 MB, 4 MB regions, slower heap growth | 36 |
+| `-Xms32m` and at most 45% free heap instead of 55% | 28 |
+| 2 MB regions and at most 40% free | 27 to 31 |
+| At most 30% free | 21 |
+
+Most of the 36 kB was free heap: 92 MB committed for 33 MB in use on a gateway. A connection's live objects take 4.4 kB. The spread follows how full the memtables happen to be, by up to 5 kB.
+At 40% free, a room of 300 had up to 34 pauses per node in 25 s instead of 13, for 0.4% of the time instead of 0.3%. At 30%, its p99 was 17.9 ms, against 18.3 ms with a young generation of
+64 MB or more. A 4 MB block cache gained nothing, and turning off huge pages 1 kB.
 
 `TrimNativeHeapInterval=1000` gave 46 against 40, and was dropped. The changes within a row were not measured separately.
 
@@ -46,8 +53,27 @@ then fell from 8.0 to 5.1 GB.
 At 45,000 edits/s, compacting the newly created documents took 4.9 of 35 CPU seconds. Zstandard level 1 and compacting level 0 at 10 files instead of 4 gave 3.3 s. The cost
 in disk space and read time was not measured. Compaction threads are also set to low CPU priority, which has no figure of its own.
 
-## Not adopted or not tried
+## Not adopted
 
 - JDK 25 with compact object headers: p99 238 ms at 45,000 edits/s, against 247 ms on JDK 17 a few commits later.
 - Two event loops in each of two gateways: p99 696 ms, against 451 ms with one. Three gateways with one loop each were best.
-- Parallel and Serial were not run, because a full collection of a large heap could outlast the 1.5 s lease. ZGC and class data sharing were not run for lack of time.
+- Class data sharing, with an archive of the classes that a cluster loads: eight nodes on four cores started in 8.0 and 8.4 s instead of 10.5 and 12.9 s, which is about 1 CPU s less per node.
+  The archive has 58 MB, takes 8 s to build, and is valid for one JDK build only. That is too much for a second beside the [warm-up](jit-warmup.md).
+- JDK 25's AOT cache with method profiles, trained on 25 s of the same room: 2.2 s of C2 in the window, against 2.0 s without. It stores profiles and no code, so the compiler still has all the work.
+- Compile thresholds of a fifth: 1.81 instead of 2.08 µs per delivery. That only moves compilation out of the measured window.
+
+## Collectors
+
+A cold cluster on 4 cores of an idle machine, one run per cell, with the heap flags that were tuned for G1. Cells are CPU seconds in 10 s, p99 in ms, and peak resident GB.
+
+| 30,000 edits/s | JDK 17 | JDK 25 |
+|---|---|---|
+| G1 | 28.5, 117, 3.3 | 27.6, 106, 2.7 |
+| Serial | 26.6, 150, 2.1 | 28.2, 108, 2.5 |
+| Parallel | 29.2, 163, 1.9 | 28.6, 111, 2.7 |
+| ZGC | 31.4, 129, 10.9 | 31.9, 113, 10.0 |
+| Shenandoah | 38.5, 782, 13.4 | 33.4, 134, 14.0 |
+| G1 with C1 only | 30.8, 107, 2.9 | |
+
+G1 stays. Serial is within the noise, and its full collection of a large heap could outlast the 1.5 s lease. At 40,000 edits/s on JDK 25, compact object headers gave 31.8 CPU s
+against 30.4 s, and 3.2 GB against 3.4 GB. C1 alone is still best for a cold room (1.44 against 2.08 µs per delivery), but costs 8% over many documents and has no intrinsics for TLS.

@@ -6,7 +6,7 @@ for one keystroke on cold caches.
 
 | 300 typists, 4 server cores, warm | p99, ms | µs per delivery |
 |---|---|---|
-| Commit tick 15 ms, two gateways (the default) | 26 | 1.28 to 1.48 |
+| Commit tick 15 ms, two gateways (then the default) | 26 | 1.28 to 1.48 |
 | Tick 50 ms, the room on one gateway | 64 | 0.90 |
 | The same, with a poll interval of 5 ms | 74 | 0.63 |
 | The same, with 15 s instead of 10 s of warm-up | 66 | 0.59 |
@@ -20,9 +20,28 @@ Three more runs at 50 ms and 5 ms then gave 0.53 to 0.66 µs at 64 to 69 ms.
 
 ## Many small documents
 
-In a profile at 24,000 edits/s, `send` was 59% of a gateway loop, `recv` 5%, and system call entry about 1%. io_uring saves mostly the last, so I did not try it. The sequencer's profile was flat,
-with no Java method above 5%. One idea is left: under load, hold back a message that contains only the reader's own edits. I estimate a fifth fewer writes, which is
-not enough for 60,000 edits/s on four cores, and it delays acknowledgements. It was not built.
+In a profile at 24,000 edits/s, `send` was 59% of a gateway loop, `recv` 5%, and system call entry about 1%. The sequencer's profile was flat, with no Java method above 5%.
+What helped was [fewer writes](flush-tick.md#counting-from-the-first-entry).
+
+## io_uring
+
+I expected it to save only the system call entry. In a C program that alternates the two, 150 sends in one `io_uring_enter` cost 16 to 19 µs each, against 20 to 24 µs for `send`:
+12 to 25% less. Netty's transport did not keep that gain. Its writes go through the pipeline, with a pooled buffer and a completion each, which the epoll path bypasses.
+The prototype is `ff0ba41`. CPU seconds of the two gateway loops in 10 s, on a machine shared with other jobs, one run per cell unless a range is given:
+
+| Transport | 300 typists | 18,000 edits/s |
+|---|---|---|
+| epoll | 4.9 to 5.1 | 10.8 (p50 27 ms) |
+| io_uring, with direct `send` for client writes | 5.1 | 11.0 (p50 24 ms) |
+| io_uring for everything | 5.7 | 10.8 (p50 9 ms) |
+
+The last cell is better than it looks: the flush controller cannot see the time of submitted writes, so it batched less for the same CPU. That is not enough for a second transport,
+which container runtimes often forbid. Batching sends outside Netty would need native code of our own, for about a tenth of a gateway's CPU.
+
+## Idle coordinators
+
+Three coordinators use 0.05 cores, spread over ten kinds of thread with at most 0.01 each: status reports and placement rounds, once a second. I left that alone. The JVM's
+counter sampler woke every node 20 times a second, for 0.016 cores over eight nodes; `-XX:-UsePerfData` removes it.
 
 ## The client's window at an 80 ms round trip
 
