@@ -56,7 +56,7 @@ own JVM, and the loading of documents ([jit-warmup.md](jit-warmup.md)). Each row
 | The same | Parallel collector instead | 13 ms | 3 to 16 ms | 1.13 |
 | The same | ZGC instead, with twice the memory | 12 ms | 1 to 7 ms | 1.30 |
 
-On one core C2 competes with the event loop for the whole run. G1 grew its heap to 23 GB for 150 MB of objects, in pauses of up to 130 ms. `bench` on one machine keeps both compilers, because its largest rooms need them.
+On one core C2 competes with the event loop for the whole run. G1 grew its heap to 23 GB for 150 MB of objects, in pauses of up to 130 ms. `bench` on more than eight cores keeps G1 and both compilers; I did not try the largest rooms without them.
 I did not ramp up the typists, which would only hide the start.
 
 Each process used to keep 8 reads and 16 or 32 creations in flight: 29,000 creations for 900 processes, and three minutes of verification for 14,000 documents at an 80 ms round trip. The processes now divide a fixed total.
