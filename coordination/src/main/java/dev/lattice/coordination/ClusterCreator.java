@@ -1,6 +1,6 @@
 package dev.lattice.coordination;
 
-import dev.lattice.coordination.placement.ReplicaSelector;
+import dev.lattice.coordination.placement.InitialLayout;
 import dev.lattice.protocol.cluster.ClusterConfig;
 import dev.lattice.protocol.cluster.MetadataTable;
 import dev.lattice.protocol.cluster.NodeRecord;
@@ -86,7 +86,7 @@ public final class ClusterCreator {
                     "%d of %d sequencers have registered: %s".formatted(nodes.size(), sequencerCount, nodes.keySet()));
             return;
         }
-        List<ShardPlan> layout = ReplicaSelector.planInitialLayout(
+        List<ShardPlan> layout = InitialLayout.planShards(
                 nodes.values().stream().map(Versioned::value).toList(), config.shardCount());
         readTable(MetadataTable.SHARDS, existingShards -> {
             if (existingShards.values().stream().anyMatch(shard -> shard.value().shard() >= config.shardCount())) {

@@ -1,9 +1,6 @@
 package dev.lattice.coordination.placement;
 
-import dev.lattice.coordination.ClusterView;
 import dev.lattice.protocol.cluster.NodeRecord;
-import dev.lattice.protocol.cluster.ShardPlan;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -11,37 +8,15 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.SplittableRandom;
-import java.util.stream.IntStream;
 
 /** Chooses the node for a new replica: first by zone diversity, then by the number of replicas that it holds. */
-public final class ReplicaSelector {
+final class ReplicaSelector {
 
     private final Map<String, String> zonesByNode = new HashMap<>();
     private final Map<String, Integer> replicaCounts = new HashMap<>();
 
     ReplicaSelector(List<NodeRecord> nodes) {
         nodes.forEach(node -> zonesByNode.put(node.nodeId(), node.zone()));
-    }
-
-    /** Returns the plans of a new cluster. Each preferred owner is the first of its shard's replicas. */
-    public static List<ShardPlan> planInitialLayout(List<NodeRecord> nodes, int shardCount) {
-        var selector = new ReplicaSelector(nodes);
-        List<String> nodeIds = nodes.stream().map(NodeRecord::nodeId).toList();
-        List<String> owners = IntStream.range(0, shardCount)
-                .mapToObj(shard -> nodeIds.get(shard % nodeIds.size()))
-                .toList();
-        owners.forEach(owner -> selector.adjustReplicaCount(owner, 1));
-        var plans = new ArrayList<ShardPlan>();
-        for (int shard = 0; shard < shardCount; shard++) {
-            var replicas = new ArrayList<>(List.of(owners.get(shard)));
-            while (replicas.size() < Math.min(ClusterView.REPLICATION_FACTOR, nodeIds.size())) {
-                String nodeId = selector.selectNode(shard, replicas, nodeIds).orElseThrow();
-                selector.adjustReplicaCount(nodeId, 1);
-                replicas.add(nodeId);
-            }
-            plans.add(new ShardPlan(shard, owners.get(shard), List.copyOf(replicas)));
-        }
-        return plans;
     }
 
     /** Returns the best of {@code candidates} to join {@code retainedReplicas}. */

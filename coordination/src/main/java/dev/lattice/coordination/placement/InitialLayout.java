@@ -1,0 +1,92 @@
+package dev.lattice.coordination.placement;
+
+import dev.lattice.coordination.ClusterView;
+import dev.lattice.protocol.cluster.NodeRecord;
+import dev.lattice.protocol.cluster.ShardPlan;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/**
+ * Plans the shards of a new cluster. The nodes form a ring, and each shard's replicas are three adjacent nodes where the
+ * zones allow it. A node then replicates with four peers at any cluster size, so a group commit sends four packets and
+ * not one per node. See journal/replica-ring.md.
+ */
+public final class InitialLayout {
+    private final ReplicaSelector selector;
+    private final List<NodeRecord> ring;
+    private final int replicaCount;
+    private final int shardCount;
+    private final boolean windowsDiverse;
+
+    private InitialLayout(List<NodeRecord> nodes, int shardCount) {
+        this.selector = new ReplicaSelector(nodes);
+        this.ring = interleaveZones(nodes);
+        this.replicaCount = Math.min(ClusterView.REPLICATION_FACTOR, nodes.size());
+        this.shardCount = shardCount;
+        long zoneCount = Math.min(replicaCount, countZones(nodes));
+        this.windowsDiverse =
+                IntStream.range(0, ring.size()).allMatch(start -> countZones(getWindow(start)) == zoneCount);
+    }
+
+    /** Returns a plan for every shard. Each preferred owner is the first of its shard's replicas. */
+    public static List<ShardPlan> planShards(List<NodeRecord> nodes, int shardCount) {
+        var layout = new InitialLayout(nodes, shardCount);
+        for (int shard = 0; shard < shardCount; shard++) {
+            layout.selector.adjustReplicaCount(
+                    layout.ring.get(layout.getOwnerIndex(shard)).nodeId(), 1);
+        }
+        return IntStream.range(0, shardCount).mapToObj(layout::planShard).toList();
+    }
+
+    /** Spaces the nodes of each zone evenly, so that adjacent nodes differ in zone. */
+    private static List<NodeRecord> interleaveZones(List<NodeRecord> nodes) {
+        Map<String, Double> positions = new HashMap<>();
+        for (List<NodeRecord> zone :
+                nodes.stream().collect(Collectors.groupingBy(NodeRecord::zone)).values()) {
+            for (int index = 0; index < zone.size(); index++) {
+                positions.put(zone.get(index).nodeId(), (index + 0.5) / zone.size());
+            }
+        }
+        return nodes.stream()
+                .sorted(Comparator.<NodeRecord>comparingDouble(node -> positions.getOrDefault(node.nodeId(), 0.0))
+                        .thenComparing(NodeRecord::zone))
+                .toList();
+    }
+
+    private static long countZones(List<NodeRecord> nodes) {
+        return nodes.stream().map(NodeRecord::zone).distinct().count();
+    }
+
+    private ShardPlan planShard(int shard) {
+        int ownerIndex = getOwnerIndex(shard);
+        // An owner takes each position in a window in turn, so that its shards fail over to all four peers.
+        List<NodeRecord> candidates =
+                windowsDiverse ? getWindow(ownerIndex - shard / ring.size() % replicaCount) : ring;
+        List<String> candidateIds = candidates.stream().map(NodeRecord::nodeId).toList();
+        var replicas = new ArrayList<>(List.of(ring.get(ownerIndex).nodeId()));
+        while (replicas.size() < replicaCount) {
+            String nodeId = selector.selectNode(shard, replicas, candidateIds).orElseThrow();
+            selector.adjustReplicaCount(nodeId, 1);
+            replicas.add(nodeId);
+        }
+        return new ShardPlan(shard, replicas.get(0), List.copyOf(replicas));
+    }
+
+    /** Deals shards in rounds. The last round may be short, and is spaced evenly to keep the replica counts even. */
+    private int getOwnerIndex(int shard) {
+        int indexInRound = shard % ring.size();
+        int roundSize = Math.min(ring.size(), shardCount - shard + indexInRound);
+        return indexInRound * ring.size() / roundSize;
+    }
+
+    private List<NodeRecord> getWindow(int start) {
+        return IntStream.range(start, start + replicaCount)
+                .mapToObj(index -> ring.get(Math.floorMod(index, ring.size())))
+                .toList();
+    }
+}
