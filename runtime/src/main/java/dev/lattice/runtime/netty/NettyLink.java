@@ -15,7 +15,6 @@ import io.netty.handler.codec.DecoderException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
-import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -38,7 +37,6 @@ final class NettyLink extends ChannelInboundHandlerAdapter implements Link {
 
     private long deferredBytes;
     private LinkListener listener;
-    private Executor flushExecutor;
     private int maxFrameBytes;
     private ByteWriter output = ByteWriter.createGathering(INITIAL_OUTPUT_BYTES);
     private @Nullable Channel channel;
@@ -49,7 +47,6 @@ final class NettyLink extends ChannelInboundHandlerAdapter implements Link {
     NettyLink(NettyEventLoop loop, LinkListener listener, int maxFrameBytes) {
         this.loop = loop;
         this.listener = listener;
-        this.flushExecutor = loop::execute;
         this.maxFrameBytes = maxFrameBytes;
     }
 
@@ -62,7 +59,7 @@ final class NettyLink extends ChannelInboundHandlerAdapter implements Link {
         wasFull |= output.size() >= HIGH_WATER_BYTES;
         if (!flushScheduled) {
             flushScheduled = true;
-            flushExecutor.execute(flushTask);
+            loop.execute(flushTask);
         }
     }
 
@@ -82,10 +79,6 @@ final class NettyLink extends ChannelInboundHandlerAdapter implements Link {
         if (channel != null) {
             channel.close();
         }
-    }
-
-    void setFlushPacer(FlushPacer pacer) {
-        flushExecutor = pacer::scheduleFlush;
     }
 
     /** Hands an accepted link to its service. */

@@ -33,7 +33,6 @@ public final class NettyNetwork implements Network {
     private static final int UNACKNOWLEDGED_TIMEOUT_MILLIS = 5000;
 
     private final NettyEventLoop loop;
-    private final FlushPacer livePacer;
     private final BackgroundExecutor resolverExecutor;
     private final @Nullable SslContext clientContext;
     private final @Nullable SslContext serverContext;
@@ -41,7 +40,6 @@ public final class NettyNetwork implements Network {
 
     public NettyNetwork(NettyEventLoop loop, @Nullable ClusterCredentials credentials) {
         this.loop = loop;
-        this.livePacer = new FlushPacer(loop, Long.getLong("x.pace", 0));
         this.resolverExecutor = loop.createExecutor("resolver", 2);
         this.clientContext = credentials == null ? null : credentials.createClientContext();
         this.serverContext = credentials == null ? null : credentials.createServerContext();
@@ -64,7 +62,6 @@ public final class NettyNetwork implements Network {
     public Link connect(String address, Service service, LinkListener listener) {
         var link = new NettyLink(loop, listener, Link.MAX_FRAME_BYTES);
         link.send(writer -> writer.writeInt32(MAGIC).writeVarint(LINK_VERSION).writeString(service.name()));
-        paceLiveLink(link, service.name());
         resolverExecutor.submit(
                 () -> resolveAddress(address), socketAddress -> connectChannel(link, socketAddress), link::failLink);
         return link;
@@ -73,12 +70,6 @@ public final class NettyNetwork implements Network {
     @Override
     public void listen(Service service, Function<Link, LinkListener> acceptor) {
         acceptors.put(service.name(), acceptor);
-    }
-
-    private void paceLiveLink(NettyLink link, String serviceName) {
-        if (serviceName.equals(Service.LIVE.name())) {
-            link.setFlushPacer(livePacer);
-        }
     }
 
     private static InetSocketAddress resolveAddress(String address) {
@@ -113,12 +104,10 @@ public final class NettyNetwork implements Network {
                 if (frame.readInt32() != MAGIC || frame.readVarint() != LINK_VERSION) {
                     throw new MalformedDataException("The peer does not use cluster link version=" + LINK_VERSION);
                 }
-                String serviceName = frame.readString();
-                var acceptor = acceptors.get(serviceName);
+                var acceptor = acceptors.get(frame.readString());
                 if (acceptor == null) {
                     link.close();
                 } else {
-                    paceLiveLink((NettyLink) link, serviceName);
                     ((NettyLink) link).acceptLink(acceptor.apply(link));
                 }
             }
