@@ -13,11 +13,13 @@ import dev.lattice.sequencer.shard.TaskClass;
 import dev.lattice.sequencer.store.BufferedDocument;
 import dev.lattice.sequencer.store.ClientKey;
 import dev.lattice.sequencer.store.ClientRecord;
+import dev.lattice.sequencer.store.DocumentReader;
 import dev.lattice.sequencer.store.DocumentVersion;
 import dev.lattice.sequencer.store.LogRecord;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -68,21 +70,24 @@ final class DocumentSequencer {
         record Loaded(Document content, Map<ClientKey, ClientRecord> clients) {}
         long seq = log.getCommittedSeq();
         DocumentVersion standby = log.findStandbyVersion();
-        ContentLoader.loadContent(
-                log,
-                reader -> {
-                    Document loadedContent = reader.readContent(seq, standby);
-                    // The rope caches its checksums, so later calls on the event loop hash only what was edited.
-                    loadedContent.getChecksum();
-                    return new Loaded(loadedContent, reader.readOverlayClients());
-                },
-                loaded -> {
-                    content = new BufferedDocument(loaded.content());
-                    loaded.clients().forEach((key, record) -> updateClient(clients.addClient(key), record));
-                    resumeQueue();
-                    onGrowth.run();
-                },
-                onFailure);
+        Function<DocumentReader, Loaded> query = reader -> {
+            Document loadedContent = reader.readContent(seq, standby);
+            // The rope caches its checksums, so later calls on the event loop hash only what was edited.
+            loadedContent.getChecksum();
+            return new Loaded(loadedContent, reader.readOverlayClients());
+        };
+        Consumer<Loaded> onLoaded = loaded -> {
+            content = new BufferedDocument(loaded.content());
+            loaded.clients().forEach((key, record) -> updateClient(clients.addClient(key), record));
+            resumeQueue();
+            onGrowth.run();
+        };
+        if (standby == null) {
+            ContentLoader.loadContent(log, query, onLoaded, onFailure);
+        } else {
+            // Only the last second of entries is replayed, so the document need not wait behind large loads.
+            log.readCommitted(TaskClass.LOOKUP, query, onLoaded, onFailure);
+        }
     }
 
     void submitEdit(Submission submission) {
