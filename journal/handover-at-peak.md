@@ -20,7 +20,7 @@ and runs of one build differ by up to a third,** so the traces say more than the
 | Resubscription | Epoch confirmation, then a request for the missed entries | `Subscribe` carries the gateway's position | Two round trips fewer |
 | Idle subscriptions | All at once: a read each, ahead of the active documents | Deferred by 0.3 to 1.8 s; their reads have a queue of their own | |
 | `RESET` | A socket write to every client of the shard | Only to connections that have sent an edit | |
-| Loading a room | 57 to 400 ms, after the first resent edit arrived | Starts at the subscription, from a standby version that followers refresh every 500 ms | 4 to 41 ms in a handover; up to 166 ms in a failover of 130 shards, when it also queued twice |
+| Loading a room | 57 to 400 ms, after the first resent edit arrived | Starts at the subscription, from a standby version that followers refresh every 500 ms | 4 to 41 ms in a handover; in a failover, 91 and 166 ms behind large loads, then 29 and 88 ms in the queue for small ones |
 
 | Build | Longest pause, ms: SIGTERM | Killed | Paused |
 |---|---|---|---|
@@ -31,6 +31,7 @@ and runs of one build differ by up to a third,** so the traces say more than the
 
 A pause did not improve here. After 1.5 s of detection the room's clients hold up to 8 edits each, and that backlog took about 0.7 s to drain on the saturated cores.
 The separate queue for idle reads gained nothing measurable (417 to 612 ms against 466 to 584 ms in three kills each), with a warm page cache. It stays because it bounds what slow reads can cost.
+In a later run, a kill that moved 160 shards to two freshly restarted nodes paused edits for 1,080 ms.
 
 Deferral must not delay an edit, so a client's edit, presence or open ends it, and for 4 s the new owner tells every gateway which documents have changed. The simulator, run with every
 subscription counted as idle, found the case that I had dismissed: a commit that the old owner never delivered. Inherited commits are now reported too.

@@ -86,6 +86,8 @@ class LiveLinkTest {
 
     @Test
     void answersSubscriptionAheadOfIdleOnes() {
+        fixture.runForMillis(1000);
+        assertThat(fixture.getMetric("open.documents")).isZero();
         for (int id = 1; id <= 2_000; id++) {
             reader.sendMessage(new GatewayMessage.Subscribe(id, "idle-" + id, 1, 1, false, true));
         }
