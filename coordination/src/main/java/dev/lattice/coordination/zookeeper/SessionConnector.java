@@ -31,6 +31,7 @@ final class SessionConnector {
     private final ScheduledExecutorService executor;
     private final Consumer<ZooKeeperSession> sessionListener;
     private final Map<MemberAddress, ZooKeeperSession> attempts = new HashMap<>();
+    private final Map<MemberAddress, AttemptBackoff> backoffs = new HashMap<>();
     private @Nullable ZooKeeperSession session;
     private @Nullable ScheduledFuture<?> attemptTimer;
     private int memberIndex;
@@ -50,6 +51,7 @@ final class SessionConnector {
 
     void startConnecting() {
         outageStartNanos = System.nanoTime();
+        backoffs.clear();
         startAttempt();
     }
 
@@ -84,24 +86,27 @@ final class SessionConnector {
                 TimeUnit.NANOSECONDS);
         memberIndex = (memberIndex + 1) % members.size();
         MemberAddress member = members.get(memberIndex);
-        if (attempts.containsKey(member)) {
+        long startNanos = System.nanoTime();
+        if (attempts.containsKey(member) || !getBackoff(member).isAttemptAllowed(startNanos)) {
             return;
         }
         try {
             var attempt = new ZooKeeperSession(member, config);
             attempts.put(member, attempt);
             attempt.writeBarrier()
-                    .whenCompleteAsync((unused, failure) -> finishAttempt(attempt, failure == null), executor);
+                    .whenCompleteAsync(
+                            (unused, failure) -> finishAttempt(attempt, startNanos, failure == null), executor);
         } catch (IOException exception) {
             LOGGER.warn("Cannot create a socket for coordinator={}", member, exception);
         }
     }
 
-    private void finishAttempt(ZooKeeperSession attempt, boolean succeeded) {
+    private void finishAttempt(ZooKeeperSession attempt, long startNanos, boolean succeeded) {
         if (!attempts.remove(attempt.getMember(), attempt)) {
             return;
         }
         if (!succeeded) {
+            getBackoff(attempt.getMember()).recordFailure(startNanos, System.nanoTime());
             attempt.closeInBackground();
             return;
         }
@@ -114,6 +119,10 @@ final class SessionConnector {
         memberIndex = members.indexOf(attempt.getMember());
         attempt.getDisconnection().thenRunAsync(() -> replaceSession(attempt, "disconnected"), executor);
         sessionListener.accept(attempt);
+    }
+
+    private AttemptBackoff getBackoff(MemberAddress member) {
+        return backoffs.computeIfAbsent(member, unused -> new AttemptBackoff(ThreadLocalRandom.current()));
     }
 
     private void cancelAttempts() {
