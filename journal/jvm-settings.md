@@ -48,6 +48,10 @@ At 40% free, a room of 300 had up to 34 pauses per node in 25 s instead of 13, f
 data, in pauses of 410 to 650 ms on the busy machine. `G1ExpandByPercentOfAvailable=1` held the heap at 1.5 GB. `GCTimeRatio=1` followed; peak resident memory of the cluster at 45,000 edits/s
 then fell from 8.0 to 5.1 GB.
 
+**A larger minimum young generation.** A loaded sequencer misses the 10 ms pause goal whatever it does, so G1 kept the young generation at 5% of the heap, collected it often, and grew the heap.
+With `G1NewSizePercent=25`, at 27,000 edits/s in two alternating pairs on a shared machine, a sequencer paused for 0.3 to 0.4 s in 15 s instead of 0.6 to 0.9 s, and its heap was 0.3 GB
+instead of 0.5 to 0.9 GB. The p99 did not change.
+
 ## RocksDB
 
 At 45,000 edits/s, compacting the newly created documents took 4.9 of 35 CPU seconds. Zstandard level 1 and compacting level 0 at 10 files instead of 4 gave 3.3 s. The cost
