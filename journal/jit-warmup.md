@@ -36,4 +36,6 @@ three shared cores, the first second had a p99 of 980 ms on cold nodes (one run)
 A sequencer is awaited if the coordinators or another replica of one of its shards are down. A gateway is awaited if a sequencer answers that no gateway is connected. A gateway that starts a few seconds
 after the first one therefore still warms up, and one that is the first of a new cluster does not. Nodes without `--credentials` share one machine, where a warm-up would take the cores of the serving nodes, so their default stays 0.
 
+A warm-up uses several cores, so it can delay another node on the same machine. On real machines with two gateways each, the worst seconds of a rolling restart fell in the slowest warm-ups; the cause is not confirmed.
+
 A restarted gateway or sequencer is ready after 16 s (one run each, JDK 25, six cores shared with the other nodes). SIGTERM ends the warm-up and deletes its files; the next start deletes those of a killed process.
