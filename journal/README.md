@@ -29,7 +29,8 @@ time of writing; [docs/](../README.md#documentation) has the current ones.
 | [transform-fast-path](transform-fast-path.md) | Transforming keystrokes as packed integers |
 | [lazy-bridges](lazy-bridges.md) | Eager or lazy bridges for pipelined edits |
 | [large-edits](large-edits.md) | Transforming an edit of 200,000 components in a hot document |
-| [large-creations](large-creations.md) | The copies that a creation of tens of megabytes makes on the event loop |
+| [large-creations](large-creations.md) | Creating, pasting and opening megabytes without stalling other documents |
+| [cold-opens](cold-opens.md) | The round trips and the CPU of opening a stored document |
 | [document-rope](document-rope.md) | The immutable rope, and the limit on formatting |
 | [sequencer-hot-path](sequencer-hot-path.md) | The owner's CPU per edit: garbage collection, rope copies and cache misses |
 | [document-storage](document-storage.md) | History chunks and two tiers of snapshots |

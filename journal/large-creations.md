@@ -6,7 +6,7 @@ A creation of tens of megabytes silenced its owner ([code-review](code-review.md
 event loop 4.4 to 6.0 s in the kernel and 1.0 to 1.2 s in user code, and the gateway reported a silent sequencer four times. The longest safepoint took 0.37 s.
 So the cost is the first touch of fresh memory. By reading, the owner's loop allocated about twenty times the entry's size.
 
-## Changes
+## First attempt: fewer copies
 
 They were made and measured together, on a shared machine at load averages of 30 to 130.
 
@@ -24,7 +24,29 @@ They were made and measured together, on a shared machine at load averages of 30
 
 Compaction for transparent huge pages was suspected. `compact_stall` stayed at 0.
 
+The owner's loop still copied the entry about ten times, for the log record, the journal and two replicas. Small documents beside three creations of 48 MB had a p99 of 1.9 s in the worst second.
+
+## Second attempt: parts
+
+A `memset` of new memory took 0.6 to 4.9 ms per MB on the test machine, which returns free pages to its host. The same pastes gave a p99 of 234 ms on new processes, and at most 36 ms
+in any second when repeated on them. So the aim was that no event loop allocates in proportion to a document.
+
+| Option | Verdict |
+|---|---|
+| Pass one 48 MB entry by reference | Not enough: followers still receive it in one frame, and heartbeats and other shards wait behind it on the links and in the journal |
+| Fragment entries inside the log | Not built: it changes the replication protocol and the journal, and blocks the shard |
+| Carry parts in `Restoration` records, which 0.1.0 knows | Not built: a failover midway would leave the ID in the restoring state |
+| Stage parts as records of their own, and let entry 1 refer to them | Chosen. Only a new gateway sends parts, and gateways are upgraded last, so no old replica meets one |
+
+- The gateway keeps two parts in flight, and the owner admits 16 unapplied ones, so an upload cannot fill its shard's backlog. The upload's ID is a hash of the content, so a retry overwrites its own parts.
+- Contents over 512 KiB go to the gateway in parts, one per turn of the loop. HTTP bodies are collected in chunks, and responses are written in slices.
+- A gathering `ByteWriter` keeps values of 64 KiB or more by reference in links and in the group commit. By reading, a paste is copied four times on the owner's loop instead of eleven.
+- `ContentScanner` validates without retaining components. With the 90,000 components of a 10-million-character contract alive, collector threads took 2.4 s in a 10 s profile.
+- Old journal files are deleted off the journal's thread, where they took 50 ms per node after an upload.
+
+These changes were measured only together; [performance](../docs/performance.md#large-documents-long-histories-and-moves) has the table. The worst second beside the creations fell from 1,905 ms to 84, 223 and 324 ms.
+
 ## Not solved
 
-The owner's loop still copies the entry about ten times, for the log record, the journal and two replicas, and the kernel time per fresh page varies
-several-fold. The limit in docs/guarantees.md therefore stands, and `LocalClusterTest` still accepts a repeated creation. Splitting large entries into parts would end it.
+The gateway's parser and the owner's validation still allocate whole-document arrays on other threads. Safepoints that normally take a few milliseconds then took up to 340 ms, presumably because G1 zeroes
+such an array without polling. Streaming the JSON into parts would end that. Snapshots are still single values, and an edit is one entry.

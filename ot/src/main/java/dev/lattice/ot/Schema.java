@@ -147,7 +147,7 @@ public final class Schema {
 
     private static void validateText(String text, boolean rejectsControlCharacters) {
         int length = text.length();
-        // A loop over an array is ten times faster than one that calls charAt. See journal/cold-opens.md.
+        // The nodes' limits on inlining make each charAt a call. See journal/cold-opens.md.
         var block = new char[Math.min(length, TEXT_BLOCK_LENGTH)];
         for (int start = 0; start < length; start += block.length) {
             int blockLength = Math.min(block.length, length - start);
