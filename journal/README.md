@@ -17,7 +17,7 @@ time of writing; [docs/](../README.md#documentation) has the current ones.
 
 | Entry | Subject |
 |---|---|
-| [coordinator-client](coordinator-client.md) | A new ZooKeeper session after each failure, instead of reconnection |
+| [coordinator-client](coordinator-client.md) | A new ZooKeeper session after each failure, instead of reconnection; the cost of many reconnections under TLS |
 | [coordinator-disks](coordinator-disks.md) | Preventing a coordinator with an old or empty disk from losing a write |
 | [placement](placement.md) | Balancing replicas, ownership and load, with hysteresis |
 | [backup](backup.md) | Online backup, restore, replica verification and generations |

@@ -31,3 +31,35 @@ Writes are pipelined, not grouped into one transaction, so that one contested sh
 49 ms and at most 75 ms over 30 repetitions, the cold first one included. Three idle coordinators use 0.05 cores together.
 
 A linearizable read first commits an empty transaction (`check /`), which needs no record and triggers no watch.
+
+## Reconnection of many clients under TLS
+
+Three one-core coordinators with 24 waiting sequencers never recovered from their first election. A connection cost more CPU than the
+coordinators had, every attempt timed out after 4 s, and each client then started another one to every member.
+
+Method: JDK 25, mutual TLS, each coordinator pinned to one core, and all clients in one JVM on a fourth core, with eight watches each. One run per
+cell. CPU per handshake is the coordinator's process time over 3 s of `openssl s_time -new`, twice in a row after a start.
+
+| | Before | After |
+|---|---|---|
+| CPU per handshake | 103 ms, then 82 ms | 4.1 ms, then 2.0 ms |
+| Leader killed, 48 clients: last read after the new leader | None succeeded in 25 s | 2.7 s and 3.5 s in two runs, with 816 records; the clients' core was saturated |
+| All coordinators killed and restarted, 48 clients: leader / last read after the restart | Not measured | 4.5 s / 7.6 s |
+| Leader killed, 200 clients on three cores, all coordinators on one: last read after the new leader | Not measured | 5.1 s |
+
+Four changes were measured together, not each by itself:
+
+- The client port uses BoringSSL, which ZooKeeper already depends on, and falls back to the JDK's provider where it does not load. Coordinators run
+  only the C1 compiler, under which the JDK's elliptic curves are slow.
+- The credentials are loaded once, not for each connection.
+- A member that is not serving closes a connection before the handshake. A client logs such a connection reset as `Unexpected throwable`.
+- After an attempt that took 3 s or more, a client skips that member for a random time of up to 1, 2, then 4 s (`AttemptBackoff`). Refusals during an
+  election come sooner, so they delay no failover. A higher limit would delay the recovery from a partition.
+
+Rejected:
+
+- `outstandingHandshake.limit=16`: 4.6 s instead of 5.1 s for 200 clients, too little for a limit that stalled connections can exhaust.
+- The C2 compiler: a restart of all coordinators had a leader after 8.4 s instead of 4.8 s, because compilation shares the core.
+
+Status reports of 48 clients, one every 2 s each, use 0.34 cores on the three coordinators together. 560 new records that 48 clients watch cost
+them 2.8 to 3.8 s of CPU together, since every watch reads every change.

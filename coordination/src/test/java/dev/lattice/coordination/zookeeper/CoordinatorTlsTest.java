@@ -19,6 +19,7 @@ import java.nio.file.StandardCopyOption;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLSocket;
+import org.apache.zookeeper.client.ZKClientConfig;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -62,10 +63,37 @@ class CoordinatorTlsTest {
     }
 
     @Test
+    void completesAHandshakeOnTheClientPortOnlyWhileServing() throws Exception {
+        ClusterCredentials credentials = generateCredentials("cluster");
+        SSLContext context = ZooKeeperTls.createContext(credentials);
+        try (var ensemble = new TestEnsemble(directory, 3, credentials).createQuorum()) {
+            MemberAddress member = ensemble.getEnsemble().members().get(0);
+            assertThat(completesHandshake(context, member)).isTrue();
+            ensemble.stopMembers(1, 2);
+            TestEnsemble.waitUntil(() -> !completesHandshake(context, member), "the member refuses handshakes");
+        }
+    }
+
+    @Test
+    void sharesOneContextBetweenConnections() throws Exception {
+        ZooKeeperTls.configureClient(generateCredentials("cluster"), new ZKClientConfig());
+        assertThat(new ZooKeeperTls().get()).isSameAs(new ZooKeeperTls().get());
+    }
+
+    @Test
     void requiresCredentialsBeyondLoopback() {
         assertThatThrownBy(() -> new CoordinatorSettings(
                         Ensemble.parse("0.0.0.0:2181", null), "0.0.0.0:2181", directory, PlacementSettings.DEFAULTS))
                 .hasMessageContaining("needs cluster credentials");
+    }
+
+    private static boolean completesHandshake(SSLContext context, MemberAddress member) {
+        try (var socket = (SSLSocket) context.getSocketFactory().createSocket(member.host(), member.clientPort())) {
+            socket.startHandshake();
+            return true;
+        } catch (IOException refusal) {
+            return false;
+        }
     }
 
     /** Under TLS 1.3 a client learns of the refusal at its first read. An accepted connection would time out there. */
