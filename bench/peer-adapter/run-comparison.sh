@@ -57,7 +57,8 @@ for scenario in "${scenarios[@]}"; do
       ;;
     many-documents)
       run_harness many-documents 20000,24000,30000,36000 --adapter y-websocket
-      run_harness many-documents 40000,45000,50000,60000 "${lattice[@]}"
+      run_harness many-documents 40000,45000 "${lattice[@]}"
+      run_harness many-documents 50000,60000 "${lattice[@]}" --option jitWarmup=10s
       ;;
     idle-connections)
       run_harness idle-connections 10002 --adapter sharedb-memory
