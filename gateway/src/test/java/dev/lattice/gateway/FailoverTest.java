@@ -150,9 +150,20 @@ class FailoverTest {
                 .getRequests()
                 .send(
                         "new",
-                        new DocumentRequest.Create("alice", DeltaCodec.encode(Delta.insertAt(0, "\n"))),
+                        new DocumentRequest.Create("alice", DeltaCodec.encode(Delta.insertAt(0, "\n")), 1),
                         responses::add);
         fixture.runMillis(300);
+
+        assertThat(getFailureCodes()).containsExactly(ErrorCode.UNAVAILABLE);
+    }
+
+    @Test
+    void remembersUnknownOutcomeWhileOwnerIsOverloaded() {
+        fixture.first.forcedResponses.add(new DocumentResponse.Failure(ErrorCode.UNAVAILABLE, "Deposed", 0));
+        fixture.first.forcedResponses.add(new DocumentResponse.Failure(ErrorCode.OVERLOADED, "Busy", 0));
+        var creation = new DocumentRequest.Create("alice", DeltaCodec.encode(Delta.insertAt(0, "\n")), 1);
+        fixture.core.getRequests().sendWhileNeeded("new", creation, () -> true, responses::add);
+        fixture.runMillis(1_000);
 
         assertThat(getFailureCodes()).containsExactly(ErrorCode.UNAVAILABLE);
     }

@@ -145,7 +145,7 @@ public final class FakeSequencer {
             byte[] content = new ByteChunks(List.copyOf(
                             stagedParts.headMap(create.content().getPartCount()).values()))
                     .joinChunks();
-            return answerRequest(documentId, new DocumentRequest.Create(create.user(), content));
+            return answerRequest(documentId, new DocumentRequest.Create(create.user(), content, create.creationId()));
         } else if (log == null) {
             return createFailure(ErrorCode.DOCUMENT_NOT_FOUND);
         } else if (request instanceof DocumentRequest.ReadContent) {

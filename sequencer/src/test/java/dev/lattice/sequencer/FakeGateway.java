@@ -165,7 +165,8 @@ final class FakeGateway {
     }
 
     static DocumentRequest.Create createCreation(String text) {
-        return new DocumentRequest.Create("user", DeltaCodec.encode(Delta.insertAt(0, text)));
+        return new DocumentRequest.Create(
+                "user", DeltaCodec.encode(Delta.insertAt(0, text)), DocumentRequest.Create.NO_CREATION_ID);
     }
 
     static DocumentRequest.SubmitEdit createEdit(String clientId, long clientSeq, long baseSeq, Delta delta) {

@@ -40,6 +40,7 @@ class LargeContentTest {
         stageParts(STAGED, CONTENT, 1, STAGED.getPartCount());
         assertThat(completeUpload(STAGED)).isEqualTo(new Committed(1));
         fixture.log.failOver(0);
+        assertThat(completeUpload(STAGED)).as("a repetition").isEqualTo(new Committed(1));
 
         var page = (DocumentResponse.Entries) gateway.call(DOCUMENT_ID, new DocumentRequest.ReadEntries(0, 1));
         assertThat(Entry.readFrom(new ByteReader(page.entries().get(0))).delta())
@@ -114,7 +115,7 @@ class LargeContentTest {
     }
 
     private DocumentResponse completeUpload(StagedContent staged) {
-        return gateway.call(DOCUMENT_ID, new DocumentRequest.CreateFromParts("user", staged));
+        return gateway.call(DOCUMENT_ID, new DocumentRequest.CreateFromParts("user", staged, 1));
     }
 
     private int countStoredBytes() {

@@ -52,6 +52,22 @@ class RequestTest {
     }
 
     @Test
+    void answersRepeatedCreationLikeOriginalAfterFailover() {
+        byte[] content = DeltaCodec.encode(Delta.insertAt(0, "first\n"));
+        var creation = new DocumentRequest.Create("alice", content, 7);
+        assertThat(gateway.call("new", creation)).isEqualTo(new Committed(1));
+        fixture.log.failOver(0);
+
+        assertThat(gateway.call("new", creation)).isEqualTo(new Committed(1));
+        assertThat(List.of(
+                        new DocumentRequest.Create("alice", content, 8),
+                        new DocumentRequest.Create("bob", content, 7),
+                        new DocumentRequest.Create("alice", DeltaCodec.encode(Delta.insertAt(0, "other\n")), 7)))
+                .extracting(other -> getErrorCode(gateway.call("new", other)))
+                .containsOnly(ErrorCode.DOCUMENT_EXISTS);
+    }
+
+    @Test
     void readsStoreDuringConfirmationButAnswersAfterIt() {
         fixture.log.hasQuorum = false;
         long requestId = gateway.sendRequest(DOCUMENT_ID, new ReadContent(0));

@@ -37,8 +37,9 @@ public final class RequestClient {
         final String documentId;
         final DocumentRequest request;
         final Consumer<DocumentResponse> callback;
-        final long startNanos;
+        final BooleanSupplier isNeeded;
         final List<byte[]> receivedParts = new ArrayList<>(0);
+        long startNanos;
         int shard;
 
         @Nullable
@@ -48,11 +49,15 @@ public final class RequestClient {
         /** An earlier transmission may have taken effect. */
         boolean outcomeUnknown;
 
-        Call(String documentId, DocumentRequest request, Consumer<DocumentResponse> callback, long startNanos) {
+        Call(
+                String documentId,
+                DocumentRequest request,
+                BooleanSupplier isNeeded,
+                Consumer<DocumentResponse> callback) {
             this.documentId = documentId;
             this.request = request;
             this.callback = callback;
-            this.startNanos = startNanos;
+            this.isNeeded = isNeeded;
         }
 
         DocumentResponse prependParts(DocumentResponse response) {
@@ -82,28 +87,26 @@ public final class RequestClient {
     /** Like {@link #send}, but also waits out an overloaded owner, until {@code isNeeded} returns false. */
     public void sendWhileNeeded(
             String documentId, DocumentRequest request, BooleanSupplier isNeeded, Consumer<DocumentResponse> callback) {
-        send(documentId, request, response -> {
-            if (response instanceof DocumentResponse.Failure failure
-                    && failure.code() == ErrorCode.OVERLOADED
-                    && isNeeded.getAsBoolean()) {
-                long delayNanos =
-                        Math.max(TimeUnit.MILLISECONDS.toNanos(failure.retryAfterMillis()), SequencerLink.TICK_NANOS);
-                loop.schedule(delayNanos, () -> sendWhileNeeded(documentId, request, isNeeded, callback));
-            } else {
-                callback.accept(response);
-            }
-        });
+        startCall(new Call(documentId, request, isNeeded, callback));
     }
 
     /** Calls {@code callback} exactly once, never before returning, and never with {@code NOT_OWNER}. */
     public void send(String documentId, DocumentRequest request, Consumer<DocumentResponse> callback) {
+        sendWhileNeeded(documentId, request, () -> false, callback);
+    }
+
+    private void startCall(Call call) {
         if (calls.size() >= MAX_PENDING_REQUESTS) {
-            loop.execute(() -> callback.accept(new DocumentResponse.Failure(
-                    ErrorCode.OVERLOADED, "The gateway has " + MAX_PENDING_REQUESTS + " pending requests", 1_000)));
+            loop.execute(() -> complete(
+                    call,
+                    new DocumentResponse.Failure(
+                            ErrorCode.OVERLOADED,
+                            "The gateway has " + MAX_PENDING_REQUESTS + " pending requests",
+                            1_000)));
             return;
         }
-        var call = new Call(documentId, request, callback, loop.getNanoTime());
-        call.shard = router.getShard(documentId);
+        call.startNanos = loop.getNanoTime();
+        call.shard = router.getShard(call.documentId);
         calls.add(call);
         transmitIfPossible(call);
     }
@@ -162,7 +165,16 @@ public final class RequestClient {
     private void complete(Call call, DocumentResponse response) {
         abandonTransmission(call);
         calls.remove(call);
-        call.callback.accept(response);
+        if (response instanceof DocumentResponse.Failure failure
+                && failure.code() == ErrorCode.OVERLOADED
+                && call.isNeeded.getAsBoolean()) {
+            long delayNanos =
+                    Math.max(TimeUnit.MILLISECONDS.toNanos(failure.retryAfterMillis()), SequencerLink.TICK_NANOS);
+            // The same call starts again, because it must keep outcomeUnknown.
+            loop.schedule(delayNanos, () -> startCall(call));
+        } else {
+            call.callback.accept(response);
+        }
     }
 
     private final class RequestLink implements LinkListener {

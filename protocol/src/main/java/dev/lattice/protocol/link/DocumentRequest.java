@@ -15,9 +15,10 @@ public sealed interface DocumentRequest extends TypedMessage {
         int type = reader.readByte();
         ByteReader fields = reader.readDelimited();
         return switch (type) {
-            case Create.TYPE -> new Create(fields.readString(), fields.readBytes());
+            case Create.TYPE -> new Create(fields.readString(), fields.readBytes(), readCreationId(fields));
             case StagePart.TYPE -> new StagePart(fields.readInt64(), fields.readVarint32(), fields.readBytes());
-            case CreateFromParts.TYPE -> new CreateFromParts(fields.readString(), StagedContent.readFrom(fields));
+            case CreateFromParts.TYPE ->
+                new CreateFromParts(fields.readString(), StagedContent.readFrom(fields), readCreationId(fields));
             case ReadContent.TYPE -> new ReadContent(fields.readVarint());
             case ReadEntries.TYPE -> new ReadEntries(fields.readVarint(), fields.readVarint32());
             case SubmitEdit.TYPE ->
@@ -46,9 +47,20 @@ public sealed interface DocumentRequest extends TypedMessage {
         };
     }
 
-    /** Creates the document from an encoded delta. Answered by {@code Committed}. */
-    record Create(String user, byte[] content) implements DocumentRequest {
+    private static long readCreationId(ByteReader fields) {
+        return fields.hasRemaining() ? fields.readVarint() : Create.NO_CREATION_ID;
+    }
+
+    /**
+     * Creates the document from an encoded delta. Answered by {@code Committed}.
+     *
+     * @param creationId a random number below 2^32. A repetition of the request that created the document is then answered
+     *     like the original
+     */
+    record Create(String user, byte[] content, long creationId) implements DocumentRequest {
         public static final int TYPE = 1;
+        /** Release 0.1.0 sends no {@code creationId}. */
+        public static final long NO_CREATION_ID = 0;
 
         @Override
         public int getType() {
@@ -57,7 +69,7 @@ public sealed interface DocumentRequest extends TypedMessage {
 
         @Override
         public void writeFields(ByteWriter writer) {
-            writer.writeString(user).writeBytes(content);
+            writer.writeString(user).writeBytes(content).writeVarint(creationId);
         }
     }
 
@@ -77,7 +89,7 @@ public sealed interface DocumentRequest extends TypedMessage {
     }
 
     /** Like {@link Create}, for content whose parts have all been committed. */
-    record CreateFromParts(String user, StagedContent content) implements DocumentRequest {
+    record CreateFromParts(String user, StagedContent content, long creationId) implements DocumentRequest {
         public static final int TYPE = 33;
 
         @Override
@@ -88,6 +100,7 @@ public sealed interface DocumentRequest extends TypedMessage {
         @Override
         public void writeFields(ByteWriter writer) {
             content.writeTo(writer.writeString(user));
+            writer.writeVarint(creationId);
         }
     }
 

@@ -86,7 +86,8 @@ record CreateRequest(ServiceContext context, DocumentLog document, Consumer<Docu
         document.runInBackground(
                 TaskClass.selectForContent(request.content().length),
                 () -> new Prepared(findViolation(request.content()), entry.toBytes()),
-                prepared -> prepared.violation().ifPresentOrElse(respond, () -> appendCreation(prepared.entry())),
+                prepared -> prepared.violation()
+                        .ifPresentOrElse(respond, () -> appendCreation(entry, prepared.entry(), request.creationId())),
                 respond::accept);
     }
 
@@ -94,16 +95,18 @@ record CreateRequest(ServiceContext context, DocumentLog document, Consumer<Docu
         if (document.getAssignedSeq() == 0
                 && !document.isApplied(document.getRecordPosition() - MAX_UNAPPLIED_PART_COUNT)) {
             respond.accept(Failures.createOverloaded("it has not yet stored the earlier parts"));
+        } else if (document.getAssignedSeq() > 0) {
+            // The other creation may yet be lost in a failover.
+            document.awaitCommit(() -> respond.accept(createConflict()), respond::accept);
         } else {
-            appendIfAbsent(
+            appendRecord(
                     new LogRecord.ContentPart(document.getDocumentId(), part.uploadId(), part.index(), part.bytes()),
                     0);
         }
     }
 
     private void validateParts(DocumentRequest.CreateFromParts request) {
-        byte[] entry =
-                createEntry(request.user(), request.content().toStoredDelta()).toBytes();
+        Entry entry = createEntry(request.user(), request.content().toStoredDelta());
         document.readCommitted(
                 TaskClass.CONTENT,
                 reader -> {
@@ -117,7 +120,7 @@ record CreateRequest(ServiceContext context, DocumentLog document, Consumer<Docu
                     if (violation.isPresent() && document.getAssignedSeq() == 0) {
                         respond.accept(violation.get());
                     } else {
-                        appendCreation(entry);
+                        appendCreation(entry, entry.toBytes(), request.creationId());
                     }
                 },
                 respond::accept);
@@ -137,18 +140,38 @@ record CreateRequest(ServiceContext context, DocumentLog document, Consumer<Docu
         }
     }
 
-    private void appendCreation(byte[] entry) {
-        appendIfAbsent(new LogRecord.Creation(document.getDocumentId(), document.createNonce(), entry), 1);
+    private void appendCreation(Entry entry, byte[] entryBytes, long creationId) {
+        if (document.getAssignedSeq() > 0) {
+            // The existing creation may yet be lost in a failover.
+            document.awaitCommit(() -> compareCreation(entry, creationId), respond::accept);
+            return;
+        }
+        long randomBits = creationId == DocumentRequest.Create.NO_CREATION_ID
+                ? context.loop().getRandom().nextLong()
+                : creationId;
+        appendRecord(new LogRecord.Creation(document.getDocumentId(), document.createNonce(randomBits), entryBytes), 1);
     }
 
-    private void appendIfAbsent(LogRecord record, long seq) {
-        String documentId = document.getDocumentId();
-        if (document.getAssignedSeq() > 0) {
-            // The other creation may yet be lost in a failover.
-            Failure failure =
-                    Failures.createPermanent(ErrorCode.DOCUMENT_EXISTS, "Document " + documentId + " already exists");
-            document.awaitCommit(() -> respond.accept(failure), respond::accept);
-        } else if (!document.canAppend()) {
+    /** Answers a repetition like its original. Nonces can collide, so the user and the content must be equal too. */
+    private void compareCreation(Entry entry, long creationId) {
+        if (document.getCommittedHead().nonce() != document.createNonce(creationId)) {
+            respond.accept(createConflict());
+            return;
+        }
+        document.readCommitted(
+                TaskClass.CONTENT,
+                reader -> reader.isCreatedBy(entry),
+                isRepetition -> respond.accept(isRepetition ? new DocumentResponse.Committed(1) : createConflict()),
+                respond::accept);
+    }
+
+    private Failure createConflict() {
+        return Failures.createPermanent(
+                ErrorCode.DOCUMENT_EXISTS, "Document " + document.getDocumentId() + " already exists");
+    }
+
+    private void appendRecord(LogRecord record, long seq) {
+        if (!document.canAppend()) {
             respond.accept(Failures.createBacklogFull());
         } else {
             document.appendRecord(record);

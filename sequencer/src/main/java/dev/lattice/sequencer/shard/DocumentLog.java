@@ -98,9 +98,8 @@ public final class DocumentLog {
     }
 
     /** Returns the nonce for this document's {@link LogRecord.Creation}. */
-    public long createNonce() {
-        return DocumentHead.createNonce(
-                shard.node.loop.getRandom().nextLong(), shard.node.config.clusterId(), shard.recoveryEpoch);
+    public long createNonce(long randomBits) {
+        return DocumentHead.createNonce(randomBits, shard.node.config.clusterId(), shard.recoveryEpoch);
     }
 
     /** Returns the last number that may be revealed, or 0 if the document does not exist. */

@@ -11,6 +11,7 @@ import dev.lattice.protocol.codec.DeltaCodec;
 import dev.lattice.protocol.codec.MalformedDataException;
 import dev.lattice.runtime.storage.KeyValueReader;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -146,8 +147,23 @@ public final class DocumentReader {
 
     /** Visits the entries in {@code (afterSeq, lastSeq]}, all of which must exist. */
     public void visitEntries(long afterSeq, long lastSeq, EntryVisitor visitor) {
-        var cursor = new EntryCursor(
-                afterSeq, (seq, entry) -> visitor.visitEntry(seq, seq == 1 ? resolveFirstEntry(entry) : entry));
+        visitStoredEntries(
+                afterSeq,
+                lastSeq,
+                (seq, entry) -> visitor.visitEntry(seq, seq == 1 ? resolveFirstEntry(entry) : entry));
+    }
+
+    /** Returns whether entry 1 has the user and the stored delta of {@code creation}. */
+    public boolean isCreatedBy(Entry creation) {
+        List<Entry> entries = new ArrayList<>(1);
+        visitStoredEntries(0, 1, (seq, entry) -> entries.add(entry));
+        return entries.get(0).user().equals(creation.user())
+                && Arrays.equals(entries.get(0).delta(), creation.delta());
+    }
+
+    /** Like {@link #visitEntries}, but entry 1 may refer to its parts instead of containing them. */
+    private void visitStoredEntries(long afterSeq, long lastSeq, EntryVisitor visitor) {
+        var cursor = new EntryCursor(afterSeq, visitor);
         long lastStoredSeq = Math.min(lastSeq, findFirstOverlaySeq() - 1);
         if (afterSeq < lastStoredSeq) {
             scanChunks(afterSeq, chunk -> {

@@ -43,7 +43,8 @@ final class RequestUser {
 
     /** Creates the document, perhaps in a race with another user, then runs {@code onCreated} and continues. */
     void start(Runnable onCreated) {
-        var creation = new DocumentRequest.Create(user, DeltaCodec.encode(generator.createContent()));
+        var creation = new DocumentRequest.Create(
+                user, DeltaCodec.encode(generator.createContent()), DocumentRequest.Create.NO_CREATION_ID);
         sender.sendRequest(history, creation, response -> {
             onCreated.run();
             scheduleRequest();
