@@ -30,8 +30,10 @@ public final class DocumentApplier implements EntryApplier {
             for (LogEntry entry : entries) {
                 LogRecord record = LogRecord.decode(entry.payload());
                 if (record instanceof LogRecord.Restoration part) {
-                    // The owner appends nothing else to the document until this is applied.
-                    applyRestoration(new DocumentKeys(shard, part.documentId()), part, batch);
+                    // Only the parts of an unfinished creation can precede this, and nothing follows until it is
+                    // applied.
+                    recordsByDocument.remove(part.documentId());
+                    applyRestoration(new DocumentKeys(shard, part.documentId()), part, store, batch);
                 } else {
                     recordsByDocument
                             .computeIfAbsent(record.documentId(), documentId -> new ArrayList<>())
@@ -46,8 +48,16 @@ public final class DocumentApplier implements EntryApplier {
         }
     }
 
-    private static void applyRestoration(DocumentKeys keys, LogRecord.Restoration part, WriteBatch batch) {
-        part.values().forEach(value -> batch.put(keys.addPrefix(value.key()), value.value()));
+    private static void applyRestoration(
+            DocumentKeys keys, LogRecord.Restoration part, KeyValueReader store, WriteBatch batch) {
+        for (KeyValueReader.KeyValue value : part.values()) {
+            // Values arrive in key order, so the metadata precedes the restored document's own parts.
+            if (DocumentKeys.isMetadata(value.key())
+                    && DocumentMetadata.load(store, keys).hasStagedParts()) {
+                keys.deleteOtherParts(batch, null);
+            }
+            batch.put(keys.addPrefix(value.key()), value.value());
+        }
         if (part.last()) {
             batch.delete(keys.createRestoringKey());
         } else {

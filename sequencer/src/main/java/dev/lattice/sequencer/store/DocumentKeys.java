@@ -51,6 +51,10 @@ final class DocumentKeys {
         return suffix[0] == HISTORY || suffix[0] == SNAPSHOT || suffix[0] == METADATA;
     }
 
+    static boolean isMetadata(byte[] suffix) {
+        return suffix[0] == METADATA;
+    }
+
     byte[] addPrefix(byte[] suffix) {
         return new ByteWriter(prefix.length + suffix.length)
                 .writeRaw(prefix)

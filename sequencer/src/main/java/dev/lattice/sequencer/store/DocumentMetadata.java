@@ -16,6 +16,11 @@ record DocumentMetadata(DocumentHead head, SnapshotSchedule schedule) implements
         return new DocumentMetadata(DocumentHead.readFrom(reader), SnapshotSchedule.readFrom(reader));
     }
 
+    /** Returns whether the store holds parts of a creation that has not finished. */
+    boolean hasStagedParts() {
+        return !head.exists() && schedule.latestBytes() > 0;
+    }
+
     @Override
     public void writeTo(ByteWriter writer) {
         head.writeTo(writer);

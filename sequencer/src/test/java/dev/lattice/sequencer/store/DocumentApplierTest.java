@@ -9,6 +9,7 @@ import dev.lattice.ot.Delta;
 import dev.lattice.ot.Document;
 import dev.lattice.protocol.Entry;
 import dev.lattice.protocol.ErrorCode;
+import dev.lattice.protocol.StagedContent;
 import dev.lattice.protocol.codec.ByteReader;
 import dev.lattice.protocol.codec.DeltaCodec;
 import dev.lattice.runtime.storage.KeyValueStore;
@@ -20,6 +21,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class DocumentApplierTest {
     private static final int SHARD = 3;
@@ -54,6 +57,28 @@ class DocumentApplierTest {
                     .as("version %d", seq)
                     .isEqualTo(checksums.get(seq - 1));
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void restoreReplacesPartsOfUnfinishedCreation(boolean appliesPartsFirst) {
+        byte[] delta = DeltaCodec.encode(Delta.insertAt(0, "restored\n"));
+        byte[] entry = new Entry("ann", "", 0, 0, new StagedContent(7, delta.length).toStoredDelta()).toBytes();
+        var backup = new StoredDocument(DOCUMENT_ID);
+        backup.applyEntries(List.of(
+                new LogEntry(1, 1, new LogRecord.ContentPart(DOCUMENT_ID, 7, 0, delta).encode()),
+                new LogEntry(1, 2, new LogRecord.Creation(DOCUMENT_ID, 1, entry).encode())));
+        unappliedRecords.add(new LogRecord.ContentPart(DOCUMENT_ID, 8, 0, new byte[10]));
+        if (appliesPartsFirst) {
+            applyRecords();
+        }
+
+        unappliedRecords.addAll(backup.splitIntoParts());
+        applyRecords();
+
+        assertThat(createReader().readHead()).isEqualTo(backup.readHead());
+        assertThat(createReader().readContent(1).getText()).isEqualTo("restored\n");
+        assertThat(createReader().readStagedContent(new StagedContent(8, 10))).isNull();
     }
 
     @Test
