@@ -13,6 +13,7 @@ import dev.lattice.protocol.codec.DeltaCodec;
 import dev.lattice.protocol.link.DocumentRequest;
 import dev.lattice.protocol.link.DocumentResponse;
 import dev.lattice.protocol.link.DocumentResponse.Committed;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -101,6 +102,24 @@ class LargeContentTest {
         assertThat(gateway.contentParts)
                 .allSatisfy(part -> assertThat(part.length).isLessThanOrEqualTo(256 << 10));
         assertThat(new ByteChunks(gateway.contentParts).joinChunks()).isEqualTo(CONTENT);
+    }
+
+    @Test
+    void answersHistoryRequestDuringTransfersOfOtherReads() {
+        gateway.createDocument(DOCUMENT_ID, TEXT);
+        gateway.createDocument("small", "text\n");
+        gateway.acceptsParts = true;
+        int readCount = 100;
+        for (int count = 0; count < readCount; count++) {
+            gateway.sendRequest(DOCUMENT_ID, new DocumentRequest.ReadContent(0));
+        }
+        while (gateway.contentParts.size() < 10) {
+            fixture.simulation.runFor(Duration.ofNanos(100_000));
+        }
+
+        assertThat(gateway.readContent("small", 1).seq()).isEqualTo(1);
+
+        assertThat(gateway.contentParts.size()).isLessThan(readCount);
     }
 
     private void stageParts(StagedContent staged, byte[] content, int startIndex, int endIndex) {

@@ -29,11 +29,10 @@ public final class RequestSession implements LinkListener {
     private final ReadQueue historyReads = new ReadQueue(MAX_RUNNING_HISTORY_READS);
     private int unansweredCount;
 
-    @SuppressWarnings("NullAway") // The sender only stores its callback.
     public RequestSession(ServiceContext context, Link link) {
         this.context = context;
         this.link = new GatewayLink(link, context.loop(), () -> {});
-        this.sender = new ResponseSender(this.link, context.loop(), this::startReads);
+        this.sender = new ResponseSender(this.link, context.loop());
     }
 
     @Override
@@ -42,10 +41,7 @@ public final class RequestSession implements LinkListener {
         String documentId = frame.readString();
         DocumentRequest request = DocumentRequest.readFrom(frame);
         boolean acceptsParts = frame.hasRemaining() && frame.readBoolean();
-        Consumer<DocumentResponse> respond = response -> {
-            unansweredCount--;
-            sender.sendResponse(requestId, response, acceptsParts);
-        };
+        var respond = new Responder(requestId, acceptsParts);
         if (++unansweredCount > MAX_UNANSWERED_COUNT) {
             respond.accept(Failures.createOverloaded("the link has too many unanswered requests"));
         } else if (request instanceof DocumentRequest.IfGeneration conditional) {
@@ -56,8 +52,7 @@ public final class RequestSession implements LinkListener {
         }
     }
 
-    private void checkRequest(
-            String documentId, DocumentRequest request, long generation, Consumer<DocumentResponse> respond) {
+    private void checkRequest(String documentId, DocumentRequest request, long generation, Responder respond) {
         var check = GenerationCheck.forRequest(request, generation);
         if (request instanceof DocumentRequest.SubmitEdit submit) {
             // An edit reserves its memory before it waits for the document to open.
@@ -73,7 +68,7 @@ public final class RequestSession implements LinkListener {
         }
     }
 
-    private void handleRequest(String documentId, DocumentRequest request, Consumer<DocumentResponse> respond) {
+    private void handleRequest(String documentId, DocumentRequest request, Responder respond) {
         if (request instanceof DocumentRequest.Create create) {
             CreateRequest.handleRequest(context, documentId, create, respond);
         } else if (request instanceof DocumentRequest.StagePart part) {
@@ -116,21 +111,17 @@ public final class RequestSession implements LinkListener {
 
     @Override
     public void onWritable(Link writableLink) {
-        startReads();
-        sender.continueTransfers();
-    }
-
-    private void startReads() {
         entryReads.startReads();
         contentReads.startReads();
         historyReads.startReads();
+        sender.continueTransfers();
     }
 
     /** A closed link is never writable, so its queued reads never start and are collected with this session. */
     @Override
     public void onClose(Link closedLink) {}
 
-    private void addHistoryRead(String documentId, Consumer<DocumentResponse> respond, Consumer<HistoryRequest> read) {
+    private void addHistoryRead(String documentId, Responder respond, Consumer<HistoryRequest> read) {
         if (historyReads.queuedReads.size() >= MAX_QUEUED_HISTORY_READS) {
             respond.accept(Failures.createOverloaded("too many history requests are waiting"));
         } else {
@@ -139,6 +130,28 @@ public final class RequestSession implements LinkListener {
         }
     }
 
+    /** Answers one request. */
+    private final class Responder implements Consumer<DocumentResponse> {
+        private final long requestId;
+        private final boolean acceptsParts;
+
+        Responder(long requestId, boolean acceptsParts) {
+            this.requestId = requestId;
+            this.acceptsParts = acceptsParts;
+        }
+
+        @Override
+        public void accept(DocumentResponse response) {
+            sendResponse(response, () -> {});
+        }
+
+        void sendResponse(DocumentResponse response, Runnable onSent) {
+            unansweredCount--;
+            sender.sendResponse(requestId, response, acceptsParts, onSent);
+        }
+    }
+
+    /** Reads of one kind. Each counts as running until its whole answer is sent. */
     private final class ReadQueue {
         private final ArrayDeque<Runnable> queuedReads = new ArrayDeque<>();
         private final int maxRunningCount;
@@ -149,12 +162,11 @@ public final class RequestSession implements LinkListener {
             this.maxRunningCount = maxRunningCount;
         }
 
-        void addRead(String documentId, Consumer<DocumentResponse> respond, Consumer<ReadRequest> read) {
-            Consumer<DocumentResponse> finish = response -> {
-                respond.accept(response);
+        void addRead(String documentId, Responder respond, Consumer<ReadRequest> read) {
+            Consumer<DocumentResponse> finish = response -> respond.sendResponse(response, () -> {
                 runningCount--;
                 startReads();
-            };
+            });
             queuedReads.add(() -> context.shards()
                     .openExistingDocument(
                             documentId,
@@ -169,9 +181,7 @@ public final class RequestSession implements LinkListener {
                 return;
             }
             starting = true;
-            while (runningCount + sender.getTransferCount() < maxRunningCount
-                    && link.isWritable()
-                    && !queuedReads.isEmpty()) {
+            while (runningCount < maxRunningCount && link.isWritable() && !queuedReads.isEmpty()) {
                 runningCount++;
                 queuedReads.remove().run();
             }

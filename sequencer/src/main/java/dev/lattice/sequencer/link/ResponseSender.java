@@ -14,33 +14,28 @@ final class ResponseSender {
     private static final int MAX_UNSPLIT_BYTES = 2 * PART_BYTES;
     private static final long YIELD_NANOS = 50_000;
 
-    private record Transfer(long requestId, DocumentResponse.Content content, int sentBytes) {}
+    private record Transfer(long requestId, DocumentResponse.Content content, int sentBytes, Runnable onSent) {}
 
     private final GatewayLink link;
     private final EventLoop loop;
-    private final Runnable onTransferEnded;
     private final ArrayDeque<Transfer> transfers = new ArrayDeque<>(1);
     private boolean turnScheduled;
 
-    ResponseSender(GatewayLink link, EventLoop loop, Runnable onTransferEnded) {
+    ResponseSender(GatewayLink link, EventLoop loop) {
         this.link = link;
         this.loop = loop;
-        this.onTransferEnded = onTransferEnded;
     }
 
-    /** Returns the number of contents that are partly sent. */
-    int getTransferCount() {
-        return transfers.size();
-    }
-
-    void sendResponse(long requestId, DocumentResponse response, boolean acceptsParts) {
+    /** Runs {@code onSent}, possibly before returning, once the link has the last byte of {@code response}. */
+    void sendResponse(long requestId, DocumentResponse response, boolean acceptsParts, Runnable onSent) {
         if (acceptsParts
                 && response instanceof DocumentResponse.Content content
                 && content.chunks().size() > MAX_UNSPLIT_BYTES) {
-            transfers.add(new Transfer(requestId, content, 0));
+            transfers.add(new Transfer(requestId, content, 0, onSent));
             continueTransfers();
         } else {
             sendFrame(requestId, response);
+            onSent.run();
         }
     }
 
@@ -59,10 +54,10 @@ final class ResponseSender {
         int sentBytes = transfer.sentBytes() + part.length;
         if (sentBytes < content.chunks().size()) {
             sendFrame(transfer.requestId(), new DocumentResponse.ContentPart(part));
-            transfers.add(new Transfer(transfer.requestId(), content, sentBytes));
+            transfers.add(new Transfer(transfer.requestId(), content, sentBytes, transfer.onSent()));
         } else {
             sendFrame(transfer.requestId(), content.withChunks(ByteChunks.wrap(part)));
-            onTransferEnded.run();
+            transfer.onSent().run();
         }
         continueTransfers();
     }
