@@ -4,7 +4,7 @@
 
 The owner refuses an edit whose transformation would take over about a second, and asks for a resend from a newer version. The cost was the edit's
 components times the entries that it was behind. With 200,000 components that allowed fewer than 500 entries, a third of a second in a room of 300 typists,
-so every resend could be refused again. `commitsEditOfMostComponentsThatIsThousandsOfKeystrokesBehind` got `RESEND` before the change.
+so every resend could be refused again. `LargeEditTest.commitsBehindThousandsOfKeystrokes` got `RESEND` before the change.
 
 ## Options
 

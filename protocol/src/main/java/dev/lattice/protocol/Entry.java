@@ -15,6 +15,10 @@ public record Entry(String user, String clientId, long clientSeq, long timeMilli
                 reader.readString(), reader.readString(), reader.readVarint(), reader.readVarint(), reader.readBytes());
     }
 
+    public Entry withDelta(byte[] newDelta) {
+        return new Entry(user, clientId, clientSeq, timeMillis, newDelta);
+    }
+
     @Override
     public void writeTo(ByteWriter writer) {
         writer.writeString(user)

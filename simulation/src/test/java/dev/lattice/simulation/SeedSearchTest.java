@@ -47,6 +47,7 @@ class SeedSearchTest {
                         "log.replica.unverified-to-verified",
                         "log.replica.verified-to-stale",
                         "log.suffix-truncated",
+                        "request.CreateFromParts",
                         "request.Delete",
                         "request.Freeze");
     }

@@ -280,7 +280,7 @@ public final class DocumentReader {
         if (content == null) {
             throw new MalformedDataException("Document %s lacks a part of %s".formatted(documentId, staged));
         }
-        return new Entry(entry.user(), entry.clientId(), entry.clientSeq(), entry.timeMillis(), content);
+        return entry.withDelta(content);
     }
 
     private @Nullable ByteReader findPart(long uploadId, int index) {

@@ -3,6 +3,7 @@ package dev.lattice.simulation.check;
 import dev.lattice.ot.Delta;
 import dev.lattice.ot.Document;
 import dev.lattice.protocol.Entry;
+import dev.lattice.protocol.StagedContent;
 import dev.lattice.protocol.codec.ByteReader;
 import dev.lattice.protocol.codec.DeltaCodec;
 import dev.lattice.sequencer.store.ClientKey;
@@ -32,6 +33,7 @@ public final class DocumentHistory {
     private final Map<ClientKey, Long> lastClientSeqs = new HashMap<>();
     private final Set<ClientKey> closedClients = new HashSet<>();
     private final List<EditIntent> committedIntents = new ArrayList<>();
+    private final Map<Long, byte[]> partsByUploadId = new HashMap<>();
     private long revealedSeq;
     private boolean frozen;
     private boolean deleted;
@@ -60,6 +62,11 @@ public final class DocumentHistory {
         return getVersion(seq).content();
     }
 
+    /** Returns the user of entry 1, which must be committed. */
+    public String getCreator() {
+        return Entry.readFrom(new ByteReader(getVersion(1).entry())).user();
+    }
+
     /** Returns when the entry after {@code seq} was typed, or {@code Long.MAX_VALUE} if there is none. */
     public long getNextStartNanos(long seq) {
         return seq < getCommittedSeq() ? getVersion(seq + 1).startNanos() : Long.MAX_VALUE;
@@ -82,6 +89,15 @@ public final class DocumentHistory {
         return seqsByEdit.containsKey(editId);
     }
 
+    /** Returns the only part of a simulated upload, which must be committed. */
+    public byte[] getCommittedPart(long uploadId) {
+        byte[] part = partsByUploadId.get(uploadId);
+        if (part == null) {
+            throw createViolation("used uploadId=%d before its part committed".formatted(uploadId));
+        }
+        return part;
+    }
+
     /**
      * Records an edit before it is sent. Edits that a client composes share one {@code editId}.
      *
@@ -97,11 +113,14 @@ public final class DocumentHistory {
     /** Records that a node treats {@code record} as committed. Each replica and each new owner repeats the call. */
     public void recordCommit(LogRecord record) {
         if (record instanceof LogRecord.Numbered numbered) {
+            byte[] entry = numbered.seq() == 1 ? resolveFirstEntry(numbered.entry()) : numbered.entry();
             if (numbered.seq() == getCommittedSeq() + 1) {
-                appendVersion(numbered);
+                appendVersion(numbered.seq(), entry);
             } else {
-                requireEntry(numbered.seq(), numbered.entry());
+                requireEntry(numbered.seq(), entry);
             }
+        } else if (record instanceof LogRecord.ContentPart part) {
+            partsByUploadId.put(part.uploadId(), part.bytes());
         } else if (record instanceof LogRecord.ClientClosure closure) {
             closedClients.add(closure.client());
             checkRejection(closure.client(), closure.finalRecord().lastClientSeq());
@@ -170,17 +189,26 @@ public final class DocumentHistory {
                 .hashCode();
     }
 
-    private void appendVersion(LogRecord.Numbered record) {
+    /** Returns entry 1 as users receive it: with its content instead of a reference. */
+    private byte[] resolveFirstEntry(byte[] storedEntry) {
+        Entry entry = Entry.readFrom(new ByteReader(storedEntry));
+        StagedContent staged = StagedContent.parseStoredDelta(entry.delta());
+        return staged == null
+                ? storedEntry
+                : entry.withDelta(getCommittedPart(staged.uploadId())).toBytes();
+    }
+
+    private void appendVersion(long seq, byte[] encodedEntry) {
         if (frozen || deleted) {
             throw createViolation(
-                    "committed seq=%d, although frozen=%b and deleted=%b".formatted(record.seq(), frozen, deleted));
+                    "committed seq=%d, although frozen=%b and deleted=%b".formatted(seq, frozen, deleted));
         }
-        Entry entry = Entry.readFrom(new ByteReader(record.entry()));
+        Entry entry = Entry.readFrom(new ByteReader(encodedEntry));
         Delta delta = DeltaCodec.decode(entry.delta());
-        if (record.seq() == 1) {
+        if (seq == 1) {
             Document content = Document.fromContent(delta);
             committedIntents.add(new EditIntent(content.getText(), "", content.getText()));
-            versions.add(new Version(record.entry(), content, clock.getAsLong()));
+            versions.add(new Version(encodedEntry, content, clock.getAsLong()));
             return;
         }
         var client = new ClientKey(entry.user(), entry.clientId());
@@ -188,18 +216,13 @@ public final class DocumentHistory {
         SubmittedEdit edit = submittedEdits.get(editId);
         if (edit == null || entry.clientSeq() != getLastClientSeq(client) + 1 || closedClients.contains(client)) {
             throw createViolation("committed %s at seq=%d, although submitted=%b, lastClientSeq=%d and closed=%b"
-                    .formatted(
-                            editId,
-                            record.seq(),
-                            edit != null,
-                            getLastClientSeq(client),
-                            closedClients.contains(client)));
+                    .formatted(editId, seq, edit != null, getLastClientSeq(client), closedClients.contains(client)));
         }
         Document content = getContent(getCommittedSeq()).createSnapshot();
         content.apply(delta);
-        versions.add(new Version(record.entry(), content, Math.min(edit.startNanos(), clock.getAsLong())));
+        versions.add(new Version(encodedEntry, content, Math.min(edit.startNanos(), clock.getAsLong())));
         lastClientSeqs.put(client, entry.clientSeq());
-        seqsByEdit.put(editId, record.seq());
+        seqsByEdit.put(editId, seq);
         committedIntents.addAll(edit.intents());
     }
 

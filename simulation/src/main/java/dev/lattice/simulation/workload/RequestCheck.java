@@ -7,6 +7,8 @@ import dev.lattice.protocol.link.DocumentResponse;
 import dev.lattice.sequencer.store.ClientKey;
 import dev.lattice.simulation.check.DocumentHistory;
 import dev.lattice.simulation.check.EditId;
+import java.util.Arrays;
+import java.util.function.Supplier;
 
 /** Checks the answers to one request against the history as it was when the request began. */
 final class RequestCheck {
@@ -30,7 +32,14 @@ final class RequestCheck {
         } else if (request instanceof DocumentRequest.Freeze freeze) {
             checkFreeze(freeze, response);
         } else if (request instanceof DocumentRequest.Create create) {
-            checkCreation(create, response);
+            checkCreation(create.user(), create::content, response);
+        } else if (request instanceof DocumentRequest.CreateFromParts create) {
+            checkCreation(
+                    create.user(),
+                    () -> history.getCommittedPart(create.content().uploadId()),
+                    response);
+        } else if (request instanceof DocumentRequest.StagePart part) {
+            checkPart(part, response);
         } else if (request instanceof DocumentRequest.SubmitEdit edit) {
             checkEdit(edit, response);
         } else if (request instanceof DocumentRequest.ReadContent read
@@ -58,11 +67,22 @@ final class RequestCheck {
         }
     }
 
-    private void checkCreation(DocumentRequest.Create create, DocumentResponse response) {
+    private void checkPart(DocumentRequest.StagePart part, DocumentResponse response) {
+        require(
+                response instanceof DocumentResponse.Committed
+                        ? Arrays.equals(history.getCommittedPart(part.uploadId()), part.bytes())
+                        : hasCode(response, ErrorCode.DOCUMENT_EXISTS) && history.getCommittedSeq() > 0,
+                response);
+    }
+
+    private void checkCreation(String user, Supplier<byte[]> content, DocumentResponse response) {
         if (response instanceof DocumentResponse.Committed committed) {
-            history.checkContent(committed.seq(), DeltaCodec.decode(create.content()));
+            history.checkContent(committed.seq(), DeltaCodec.decode(content.get()));
         } else {
-            require(hasCode(response, ErrorCode.DOCUMENT_EXISTS), response);
+            require(
+                    hasCode(response, ErrorCode.DOCUMENT_EXISTS)
+                            && !history.getCreator().equals(user),
+                    response);
             history.checkContent(1, history.getContent(1).toDelta());
         }
     }
