@@ -40,8 +40,6 @@ final class ClientSession extends TimerWheel.Task implements ConnectionListener 
     /** One WebSocket message is handled without yielding, and could otherwise hold millions of protocol messages. */
     private static final int MAX_BATCHED_MESSAGES = 1_024;
 
-    private static final int OVERLOAD_RETRY_MILLIS = 100;
-
     private enum State {
         CONNECTED,
         OPENING,
@@ -64,12 +62,12 @@ final class ClientSession extends TimerWheel.Task implements ConnectionListener 
     private UserQuotas.@Nullable Quota quota;
     private @Nullable DocumentStream stream;
     private @Nullable StreamReader reader;
-    private long refusedAttempt = -1;
-    private long refusedUntilNanos;
+    /** Null until the client sends an edit. */
+    private @Nullable EditForwarder editForwarder;
+
     private int queuedControlCount;
     private int pendingRefreshCount;
     private boolean hasPresence;
-    private boolean hasSubmitted;
     private boolean moving;
 
     ClientSession(
@@ -174,7 +172,7 @@ final class ClientSession extends TimerWheel.Task implements ConnectionListener 
 
     /** Sends an encoded RESET, unless the client has sent no edit on this connection and so has none to resend. */
     void sendReset(byte[] message) {
-        if (hasSubmitted) {
+        if (editForwarder != null) {
             sendControl(message);
         }
     }
@@ -310,36 +308,16 @@ final class ClientSession extends TimerWheel.Task implements ConnectionListener 
 
     private void handleSubmit(ClientMessage.Submit submit) {
         getGrant().requireRole(documentId, Role.EDITOR);
-        hasSubmitted = true;
-        if (submit.delta().length > Limits.MAX_EDIT_BYTES) {
-            throw new RefusalException(
-                    ErrorCode.EDIT_TOO_LARGE,
-                    "The delta has " + submit.delta().length + " bytes; the limit is " + Limits.MAX_EDIT_BYTES);
+        if (editForwarder == null) {
+            editForwarder = new EditForwarder(
+                    context,
+                    this,
+                    Objects.requireNonNull(stream).getSubscription(),
+                    Objects.requireNonNull(quota),
+                    getGrant().user(),
+                    clientId);
         }
-        if (submit.attempt() == refusedAttempt && lastReceiveNanos < refusedUntilNanos) {
-            // These edits follow a refused one, so the owner could not accept them either.
-            return;
-        }
-        int retryAfterMillis = Objects.requireNonNull(quota).chargeEdit(submit.delta().length);
-        if (retryAfterMillis > 0) {
-            requestResend(submit, ErrorCode.RATE_LIMITED, retryAfterMillis);
-        } else if (Objects.requireNonNull(stream)
-                .getSubscription()
-                .submitEdit(connectionId, getGrant().user(), clientId, submit)) {
-            context.metrics().submits.increment();
-        } else {
-            requestResend(
-                    submit,
-                    ErrorCode.OVERLOADED,
-                    OVERLOAD_RETRY_MILLIS + context.loop().getRandom().nextInt(OVERLOAD_RETRY_MILLIS));
-        }
-    }
-
-    private void requestResend(ClientMessage.Submit submit, ErrorCode reason, int retryAfterMillis) {
-        context.metrics().countRefusal(reason);
-        refusedAttempt = submit.attempt();
-        refusedUntilNanos = lastReceiveNanos + TimeUnit.MILLISECONDS.toNanos(retryAfterMillis);
-        sendControl(new ServerMessage.Resend(submit.attempt(), 0, retryAfterMillis).toBytes());
+        editForwarder.forwardEdit(submit, lastReceiveNanos);
     }
 
     private void handleRefresh(String token) {

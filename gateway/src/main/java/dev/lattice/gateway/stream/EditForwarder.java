@@ -1,0 +1,68 @@
+package dev.lattice.gateway.stream;
+
+import dev.lattice.gateway.auth.UserQuotas;
+import dev.lattice.gateway.common.RefusalException;
+import dev.lattice.gateway.routing.Subscription;
+import dev.lattice.protocol.ErrorCode;
+import dev.lattice.protocol.Limits;
+import dev.lattice.protocol.client.ClientMessage;
+import dev.lattice.protocol.client.ServerMessage;
+import java.util.concurrent.TimeUnit;
+
+/** Forwards one connection's edits to the owner, or asks for a resend if the user's quota or the link is exhausted. */
+final class EditForwarder {
+    private static final int OVERLOAD_RETRY_MILLIS = 100;
+
+    private final StreamContext context;
+    private final ClientSession session;
+    private final Subscription subscription;
+    private final UserQuotas.Quota quota;
+    private final String user;
+    private final String clientId;
+    private long refusedAttempt = -1;
+    private long refusedUntilNanos;
+
+    EditForwarder(
+            StreamContext context,
+            ClientSession session,
+            Subscription subscription,
+            UserQuotas.Quota quota,
+            String user,
+            String clientId) {
+        this.context = context;
+        this.session = session;
+        this.subscription = subscription;
+        this.quota = quota;
+        this.user = user;
+        this.clientId = clientId;
+    }
+
+    /** Throws a {@link RefusalException} if {@code submit} is too large. */
+    void forwardEdit(ClientMessage.Submit submit, long nowNanos) {
+        if (submit.delta().length > Limits.MAX_EDIT_BYTES) {
+            throw new RefusalException(
+                    ErrorCode.EDIT_TOO_LARGE,
+                    "The delta has " + submit.delta().length + " bytes; the limit is " + Limits.MAX_EDIT_BYTES);
+        }
+        if (submit.attempt() == refusedAttempt && nowNanos < refusedUntilNanos) {
+            // These edits follow a refused one, so the owner could not accept them either.
+            return;
+        }
+        int retryAfterMillis = quota.chargeEdit(submit.delta().length);
+        if (retryAfterMillis > 0) {
+            requestResend(submit, ErrorCode.RATE_LIMITED, retryAfterMillis, nowNanos);
+        } else if (subscription.submitEdit(session.getConnectionId(), user, clientId, submit)) {
+            context.metrics().submits.increment();
+        } else {
+            int jitterMillis = context.loop().getRandom().nextInt(OVERLOAD_RETRY_MILLIS);
+            requestResend(submit, ErrorCode.OVERLOADED, OVERLOAD_RETRY_MILLIS + jitterMillis, nowNanos);
+        }
+    }
+
+    private void requestResend(ClientMessage.Submit submit, ErrorCode reason, int retryAfterMillis, long nowNanos) {
+        context.metrics().countRefusal(reason);
+        refusedAttempt = submit.attempt();
+        refusedUntilNanos = nowNanos + TimeUnit.MILLISECONDS.toNanos(retryAfterMillis);
+        session.sendControl(new ServerMessage.Resend(submit.attempt(), 0, retryAfterMillis).toBytes());
+    }
+}
