@@ -1,8 +1,6 @@
 package dev.lattice.sequencer.shard;
 
 import dev.lattice.protocol.link.DocumentResponse.Failure;
-import dev.lattice.runtime.storage.KeyValueStore;
-import dev.lattice.runtime.storage.StorageException;
 import dev.lattice.sequencer.store.ClientKey;
 import dev.lattice.sequencer.store.ClientRecord;
 import dev.lattice.sequencer.store.DocumentHead;
@@ -12,7 +10,6 @@ import dev.lattice.sequencer.store.FreezeStamp;
 import dev.lattice.sequencer.store.LogRecord;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -20,8 +17,6 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * The owner's access to one document's log during one epoch: appends, commit positions and reads. It holds no content,
@@ -31,7 +26,6 @@ import org.slf4j.LoggerFactory;
  * unapplied record and no unfinished operation. Once a deletion commits, every operation fails, including those in progress.
  */
 public final class DocumentLog {
-    private static final Logger LOGGER = LoggerFactory.getLogger(DocumentLog.class);
     private static final int MAX_WAITER_COUNT = 16_384;
 
     /** Observes a document, and keeps it open. */
@@ -56,7 +50,7 @@ public final class DocumentLog {
     private final ServedShard shard;
     private final String documentId;
     private final List<Listener> listeners = new ArrayList<>(2);
-    private final ArrayDeque<LogRecord> overlay = new ArrayDeque<>(1);
+    private final RecordOverlay overlay = new RecordOverlay();
     private final ArrayDeque<Waiter> commitWaiters = new ArrayDeque<>(1);
     private @Nullable List<Waiter> openWaiters;
     private @Nullable DocumentHead committedHead;
@@ -66,7 +60,6 @@ public final class DocumentLog {
     private long lastAppendedIndex;
     private int uncommittedCount;
     private long uncommittedBytes;
-    private long appliedRecordCount;
     private boolean hasUnannouncedCommit;
     private int operationCount;
     private boolean restoring;
@@ -140,11 +133,11 @@ public final class DocumentLog {
 
     /** Returns the position of the latest record, for {@link #isApplied}. */
     public long getRecordPosition() {
-        return appliedRecordCount + overlay.size() + uncommittedCount;
+        return overlay.getCommittedCount() + uncommittedCount;
     }
 
     public boolean isApplied(long recordPosition) {
-        return recordPosition <= appliedRecordCount;
+        return recordPosition <= overlay.getAppliedCount();
     }
 
     public int getGatewayCount() {
@@ -230,20 +223,7 @@ public final class DocumentLog {
      * at {@link #getCommittedSeq}.
      */
     public List<byte[]> getLatestEntries(long afterSeq, int maxBytes) {
-        List<byte[]> entries = new ArrayList<>(2);
-        long byteCount = 0;
-        long missingCount = getCommittedSeq() - afterSeq;
-        for (var records = overlay.descendingIterator(); entries.size() < missingCount && records.hasNext(); ) {
-            if (records.next() instanceof LogRecord.Numbered numbered) {
-                byteCount += numbered.entry().length;
-                if (byteCount > maxBytes) {
-                    break;
-                }
-                entries.add(numbered.entry());
-            }
-        }
-        Collections.reverse(entries);
-        return entries;
+        return overlay.getLatestEntries(getCommittedSeq() - afterSeq, maxBytes);
     }
 
     /** Runs {@code query} off the event loop. It sees at least the records that are committed now. */
@@ -252,9 +232,8 @@ public final class DocumentLog {
             Function<DocumentReader, T> query,
             Consumer<T> onSuccess,
             Consumer<Failure> onFailure) {
-        // The overlay is copied before the store snapshot opens, so a record that leaves it meanwhile is in the
-        // snapshot.
-        readStore(taskClass, List.copyOf(overlay), query, onSuccess, onFailure);
+        // A record that leaves the overlay after this copy is in the store's snapshot, which opens later.
+        readStore(taskClass, overlay.copyRecords(), query, onSuccess, onFailure);
     }
 
     /** Returns a recent committed version that this node built before it became the owner, if any. */
@@ -282,7 +261,8 @@ public final class DocumentLog {
         queue.addTask(
                 task,
                 result -> endOperation(() -> onSuccess.accept(result), onFailure),
-                exception -> endOperation(() -> onFailure.accept(reportException(exception)), onFailure));
+                exception -> endOperation(
+                        () -> onFailure.accept(shard.store.reportException(documentId, exception)), onFailure));
     }
 
     void open(TaskClass taskClass, Consumer<DocumentLog> onOpened, Consumer<Failure> onFailure) {
@@ -319,12 +299,12 @@ public final class DocumentLog {
 
     /** Adds a record that an earlier owner appended. Called before the document is opened. */
     void inheritRecord(LogRecord record) {
-        overlay.add(record);
+        overlay.addRecord(record);
     }
 
     /** Returns whether this is the first commit since {@link #announceCommit}. */
     boolean commitRecord(LogRecord record) {
-        overlay.add(record);
+        overlay.addRecord(record);
         committedHead = getCommittedHead().applyRecord(record);
         uncommittedCount--;
         if (record instanceof LogRecord.Numbered numbered) {
@@ -350,8 +330,7 @@ public final class DocumentLog {
     }
 
     void dropAppliedRecord() {
-        overlay.remove();
-        appliedRecordCount++;
+        overlay.dropAppliedRecord();
         releaseIfUnused();
     }
 
@@ -384,29 +363,7 @@ public final class DocumentLog {
             Function<DocumentReader, T> query,
             Consumer<T> onSuccess,
             Consumer<Failure> onFailure) {
-        runInBackground(
-                taskClass,
-                () -> {
-                    try (KeyValueStore.Snapshot snapshot = shard.node.store.openSnapshot()) {
-                        var reader = new DocumentReader(snapshot, shard.shard, documentId, records);
-                        T result = query.apply(reader);
-                        shard.node.metrics.recordReads(reader);
-                        return result;
-                    }
-                },
-                onSuccess,
-                onFailure);
-    }
-
-    private Failure reportException(RuntimeException exception) {
-        LOGGER.error("A background task of document={} in shard={} failed", documentId, shard.shard, exception);
-        shard.node.metrics.recordReadFailure();
-        // Only damage that the store's checksums detect is local to this replica. A value that does not decode may be
-        // the same on every replica, and discarding them all would take the shard's other documents with it.
-        if (exception instanceof StorageException storageException && storageException.isCorruption()) {
-            shard.node.log.reportCorruption(shard.shard);
-        }
-        return Failures.createInternalError(documentId);
+        runInBackground(taskClass, () -> shard.store.runQuery(documentId, records, query), onSuccess, onFailure);
     }
 
     private boolean beginOperation(Consumer<Failure> onFailure) {

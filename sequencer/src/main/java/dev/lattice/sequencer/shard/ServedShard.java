@@ -23,6 +23,7 @@ final class ServedShard {
     final int shard;
     final long epoch;
     final long recoveryEpoch;
+    final ShardStore store;
     private final Map<String, DocumentLog> documents = new HashMap<>();
     private final ArrayDeque<AppendedRecord> uncommittedRecords = new ArrayDeque<>();
     private final ArrayDeque<AppendedRecord> unappliedRecords = new ArrayDeque<>();
@@ -35,6 +36,7 @@ final class ServedShard {
         this.node = node;
         this.shard = shard;
         this.epoch = epoch;
+        this.store = new ShardStore(node, shard);
         this.startNanos = node.loop.getNanoTime();
         this.recoveryEpoch = node.log.getRecoveryEpoch(shard);
         for (LogEntry entry : unappliedEntries) {

@@ -30,8 +30,7 @@ public final class DocumentApplier implements EntryApplier {
             for (LogEntry entry : entries) {
                 LogRecord record = LogRecord.decode(entry.payload());
                 if (record instanceof LogRecord.Restoration part) {
-                    // Only the parts of an unfinished creation can precede this, and nothing follows until it is
-                    // applied.
+                    // Only parts of an unfinished creation precede this, and nothing follows until it is applied.
                     recordsByDocument.remove(part.documentId());
                     applyRestoration(new DocumentKeys(shard, part.documentId()), part, store, batch);
                 } else {
