@@ -4,10 +4,11 @@ import dev.lattice.coordination.ClusterView;
 import dev.lattice.protocol.cluster.NodeRecord;
 import dev.lattice.protocol.cluster.ShardPlan;
 import java.util.ArrayList;
-import java.util.Comparator;
-import java.util.HashMap;
+import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -43,18 +44,20 @@ public final class InitialLayout {
         return IntStream.range(0, shardCount).mapToObj(layout::planShard).toList();
     }
 
-    /** Spaces the nodes of each zone evenly, so that adjacent nodes differ in zone. */
+    /**
+     * Spaces the nodes of each zone evenly, so that adjacent nodes differ in zone. The order is otherwise pseudorandom:
+     * a rolling restart goes by name, and would always stop the neighbor of the node that has just started.
+     */
     private static List<NodeRecord> interleaveZones(List<NodeRecord> nodes) {
-        Map<String, Double> positions = new HashMap<>();
-        for (List<NodeRecord> zone :
-                nodes.stream().collect(Collectors.groupingBy(NodeRecord::zone)).values()) {
-            for (int index = 0; index < zone.size(); index++) {
-                positions.put(zone.get(index).nodeId(), (index + 0.5) / zone.size());
-            }
-        }
-        return nodes.stream()
-                .sorted(Comparator.<NodeRecord>comparingDouble(node -> positions.getOrDefault(node.nodeId(), 0.0))
-                        .thenComparing(NodeRecord::zone))
+        var shuffledNodes = new ArrayList<>(nodes);
+        Collections.shuffle(shuffledNodes, new Random(0));
+        Map<String, List<NodeRecord>> zones = shuffledNodes.stream()
+                .collect(Collectors.groupingBy(NodeRecord::zone, LinkedHashMap::new, Collectors.toList()));
+        return zones.values().stream()
+                .flatMap(zone -> IntStream.range(0, zone.size())
+                        .mapToObj(index -> Map.entry((index + 0.5) / zone.size(), zone.get(index))))
+                .sorted(Map.Entry.comparingByKey())
+                .map(Map.Entry::getValue)
                 .toList();
     }
 
