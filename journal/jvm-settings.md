@@ -57,6 +57,23 @@ instead of 0.5 to 0.9 GB. The p99 did not change.
 At 45,000 edits/s, compacting the newly created documents took 4.9 of 35 CPU seconds. Zstandard level 1 and compacting level 0 at 10 files instead of 4 gave 3.3 s. The cost
 in disk space and read time was not measured. Compaction threads are also set to low CPU priority, which has no figure of its own.
 
+## The heap of a dedicated node
+
+The smallest heap suits eight nodes on one machine. On separate virtual machines at the peak, G1 could not meet its 10 ms goal, and shrank the young generation until it collected almost constantly.
+Means over all nodes, one run each:
+
+| Heap | Sequencer | Gateway |
+|---|---|---|
+| The smallest | 12 ms, 3.5 times a second; 0.84 cores | 14 ms, about once a second |
+| ZGC with 1 GB, at a quarter of the peak | End-to-end p99 311 ms instead of 69; probably page faults, as the guest has no huge pages for shared memory | |
+| 700 MB young, pretouched, at a quarter of the peak | 24 ms, every 5 s | 81 ms |
+| 224 MB young | 19 to 24 ms, under once a second; 0.76 cores | 62 to 69 ms, every 15 s |
+| The same, with a tenuring threshold of 1 | No gain | No gain |
+| 128 MB young, pretouched | | 10 to 15 ms |
+
+I expected a gateway's long pauses to be the copying of connections between survivor spaces. The threshold disproved that; pretouching removed them, so they were first touches of old regions. A sequencer is not
+pretouched, because its heap grows with its documents, and touching a large expansion in one pause could outlast the lease.
+
 ## Not adopted
 
 - JDK 25 with compact object headers: p99 238 ms at 45,000 edits/s, against 247 ms on JDK 17 a few commits later.
