@@ -1,5 +1,6 @@
 import type { Edit } from "../delta/edit.js";
 import { encodeSetPresence } from "../protocol/client-messages.js";
+import type { PresenceUpdate } from "../protocol/server-messages.js";
 import type { Stream } from "../sync/stream.js";
 import type { SyncState } from "../sync/sync-state.js";
 import type { Selection } from "../types.js";
@@ -45,6 +46,14 @@ export class SelectionPublisher {
 
   handleAcknowledgement(): void {
     if (this.#isReportApproximate && this.#state.pendingEdits.length === 0) this.requestReport();
+  }
+
+  /** After a change of gateway, the previous one's report of a departure can follow this client's selection. */
+  handleUpdates(updates: readonly PresenceUpdate[]): void {
+    const { user, clientId } = this.#state;
+    if (updates.some(({ author, isPresent }) => !isPresent && author.user === user && author.clientId === clientId)) {
+      this.requestReport();
+    }
   }
 
   requestReport(): void {

@@ -110,3 +110,12 @@ it("keeps an idle participant, and forgets one that left or went silent", async 
   await advanceTime(80_000);
   expect(alice.getParticipants()).toEqual([]);
 });
+
+it("reports its selection again after its previous gateway reports its departure", async () => {
+  const { cluster, alice, bob } = await openTwoUsers("ab\n");
+  bob.setSelection(1);
+  await advanceTime(5000);
+  for (const document of [alice, bob]) cluster.getConnection(document).sendPresence(cluster.getConnection(bob), false);
+  await advanceTime(600);
+  expect(alice.getParticipants()).toMatchObject([{ user: "bob" }]);
+});

@@ -75,18 +75,19 @@ public final class Presence {
 
     /** Returns whether the participants may have changed. */
     boolean handleMessage(ServerMessage.Presence message, String ownUser, String ownClientId) {
-        if (tracker == null) {
+        if (tracker == null && publisher == null) {
             return false;
         }
         for (byte[] encoded : message.participants()) {
             Participant participant = Participant.readFrom(new ByteReader(encoded));
             boolean own =
                     participant.user().equals(ownUser) && participant.clientId().equals(ownClientId);
-            if (!own && tracker.updateParticipant(participant)) {
+            // After a change of gateway, the previous one's report of a departure can follow this client's selection.
+            if (own ? !participant.present() : tracker != null && tracker.updateParticipant(participant)) {
                 announceSelection();
             }
         }
-        return true;
+        return tracker != null;
     }
 
     void announceSelection() {

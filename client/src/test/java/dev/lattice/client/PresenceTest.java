@@ -79,6 +79,17 @@ class PresenceTest {
         assertThat(socket.getMessages(SetPresence.class)).hasSize(4);
     }
 
+    @Test
+    void ownSelectionIsRepeatedAfterPreviousGatewayReportsDeparture() {
+        presence.setSelection(1, 1);
+        fixture.advanceMillis(0);
+
+        deliverSelection(ClientFixture.USER, "client-1", false, 0, 0, 0);
+        fixture.advanceMillis(500);
+
+        assertThat(socket.getMessages(SetPresence.class)).hasSize(2);
+    }
+
     private void deliverSelection(String user, String clientId, boolean present, long seq, int anchor, int head) {
         var participant = new Participant(user, clientId, "Name", present, seq, anchor, head);
         socket.deliverMessages(new ServerMessage.Presence(List.of(participant.toBytes())));
