@@ -2,9 +2,8 @@ package dev.lattice.gateway.export;
 
 import dev.lattice.ot.Component;
 import dev.lattice.ot.Delta;
+import dev.lattice.protocol.codec.Sha256;
 import java.nio.charset.StandardCharsets;
-import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
 import java.util.HexFormat;
 import java.util.stream.Collectors;
 
@@ -15,15 +14,7 @@ public final class ContentDigest {
     /** Returns the SHA-256 of the UTF-8 canonical form, in lowercase hexadecimal. */
     public static String computeSha256(Delta content) {
         byte[] canonicalForm = createCanonicalForm(content).getBytes(StandardCharsets.UTF_8);
-        return HexFormat.of().formatHex(createSha256().digest(canonicalForm));
-    }
-
-    public static MessageDigest createSha256() {
-        try {
-            return MessageDigest.getInstance("SHA-256");
-        } catch (NoSuchAlgorithmException exception) {
-            throw new IllegalStateException("Every Java platform must provide SHA-256", exception);
-        }
+        return HexFormat.of().formatHex(Sha256.createDigest().digest(canonicalForm));
     }
 
     /** Returns the RFC 8785 serialization of {@code {"ops": [...]}}: keys sorted, no whitespace, minimal escapes. */

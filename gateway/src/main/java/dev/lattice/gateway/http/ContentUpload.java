@@ -1,8 +1,8 @@
 package dev.lattice.gateway.http;
 
-import dev.lattice.gateway.export.ContentDigest;
 import dev.lattice.protocol.StagedContent;
 import dev.lattice.protocol.codec.ByteChunks;
+import dev.lattice.protocol.codec.Sha256;
 import dev.lattice.protocol.link.DocumentRequest;
 import dev.lattice.protocol.link.DocumentResponse.Committed;
 import java.nio.ByteBuffer;
@@ -26,8 +26,7 @@ final class ContentUpload {
         this.call = call;
         this.content = ByteChunks.wrap(content);
         // With a hash as the ID, a repeated request overwrites the parts that its first attempt left.
-        long uploadId =
-                ByteBuffer.wrap(ContentDigest.createSha256().digest(content)).getLong() >>> 2;
+        long uploadId = ByteBuffer.wrap(Sha256.createDigest().digest(content)).getLong() >>> 2;
         staged = new StagedContent(uploadId, content.length);
     }
 

@@ -6,9 +6,9 @@ import dev.lattice.protocol.Entry;
 import dev.lattice.protocol.codec.DeltaCodec;
 import dev.lattice.protocol.codec.Encodable;
 import dev.lattice.protocol.codec.MalformedDataException;
+import dev.lattice.protocol.codec.Sha256;
 import dev.lattice.runtime.storage.KeyValueReader.KeyValue;
 import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
 import java.util.HexFormat;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -39,7 +39,7 @@ public record DocumentAudit(DocumentHead head, String historyDigest, String valu
             throw new MalformedDataException(
                     "The snapshot at seq=" + replay.snapshots.firstKey() + " is not in the history");
         }
-        MessageDigest valuesDigest = createDigest();
+        MessageDigest valuesDigest = Sha256.createDigest();
         document.listValues().stream()
                 .filter(value -> !DocumentKeys.isReplicaSpecific(value.key()))
                 .<Encodable>map(value -> writer -> StoredDocument.writeValue(writer, value))
@@ -50,17 +50,9 @@ public record DocumentAudit(DocumentHead head, String historyDigest, String valu
                 HexFormat.of().formatHex(valuesDigest.digest()));
     }
 
-    private static MessageDigest createDigest() {
-        try {
-            return MessageDigest.getInstance("SHA-256");
-        } catch (NoSuchAlgorithmException exception) {
-            throw new IllegalStateException("Every JDK provides SHA-256", exception);
-        }
-    }
-
     private static final class Replay implements DocumentReader.EntryVisitor {
         final NavigableMap<Long, byte[]> snapshots = new TreeMap<>();
-        final MessageDigest digest = createDigest();
+        final MessageDigest digest = Sha256.createDigest();
         private @Nullable BufferedDocument content;
 
         Replay(StoredDocument document) {

@@ -1,0 +1,17 @@
+package dev.lattice.protocol.codec;
+
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+
+/** Creates SHA-256 digests without a checked exception. */
+public final class Sha256 {
+    private Sha256() {}
+
+    public static MessageDigest createDigest() {
+        try {
+            return MessageDigest.getInstance("SHA-256");
+        } catch (NoSuchAlgorithmException exception) {
+            throw new IllegalStateException("Every Java platform must provide SHA-256", exception);
+        }
+    }
+}
