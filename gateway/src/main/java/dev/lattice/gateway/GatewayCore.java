@@ -13,6 +13,7 @@ import dev.lattice.gateway.stream.ConnectionListener;
 import dev.lattice.gateway.stream.StreamContext;
 import dev.lattice.gateway.stream.StreamHub;
 import dev.lattice.runtime.EventLoop;
+import java.util.random.RandomGenerator;
 
 /** The I/O-free gateway of one event loop. Every method must be called on that loop. */
 public final class GatewayCore {
@@ -75,6 +76,10 @@ public final class GatewayCore {
 
     public long getWallClockMillis() {
         return loop.getWallClockMillis();
+    }
+
+    public RandomGenerator getRandom() {
+        return loop.getRandom();
     }
 
     public TimerWheel getWheel() {

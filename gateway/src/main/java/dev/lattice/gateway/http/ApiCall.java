@@ -1,5 +1,6 @@
 package dev.lattice.gateway.http;
 
+import dev.lattice.gateway.GatewayCore;
 import dev.lattice.gateway.auth.Grant;
 import dev.lattice.gateway.common.RefusalException;
 import dev.lattice.gateway.routing.RequestClient;
@@ -17,6 +18,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
 
 /** An authorized request, with what its handler needs. Its futures complete on the event loop. */
 public final class ApiCall {
@@ -26,6 +28,7 @@ public final class ApiCall {
     private static final int MAX_REFUSAL_COUNT = 50;
 
     private final RequestClient requests;
+    private final RandomGenerator random;
     private final SharedContentReads contentReads;
     private final long startMillis;
     private final BackgroundExecutor executor;
@@ -36,24 +39,28 @@ public final class ApiCall {
     private final LongConsumer reserveMemory;
 
     ApiCall(
-            RequestClient requests,
+            GatewayCore core,
             SharedContentReads contentReads,
-            long startMillis,
             BackgroundExecutor executor,
             Grant grant,
             Map<String, String> pathParameters,
             Map<String, List<String>> query,
             ByteChunks body,
             LongConsumer reserveMemory) {
-        this.requests = requests;
+        this.requests = core.getRequests();
+        this.random = core.getRandom();
         this.contentReads = contentReads;
-        this.startMillis = startMillis;
+        this.startMillis = core.getWallClockMillis();
         this.executor = executor;
         this.grant = grant;
         this.pathParameters = pathParameters;
         this.query = query;
         this.body = body;
         this.reserveMemory = reserveMemory;
+    }
+
+    RandomGenerator getRandom() {
+        return random;
     }
 
     public Grant getGrant() {

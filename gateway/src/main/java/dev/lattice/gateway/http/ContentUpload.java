@@ -7,7 +7,6 @@ import dev.lattice.protocol.link.DocumentRequest;
 import dev.lattice.protocol.link.DocumentResponse.Committed;
 import java.nio.ByteBuffer;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.IntStream;
 
 /** Sends the content of a new document to its owner: in one request, or in parts if it is large. */
@@ -33,17 +32,18 @@ final class ContentUpload {
     static CompletableFuture<Committed> createDocument(ApiCall call, byte[] content) {
         return content.length <= MAX_UNSPLIT_BYTES
                 ? call.requestOwner(
-                        new DocumentRequest.Create(call.getGrant().user(), content, drawCreationId()), Committed.class)
+                        new DocumentRequest.Create(call.getGrant().user(), content, drawCreationId(call)),
+                        Committed.class)
                 : call.convert(content.length, () -> new ContentUpload(call, content))
                         .thenCompose(ContentUpload::uploadParts);
     }
 
-    private static long drawCreationId() {
-        return ThreadLocalRandom.current().nextLong(1, 1L << Integer.SIZE);
+    private static long drawCreationId(ApiCall call) {
+        return call.getRandom().nextLong(1, 1L << Integer.SIZE);
     }
 
     private CompletableFuture<Committed> uploadParts() {
-        var completion = new DocumentRequest.CreateFromParts(call.getGrant().user(), staged, drawCreationId());
+        var completion = new DocumentRequest.CreateFromParts(call.getGrant().user(), staged, drawCreationId(call));
         return CompletableFuture.allOf(IntStream.range(0, WINDOW_PART_COUNT)
                         .mapToObj(lane -> sendRemainingParts())
                         .toArray(CompletableFuture[]::new))

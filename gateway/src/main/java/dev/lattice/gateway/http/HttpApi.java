@@ -91,9 +91,8 @@ public final class HttpApi {
             }
             return route.handler()
                     .handleCall(new ApiCall(
-                            core.getRequests(),
+                            core,
                             contentReads,
-                            core.getWallClockMillis(),
                             conversionExecutor,
                             grant,
                             pathParameters,
