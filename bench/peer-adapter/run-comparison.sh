@@ -52,7 +52,7 @@ for scenario in "${scenarios[@]}"; do
         --option commitTick=50ms --option pollInterval=5ms
       ;;
     largest-room)
-      run_harness hot-room 500,600 --adapter hocuspocus --option flushDelay=50
+      run_harness hot-room 400,500,600 --adapter hocuspocus --option flushDelay=50
       run_harness hot-room 1200,1500 "${lattice[@]}"
       ;;
     many-documents)
