@@ -71,7 +71,8 @@ for the same longest wait. Three-person documents, two gateways, otherwise as ab
 | The same, tolerating a write share that grows with the delay | 40,000 | 16.9 | 14.2 | 84 | 136 |
 
 We chose the last, with up to 120 ms: a fixed target of 35% pinned the delay at its limit well before the loop was full. The cost is a higher median under heavy load.
-On `428525c` the same load had a p99 of 193 to 200 ms, and the sequencers took 16.0 CPU s instead of 13.2. The heap flags, the sequencer and the driver's core count had all changed; I did not find out which is the cause.
+On `428525c` the same load had a p99 of 193 to 200 ms, and the sequencers took 16.0 CPU s instead of 13.2. The heap flags are not the cause: beside the old ones,
+three runs each gave 15.3 to 15.5 against 14.8 to 15.3 s. `4f519d6` took 13.6 s on a quiet host and 15.3 to 16.5 s on a contended one, so up to a tenth may come from later changes to the sequencer.
 
 | Not adopted | Result |
 |---|---|
