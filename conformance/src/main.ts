@@ -66,6 +66,7 @@ function parseOptions() {
     durationMillis: values.duration === undefined ? undefined : 1000 * parseCount("duration", values.duration, 0),
     hotTypistCount: parseCount("typists", values.typists ?? (isLongForm ? "20" : "5"), 1),
     smallDocumentCount: isLongForm ? 6 : 2,
+    busyTypistCount: isLongForm ? 3 : 0,
     sequencerCount,
     shardCount: isLongForm ? 256 : 16,
   };
@@ -78,6 +79,7 @@ function describeRecords(records: DocumentRecord[]): string {
     `${records.length} documents`,
     `${sumCounts(({ log }) => log.length)} entries`,
     `${sumCounts(({ sentEdits }) => sentEdits.filter(({ isForbidden }) => isForbidden).length)} forbidden edits`,
+    `${sumCounts(({ restores }) => restores.length)} restores`,
     `${sumCounts(({ versions }) => versions.length)} versions`,
     `${sumCounts(({ streams }) => streams.length)} connections`,
   ].join(", ");

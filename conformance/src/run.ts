@@ -86,13 +86,14 @@ export class Run {
     const fault = FAULTS[name]!;
     const random = this.random.fork(`fault-${this.faults.length}`);
     await cluster.waitUntilHealthy();
-    const { admin, hotRecord } = this.workload;
-    const placement = await admin.readPlacement(hotRecord);
+    const { admin, hotRecord, busyRecord } = this.workload;
+    const record = this.options.busyTypistCount > 0 && this.faults.length % 2 === 1 ? busyRecord : hotRecord;
+    const placement = await admin.readPlacement(record);
     const replicas = cluster.sequencers.filter(({ id }) => placement.replicas.includes(id));
     const owner = replicas.find(({ id }) => id === placement.owner)!;
     const followers = random.shuffleElements(replicas.filter((node) => node !== owner)) as [ClusterNode, ClusterNode];
     const expectNewOwner = async () => {
-      if ((await admin.readPlacement(hotRecord)).owner === owner.id) {
+      if ((await admin.readPlacement(record)).owner === owner.id) {
         this.#violations.push({
           rule: "a failed owner is replaced",
           detail: `${owner.id} remained the owner during ${name}`,
@@ -100,7 +101,7 @@ export class Run {
       }
     };
 
-    printProgress(`${name} (the owner is ${owner.id})`);
+    printProgress(`${name} (the owner of ${record.id} is ${owner.id})`);
     const interval = {
       name,
       isOutage: fault.isOutage ?? false,

@@ -69,6 +69,20 @@ const DEFECTS: [name: string, expectedRule: string, injectDefect: (record: Docum
     ({ sentEdits }) => (sentEdits[1]!.sentAt += 100),
   ],
   ["two successful creations", "a document is created once", ({ creations }) => creations.push(creations[0]!)],
+  ["a conflict for the only creator", "a document is created once", ({ creations }) => (creations[0]!.status = 409)],
+  [
+    "two restores from one version",
+    "concurrent restores exclude each other",
+    ({ log, restores }) => {
+      log.slice(1).forEach((entry) => (entry.clientId = "restore:1:1"));
+      restores.push({ ...log[2]!, baseSeq: 1 });
+    },
+  ],
+  [
+    "a refused restore without a rival",
+    "concurrent restores exclude each other",
+    ({ restores }) => restores.push({ user: "bob", clientId: "restore:1:4", clientSeq: 1, baseSeq: 4, seq: undefined }),
+  ],
 ];
 
 await test("accepts a correct record", () => {
@@ -91,6 +105,18 @@ await test("reports each missed time bound", () => {
   record.streams[0]!.batches[0]!.at += 200;
   const actualRules = checkTiming([record], [], 2001).violations.map(({ rule }) => rule);
   assert.deepEqual(actualRules, ["edits wait at most 10 s", "copies match within 2 s", "p99 is under 200 ms"]);
+});
+
+await test("reports a late or missing delivery to an idle reader", () => {
+  const isReported = (delayMillis: number, entryCount: number) => {
+    const record = createCorrectRecord();
+    record.readerClientIds.push("reader");
+    record.streams[0]!.batches = [{ firstSeq: 2, entryCount, at: START_MILLIS + delayMillis }];
+    return checkTiming([record], [], 0).violations.some(
+      ({ rule }) => rule === "idle readers receive each edit in time",
+    );
+  };
+  assert.deepEqual([isReported(2000, 3), isReported(2100, 3), isReported(20, 2)], [false, true, true]);
 });
 
 await test("excuses a wait during an outage, but not during a single failure", () => {

@@ -55,14 +55,24 @@ export interface Creation {
   at: number;
 }
 
+/** An answered `POST /restore`. */
+export interface Restore extends EditId {
+  baseSeq: number;
+  /** Undefined after `seq_mismatch`. */
+  seq: number | undefined;
+}
+
 export class DocumentRecord {
   readonly creations: Creation[] = [];
   readonly sentEdits: SentEdit[] = [];
+  readonly restores: Restore[] = [];
   readonly acknowledgements: Acknowledgement[] = [];
   /** Keyed by the number and the received bytes, so that only differing copies of an entry take memory. */
   readonly observations = new Map<string, Observation>();
   readonly versions: Version[] = [];
   readonly streams: Stream[] = [];
+  /** The clients that never type, and stay connected throughout the run. */
+  readonly readerClientIds: string[] = [];
   /** Responses that the documentation rules out, whatever the log contains. */
   readonly unexpectedResponses: string[] = [];
   /** The stored log, read after the run. */

@@ -15,6 +15,7 @@ const RULES: Record<string, (record: DocumentRecord) => Iterable<string>> = {
   "every copy is the fold of the log": findWrongVersions,
   "reads and edits are linearizable": findStaleResults,
   "a document is created once": findWrongCreations,
+  "concurrent restores exclude each other": findWrongRestores,
   "responses are as documented": (record) => record.unexpectedResponses,
 };
 
@@ -76,8 +77,9 @@ function* findReorderedEdits({ log }: DocumentRecord) {
   }
 }
 
-function* findForeignEdits({ sentEdits, log }: DocumentRecord) {
-  const validIds = new Set(sentEdits.filter((edit) => !edit.isForbidden).map(formatEditId));
+function* findForeignEdits({ sentEdits, restores, log }: DocumentRecord) {
+  const validEdits = [...sentEdits.filter((edit) => !edit.isForbidden), ...restores.filter(({ seq }) => seq)];
+  const validIds = new Set(validEdits.map(formatEditId));
   for (const entry of log.slice(1)) {
     if (!validIds.has(formatEditId(entry))) {
       yield `${formatEditId(entry)} at seq=${entry.seq} was rejected or never sent`;
@@ -194,6 +196,17 @@ function* findStaleResults(record: DocumentRecord) {
     }
     if (baseSeq < seenSeq) {
       yield `${name} took effect at version ${baseSeq}, but began at ${startedAt.toFixed()} ms, after seq=${seenSeq} was seen`;
+    }
+  }
+}
+
+function* findWrongRestores({ restores, log }: DocumentRecord) {
+  const restoreSeqs = log.filter(({ clientId }) => clientId.startsWith("restore:")).map(({ seq }) => seq);
+  for (const restore of restores) {
+    const nextSeq = restoreSeqs.find((seq) => seq > restore.baseSeq);
+    if (restore.seq === undefined ? nextSeq === undefined : nextSeq !== restore.seq) {
+      const outcome = restore.seq === undefined ? "seq_mismatch" : `seq=${restore.seq}`;
+      yield `${formatEditId(restore)} got ${outcome}, but the first restore after its baseSeq is ${nextSeq ?? "absent"}`;
     }
   }
 }

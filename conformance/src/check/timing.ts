@@ -33,6 +33,13 @@ export function checkTiming(
   const convergence = `copies matched ${convergenceMillis.toFixed()} ms after typing stopped`;
   addFigure("copies match within 2 s", convergenceMillis <= CONVERGENCE_BOUND_MILLIS, convergence);
 
+  const readerDelays = measureReaderDelays(records, faults);
+  addFigure(
+    "idle readers receive each edit in time",
+    readerDelays.totalMillis <= RECOVERY_BOUND_MILLIS && readerDelays.afterRecoveryMillis <= CONVERGENCE_BOUND_MILLIS,
+    `idle readers: longest delay ${formatSeconds(readerDelays.totalMillis)}, and ${formatSeconds(readerDelays.afterRecoveryMillis)} after recovery`,
+  );
+
   const { steady, excluded } = collectLatencies(records, faults);
   if (steady.length > 0) {
     const isMet = getPercentile(steady, 0.99) < LATENCY_BOUND_MILLIS;
@@ -51,8 +58,30 @@ export function measureConvergenceMillis(
 ): number {
   const typedAt = sentEdits.reduce((latest, edit) => Math.max(latest, edit.isForbidden ? 0 : edit.typedAt), 0);
   const deliveredAt = streams.reduce((latest, { batches }) => Math.max(latest, batches.at(-1)?.at ?? 0), 0);
-  const fault = faults.findLast(({ startedAt }) => startedAt < deliveredAt);
-  return Math.max(0, deliveredAt - Math.max(typedAt, fault ? getRecoveryTime(fault) : 0));
+  return measureMillisSinceRecovery(typedAt, deliveredAt, faults);
+}
+
+function measureMillisSinceRecovery(startedAt: number, deliveredAt: number, faults: readonly FaultInterval[]): number {
+  const fault = faults.findLast((candidate) => candidate.startedAt < deliveredAt);
+  return Math.max(0, deliveredAt - Math.max(startedAt, fault ? getRecoveryTime(fault) : 0));
+}
+
+/** The longest times from an acknowledgement to the entry's first arrival at a reader. Time within an outage does not count. */
+function measureReaderDelays(records: DocumentRecord[], faults: FaultInterval[]) {
+  const outages = faults.filter(({ isOutage }) => isOutage);
+  let [totalMillis, afterRecoveryMillis] = [0, 0];
+  for (const { readerClientIds, streams, acknowledgements } of records) {
+    for (const readerClientId of readerClientIds) {
+      const batches = streams.filter(({ clientId }) => clientId === readerClientId).flatMap((stream) => stream.batches);
+      batches.sort((left, right) => left.at - right.at);
+      for (const { seq, at } of acknowledgements) {
+        const deliveredAt = batches.find(({ firstSeq, entryCount }) => firstSeq + entryCount > seq)?.at ?? Infinity;
+        totalMillis = Math.max(totalMillis, measureMillisSinceRecovery(at, deliveredAt, outages));
+        afterRecoveryMillis = Math.max(afterRecoveryMillis, measureMillisSinceRecovery(at, deliveredAt, faults));
+      }
+    }
+  }
+  return { totalMillis, afterRecoveryMillis };
 }
 
 /** Promise 4 bounds the recovery from a fault that leaves a quorum, however late the nodes report readiness. */

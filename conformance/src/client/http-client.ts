@@ -127,6 +127,19 @@ export class HttpClient {
     return body.seq;
   }
 
+  /** Restores version `pastSeq`, and returns the `seq` of that edit unless another restore came first. */
+  async restoreVersion(record: DocumentRecord, pastSeq: number, baseSeq: number): Promise<number | undefined> {
+    const request = JSON.stringify({ seq: pastSeq, baseSeq });
+    const { status, body } = await this.sendRequest(record, [200, "seq_mismatch"], "POST", "/restore", request);
+    const id = { user: this.claims.sub, clientId: `restore:${pastSeq}:${baseSeq}`, clientSeq: 1 };
+    const seq = status === 200 ? body.seq : undefined;
+    record.restores.push({ ...id, baseSeq, seq });
+    if (seq !== undefined) {
+      record.acknowledgements.push({ ...id, seq, at: getNowMillis() });
+    }
+    return seq;
+  }
+
   async readLogPage(record: DocumentRecord, after: number, limit: number): Promise<DocumentRecord["log"]> {
     const { status, body } = await this.sendRequest(record, [200], "GET", `/edits?after=${after}&limit=${limit}`);
     const page = status === 200 ? body.edits.map((entry) => ({ ...entry, delta: new Delta(entry.delta) })) : [];

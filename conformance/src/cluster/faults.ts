@@ -9,10 +9,10 @@ import { clearSharedMemory, CLIENT_ADDRESS, dropPacketsFrom } from "./hosts.js";
 export interface FaultContext {
   cluster: Cluster;
   random: Random;
-  /** The owner of the hot document, and its other two replicas in random order. */
+  /** The owner of the hot or the busy document, and its other two replicas in random order. */
   owner: ClusterNode;
   followers: [ClusterNode, ClusterNode];
-  /** Reports a violation if `owner` still owns the hot document. */
+  /** Reports a violation if `owner` still owns that document. */
   expectNewOwner: () => Promise<void>;
 }
 

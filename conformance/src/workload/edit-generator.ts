@@ -89,6 +89,16 @@ export function generateContent(random: Random, title: string): Delta {
     .insert(`${random.pickElement(TEXTS)}\n`);
 }
 
+/** Returns content of 0.4 to 1.1 MB, so most of it is over the 512 KiB from which it is stored in parts. No two parts are equal. */
+export function generateLargeContent(random: Random): Delta {
+  const marker = random.nextInteger(1000);
+  const lines = Array.from(
+    { length: 400 + random.nextInteger(700) },
+    (_, index) => `${marker}.${index} ${"合同条款😀".repeat(62)}\n`,
+  );
+  return new Delta().insert(lines.join(""));
+}
+
 function alignToCodePoint(text: string, index: number): number {
   const isLowSurrogate = (text.charCodeAt(index) & 0xfc00) === 0xdc00;
   return isLowSurrogate ? index - 1 : index;

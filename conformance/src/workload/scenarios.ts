@@ -4,11 +4,11 @@ import { Connection, type ConnectionListener, type ConnectionOptions } from "../
 import { HttpClient } from "../client/http-client.js";
 import { LocalCopy } from "../client/local-copy.js";
 import { type Claims, getGatewayUrl, type Service, signToken } from "../client/service.js";
-import { Delta } from "../protocol/delta.js";
+import { computeDigest, Delta } from "../protocol/delta.js";
 import { FIRST_OPEN } from "../protocol/messages.js";
 import type { Random } from "../random.js";
 import { getNowMillis, sleep } from "../time.js";
-import { generateContent, generateEdit } from "./edit-generator.js";
+import { generateContent, generateEdit, generateLargeContent } from "./edit-generator.js";
 
 export interface Scenario {
   service: Service;
@@ -110,14 +110,68 @@ export async function watchDocument(scenario: Scenario): Promise<void> {
 
 /** Two users race to create a new document while a third reads it. It is then edited once and left idle. */
 export async function raceCreations(scenario: Scenario): Promise<void> {
-  const { record, random } = scenario;
+  await createAndEditDocument(
+    scenario,
+    ["author-1", "author-2"].map((title) => generateContent(scenario.random, title)),
+  );
+}
+
+/** A large creation is alone, or races with the same, another large or a small content. The document is then opened. */
+export async function raceLargeCreations(scenario: Scenario): Promise<void> {
+  const { random } = scenario;
+  const content = generateLargeContent(random);
+  const createRivals = random.pickElement([
+    () => [],
+    () => [content],
+    () => [generateLargeContent(random)],
+    () => [content, generateContent(random, "small")],
+  ]);
+  await createAndEditDocument(scenario, [content, ...createRivals()], 60);
+  await watchDocument(scenario);
+}
+
+/** Each of `contents` has its own author, who starts within `spreadMillis`. */
+async function createAndEditDocument(scenario: Scenario, contents: Delta[], spreadMillis = 0): Promise<void> {
   await Promise.all([
-    ...["author-1", "author-2"].map((sub) =>
-      createHttpClient(scenario, { sub }).createDocument(record, generateContent(random, sub)),
-    ),
+    ...contents.map(async (content, index) => {
+      if (spreadMillis > 0) {
+        await sleep(scenario.random.nextInteger(spreadMillis));
+      }
+      await createHttpClient(scenario, { sub: `author-${index + 1}` }).createDocument(scenario.record, content);
+    }),
     readCurrentVersion(scenario),
   ]);
   await readCurrentVersion(scenario);
+  await prependText(scenario);
+}
+
+/** Inserts text at the start of version 1. */
+export async function prependText(scenario: Scenario): Promise<void> {
   const edit = recordSentEdit(scenario, { clientSeq: 1, baseSeq: 1, delta: new Delta().insert("Draft ") });
-  await createHttpClient(scenario).submitEdit(record, edit);
+  await createHttpClient(scenario).submitEdit(scenario.record, edit);
+}
+
+/** Two users restore past versions from the same `baseSeq`, and then repeat their requests. */
+export async function raceRestores(scenario: Scenario): Promise<void> {
+  const { record, random, clientId } = scenario;
+  const reader = createHttpClient(scenario, { history: true });
+  const baseSeq = (await reader.readDocument(record))?.seq ?? 1;
+  await Promise.all(
+    [1, 2].map(async (index) => {
+      const client = createHttpClient(scenario, { sub: `${clientId}-${index}`, history: true });
+      const pastSeq = Math.max(1, baseSeq - 1 - random.nextInteger(20));
+      const seq = await client.restoreVersion(record, pastSeq, baseSeq);
+      await client.restoreVersion(record, pastSeq, baseSeq);
+      const pastVersion = seq === baseSeq + 1 ? await reader.readDocument(record, pastSeq) : undefined;
+      if (pastVersion) {
+        const digest = computeDigest(pastVersion.content);
+        record.versions.push({
+          source: `the restored version ${pastSeq}`,
+          seq: baseSeq + 1,
+          digest,
+          at: getNowMillis(),
+        });
+      }
+    }),
+  );
 }

@@ -11,8 +11,9 @@ import { generateEdit, generateLargeEdit } from "./edit-generator.js";
  * - `late` sends some only through the second gateway and late, so that they race with their own resends.
  * - `roaming` drops its connection with edits in flight, and types while it is offline.
  * - `pasting` alternates between large pastes and large deletions.
+ * - `reading` never types.
  */
-export type TypistKind = "steady" | "duplicating" | "late" | "roaming" | "pasting";
+export type TypistKind = "steady" | "duplicating" | "late" | "roaming" | "pasting" | "reading";
 
 /** Types bursts of random edits into one WebSocket client. */
 export class Typist {
@@ -28,14 +29,18 @@ export class Typist {
     index: number,
     private readonly random: Random,
   ) {
+    const clientId = `${kind}-${index}`;
     // Pairs of typists share a user.
     this.client = new StreamClient(service, record, {
       user: `typist-${Math.floor(index / 2)}`,
-      clientId: `${kind}-${index}`,
+      clientId,
       gatewayIndex: random.nextInteger(service.gatewayUrls.length),
-      isDelayed: kind !== "steady" && kind !== "duplicating",
+      isDelayed: kind !== "steady" && kind !== "duplicating" && kind !== "reading",
       routeSubmit: (message, connection) => this.#routeSubmit(message, connection),
     });
+    if (kind === "reading") {
+      record.readerClientIds.push(clientId);
+    }
   }
 
   typeBurst(): void {
@@ -45,6 +50,9 @@ export class Typist {
     }
     if (random.nextBoolean(5)) {
       client.recordCopy();
+    }
+    if (this.kind === "reading") {
+      return;
     }
     if (this.kind === "pasting") {
       if (this.isDisrupting && client.isSaved()) {

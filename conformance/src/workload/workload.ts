@@ -13,7 +13,10 @@ import {
 import { generateContent } from "./edit-generator.js";
 import {
   editOverHttp,
+  prependText,
   raceCreations,
+  raceLargeCreations,
+  raceRestores,
   readCurrentVersion,
   readHistory,
   type Scenario,
@@ -24,6 +27,7 @@ import { Typist, type TypistKind } from "./typist.js";
 const TYPIST_KINDS: TypistKind[] = ["steady", "duplicating", "late", "roaming", "steady"];
 const SMALL_DOCUMENT_TYPIST_COUNT = 4;
 const MEAN_BURST_INTERVAL_MILLIS = 250;
+const BUSY_BURST_INTERVAL_MILLIS = 10;
 const SETTLE_TIMEOUT_MILLIS = 60_000;
 /** A hung request ends no scenario for a while, so this bounds the executions of one scenario that overlap. */
 const MAX_CONCURRENT_EXECUTIONS = 4;
@@ -42,12 +46,15 @@ const SCENARIOS: [run: (scenario: Scenario) => Promise<void>, meanIntervalMillis
 export interface WorkloadSize {
   hotTypistCount: number;
   smallDocumentCount: number;
+  /** Each types over 100 edits/s. Three make the busy document's followers keep standby versions of it. */
+  busyTypistCount: number;
 }
 
-/** Every client of a run: typists in one hot and several small documents, and the scenarios. */
+/** Every client of a run: typists in a hot, a busy and several small documents, idle readers, and the scenarios. */
 export class Workload {
   readonly hotRecord = new DocumentRecord("hot");
-  readonly records = [this.hotRecord];
+  readonly busyRecord = new DocumentRecord("busy");
+  readonly records = [this.hotRecord, this.busyRecord];
   readonly admin: HttpClient;
   readonly #typists: Typist[] = [];
   readonly #loops: Promise<void>[] = [];
@@ -62,9 +69,13 @@ export class Workload {
     this.admin = new HttpClient(service, { sub: "admin", role: "admin" });
   }
 
-  async start({ hotTypistCount, smallDocumentCount }: WorkloadSize): Promise<void> {
+  async start({ hotTypistCount, smallDocumentCount, busyTypistCount }: WorkloadSize): Promise<void> {
     const smallRecords = Array.from({ length: smallDocumentCount }, (_, index) => this.#addRecord(`small-${index}`));
     const [idleRecord, largeRecord] = [this.#addRecord("idle"), this.#addRecord("large")];
+    const restoredRecord = this.#addRecord("restored");
+    const readerRecords = Array.from({ length: 2 * smallDocumentCount }, (_, index) =>
+      this.#addRecord(`read-${index}`),
+    );
     await Promise.all(
       this.records.map((record) => this.admin.createDocument(record, generateContent(this.random, record.id))),
     );
@@ -77,6 +88,13 @@ export class Workload {
     this.#addTypists(idleRecord, 2, 12_000);
     this.#addTypist(largeRecord, "pasting", 6000);
     this.#addTypist(largeRecord, "roaming", 1000);
+    this.#addTypists(restoredRecord, 2, 500);
+    for (let index = 0; index < busyTypistCount; index++) {
+      this.#addTypist(this.busyRecord, "steady", BUSY_BURST_INTERVAL_MILLIS);
+    }
+    for (const record of [...readerRecords, ...readerRecords]) {
+      this.#addTypist(record, "reading", 1000);
+    }
     await waitUntil("every typist has opened its document", SETTLE_TIMEOUT_MILLIS, () =>
       this.#typists.every(({ client }) => client.getSeq() > 0),
     );
@@ -87,6 +105,11 @@ export class Workload {
     }
     this.#repeatScenario(watchDocument, 5000, () => largeRecord);
     this.#repeatScenario(raceCreations, 400, () => this.#addRecord(`new-${this.records.length}`));
+    this.#repeatScenario(raceLargeCreations, 2500, () => this.#addRecord(`new-${this.records.length}`));
+    this.#repeatScenario(raceRestores, 1000, () => restoredRecord);
+    this.#repeatScenario(prependText, 1000, (random) => random.pickElement(readerRecords));
+    this.#repeatScenario(readCurrentVersion, 250, () => this.busyRecord);
+    this.#repeatScenario(watchDocument, 2000, () => this.busyRecord);
   }
 
   /** Stops the deliberate delays, which would otherwise count against convergence. */
