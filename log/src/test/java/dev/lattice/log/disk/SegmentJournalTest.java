@@ -56,6 +56,8 @@ class SegmentJournalTest {
     void syncsSegmentAfterWritingEachRecord(@TempDir Path recordingDirectory) throws IOException {
         Path recordingFile = recordingDirectory.resolve("recording.jfr");
         try (var recording = new Recording()) {
+            // JDK 25 records a positional write only if jdk.FileRead is enabled too.
+            recording.enable("jdk.FileRead");
             recording.enable("jdk.FileWrite").withThreshold(Duration.ZERO);
             recording.enable("jdk.FileForce").withThreshold(Duration.ZERO);
             recording.start();
