@@ -107,6 +107,13 @@ await test("reports each missed time bound", () => {
   assert.deepEqual(actualRules, ["edits wait at most 10 s", "copies match within 2 s", "p99 is under 200 ms"]);
 });
 
+await test("reports a delivery after 10 s, also to a client that reconnected", () => {
+  const record = createCorrectRecord();
+  record.streams[0]!.openedAt = record.streams[0]!.batches[0]!.at = START_MILLIS + 10_001;
+  const actualRules = checkTiming([record], [], 0).violations.map(({ rule }) => rule);
+  assert.deepEqual(actualRules, ["deliveries take at most 10 s"]);
+});
+
 await test("reports a late or missing delivery to an idle reader", () => {
   const isReported = (delayMillis: number, entryCount: number) => {
     const record = createCorrectRecord();

@@ -40,7 +40,9 @@ export function checkTiming(
     `idle readers: longest delay ${formatSeconds(readerDelays.totalMillis)}, and ${formatSeconds(readerDelays.afterRecoveryMillis)} after recovery`,
   );
 
-  const { steady, excluded } = collectLatencies(records, faults);
+  const { steady, excluded, longestMillis } = collectLatencies(records, faults);
+  const longestDelivery = `longest delivery outside outages ${formatSeconds(longestMillis)}`;
+  addFigure("deliveries take at most 10 s", longestMillis <= RECOVERY_BOUND_MILLIS, longestDelivery);
   if (steady.length > 0) {
     const isMet = getPercentile(steady, 0.99) < LATENCY_BOUND_MILLIS;
     addFigure("p99 is under 200 ms", isMet, `steady state: ${describeLatencies(steady)}`);
@@ -113,10 +115,15 @@ function findLongestWaits(records: DocumentRecord[], faults: FaultInterval[]): M
   return longestWaits;
 }
 
-/** Returns the sorted times from typing an edit to its arrival at each other client that was connected then. */
+/**
+ * Returns the sorted times from typing an edit to its arrival at each other client that was connected then.
+ * `longestMillis` also covers clients that reconnected meanwhile, and leaves out time within an outage.
+ */
 function collectLatencies(records: DocumentRecord[], faults: FaultInterval[]) {
   const steady: number[] = [];
   const excluded: number[] = [];
+  const outages = faults.filter(({ isOutage }) => isOutage);
+  let longestMillis = 0;
   const startedAt = Math.min(...records.flatMap(({ creations }) => creations[0]?.at ?? []));
   const unsteadyIntervals = [{ startedAt, endedAt: startedAt }, ...faults];
   for (const record of records) {
@@ -125,7 +132,11 @@ function collectLatencies(records: DocumentRecord[], faults: FaultInterval[]) {
     for (const { clientId, openedAt, batches } of record.streams.filter(({ isTimed }) => isTimed)) {
       for (const { firstSeq, entryCount, at } of batches) {
         for (const edit of editsByIndex.slice(firstSeq - 1, firstSeq - 1 + entryCount)) {
-          if (edit && edit.clientId !== clientId && edit.typedAt >= openedAt) {
+          if (!edit || edit.clientId === clientId) {
+            continue;
+          }
+          longestMillis = Math.max(longestMillis, measureMillisSinceRecovery(edit.typedAt, at, outages));
+          if (edit.typedAt >= openedAt) {
             const isExcluded = unsteadyIntervals.some(
               (interval) => at >= interval.startedAt && edit.typedAt <= interval.endedAt + RECOVERY_BOUND_MILLIS,
             );
@@ -135,7 +146,7 @@ function collectLatencies(records: DocumentRecord[], faults: FaultInterval[]) {
       }
     }
   }
-  return { steady: Float64Array.from(steady).sort(), excluded: Float64Array.from(excluded).sort() };
+  return { steady: Float64Array.from(steady).sort(), excluded: Float64Array.from(excluded).sort(), longestMillis };
 }
 
 function getPercentile(sortedValues: Float64Array, fraction: number): number {
