@@ -193,6 +193,33 @@ class StorageTest {
     }
 
     @Test
+    void copiedReplicaIsReportedUnverifiedUntilItRegainsDiscardedEntries() {
+        cluster = LogCluster.startCluster(3, 1, LogSettings.DEFAULT);
+        TestNode owner = cluster.getNode(0);
+        TestNode follower = cluster.getNode(1);
+        cluster.commitEntries(0, 5);
+        cluster.runFor(Duration.ofSeconds(5));
+        // The owner has not applied this entry, so the copy ends before it.
+        cluster.commitEntries(0, 1);
+        cluster.runFor(Duration.ofMillis(10));
+        follower.getLog().reportCorruption(0);
+        assertThat(cluster.getSimulation().runUntil(() -> follower.getCount("copies") == 1, Duration.ofSeconds(5)))
+                .isTrue();
+        cluster.getCoordinator().setAvailable(false);
+        cluster.isolateNode(follower);
+        cluster.runFor(Duration.ofSeconds(1));
+
+        assertThat(follower.getLog().getCommitIndex(0))
+                .isLessThan(owner.getLog().getCommitIndex(0));
+        assertThat(follower.getLog().getHealth().unverifiedShards()).containsExactly(0);
+
+        cluster.getCoordinator().setAvailable(true);
+        cluster.getNetwork().healPartitions();
+        cluster.waitUntil("the verification", follower::isVerified);
+        cluster.assertReplicasConverge();
+    }
+
+    @Test
     void idleOwnerNoticesStalledDisk() {
         cluster.getNode(0).getDisk().setStalled(true);
 

@@ -55,8 +55,7 @@ final class Shard {
     }
 
     boolean isUnverifiedMember() {
-        return Quorum.isMember(getRecord(), services.context().getNodeId())
-                && (!replica.getState().isVerified() || replica.getState().needsCopy());
+        return Quorum.isMember(getRecord(), services.context().getNodeId()) && !replica.isIntact();
     }
 
     /** Returns whether a stopping node should stay for this shard, to hand it over or to supply its successor. */

@@ -61,6 +61,16 @@ public final class Replica {
         return state;
     }
 
+    /**
+     * Returns whether the replica is verified and holds everything that it has acknowledged. A copy ends at its source's
+     * applied position, which can precede {@link ReplicaState#discardedPosition}.
+     */
+    public boolean isIntact() {
+        return state.isVerified()
+                && !state.needsCopy()
+                && !state.discardedPosition().isAfter(tail.getLastPosition());
+    }
+
     public long getCommitIndex() {
         return commitIndex;
     }

@@ -78,7 +78,7 @@ public final class StoreFormat {
                 .toByteArray();
     }
 
-    static @Nullable CopyCursor readCopyCursor(KeyValueReader store, int shard) {
+    public static @Nullable CopyCursor readCopyCursor(KeyValueReader store, int shard) {
         byte[] value = store.get(createKey(CURSOR_TAG, shard));
         return value == null ? null : decodeValue(value, CopyCursor::readFrom);
     }
