@@ -30,6 +30,7 @@ Seeds are those of the simulator at the time. Each regression test fails without
 | 42530 | A shard copy resumed from a snapshot that predated the source's repair. The corrupt value in it took the repaired source out of service again. With one more damaged replica the shard stopped for good | `StorageTest.resumedCopyDoesNotBlameRepairedSourceForEarlierDamage` |
 | 9467, 61927 | Just after an outage, a reconnect that the Java client itself requested inherited up to 3.2 s of backoff, so its copy had not converged after 2 s | `ClientConnectionTest.requestedReconnectIsPromptAlsoAfterShortConnections` |
 | 3458 | A freeze that committed together with a deletion was answered `not_found` | `DeletionTest.freezeThatCommitsTogetherWithDeletionReportsTheDeletion` |
+| 2092801 | A node reported ready after a shard copy that ended one committed entry before the log that it had discarded. The schedule therefore rolled back the only other disk with that entry, and the shard rightly waited for an operator. Readiness now requires the discarded position | `StorageTest.copiedReplicaIsReportedUnverifiedUntilItRegainsDiscardedEntries` |
 
 None of them lost, duplicated or reordered an edit.
 At commit 99b25d1, seeds 100,000 to 139,999 all passed (260 simulated hours). At 32f4375, with the bound on HTTP edits restored, so did the 104,000 new seeds from 1,000,000 (about 675 hours).
@@ -38,6 +39,7 @@ At commit 99b25d1, seeds 100,000 to 139,999 all passed (260 simulated hours). At
 
 - It waited 60 s for a lost machine to be replaced, with placement set to wait 5 minutes.
 - It counted its own HTTP user's retry timeout of 2 s as the cluster's delay. Exempting HTTP edits from the bound was too loose, a second reader found; they now get the bound plus that timeout. Seed 224 then failed because the user retried on the same dead gateway twice, so a retry now picks another one.
+- Seed 2075954: the final check read a store in the middle of a shard copy, which had delivered a document's head but not its staged part. The check now also waits for the copy to end, within the same timeout, and then compares the same values (`StoredReplicasTest`).
 - The end of an earlier fault restarted a machine that had been destroyed.
 - A paused gateway never delayed an edit by more than 2.1 s in 100 runs, so I tightened that bound from 10 s to 3 s. Seed 30604 exceeded it: the client's document was idle, where
   heartbeats come every 4 s by design. The bound is the promised 10 s again.

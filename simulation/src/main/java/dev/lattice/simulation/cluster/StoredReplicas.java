@@ -1,6 +1,7 @@
 package dev.lattice.simulation.cluster;
 
 import dev.lattice.log.EntryApplier;
+import dev.lattice.log.storage.StoreFormat;
 import dev.lattice.protocol.cluster.ClusterConfig;
 import dev.lattice.runtime.storage.KeyValueReader;
 import dev.lattice.runtime.storage.StorageException;
@@ -27,6 +28,10 @@ public record StoredReplicas(KeyValueReader store, int shardCount) {
 
     /** Returns whether the store has applied every committed record of {@code history}. */
     public boolean isCurrent(DocumentHistory history) {
+        // A shard copy writes in key order, so a document's head can arrive before its other values.
+        if (StoreFormat.readCopyCursor(store, ClusterConfig.getShard(history.getDocumentId(), shardCount)) != null) {
+            return false;
+        }
         DocumentHead head = createReader(history.getDocumentId()).readHead();
         return head.seq() == history.getCommittedSeq()
                 && head.deleted() == history.isDeleted()
