@@ -67,7 +67,7 @@ time of writing; [docs/](../README.md#documentation) has the current ones.
 | [jit-warmup](jit-warmup.md) | Compiling the edit path before a node joins |
 | [wakeup-cost](wakeup-cost.md) | Latency against CPU in a room, and the client's window |
 | [handover-at-peak](handover-at-peak.md) | Each step of an owner change under load: deferred subscriptions, standby versions, and the pace of a restart |
-| [peak-on-real-machines](peak-on-real-machines.md) | Peak load on a cluster: packet cost, open storms, faults and a rolling restart |
+| [peak-on-real-machines](peak-on-real-machines.md) | Peak load on a cluster: packet cost, open storms, faults, rolling restarts and 1,000 machines |
 
 ## Verification
 

@@ -1,7 +1,15 @@
 # The peak on real machines: what broke at each size
 
 The machines are small virtual machines whose traffic runs through a user-space tunnel on their own cores, so a packet costs far more
-than on a real network. Reports are in `bench/results/cluster`; docs/performance.md has the layouts.
+than on a real network. Reports are in `bench/results/cluster`, and those up to release 0.1.0 in its directory `0.1.0`.
+
+| Layout | Coordinators | Sequencers | Gateway machines | Server cores |
+|---|---|---|---|---|
+| A | 3 × 1 core | 9 × 3 | 40 × 2 | 110 |
+| B | 3 × 1 | 9 × 3 | 20 × 4, two gateways each | 110 |
+| C | 3 × 2 | 12 × 4 | 40 × 4 | 214 |
+| D | 3 × 1 | 9 × 3 | 40 × 4 | 190 |
+| E | 3 × 1 | 15 × 4 | 40 × 4 | 223 |
 
 ## A tenth of the peak (15 machines)
 
@@ -78,13 +86,53 @@ intervals of 40 s. A class histogram showed 16,439 document streams for 3,114 op
 Layout C held 999,868 connections on 80 gateways at the peak's keystroke rate, and every safety check passed. Keystrokes of the first seconds waited up to 18 s, and p99 afterwards was 333 ms. The generators, three to a
 4-core machine, lagged by up to 6 s themselves, so the run is invalid and does not say how much of that is the servers'.
 
-## Not run, and what would break next
+## After 0.1.0: where the packets go
 
-The run on 1,000 machines was to follow a peak that meets its targets, and it does not. Growth from 3 to 24 sequencers was not measured either.
+A gateway at the peak makes about 17,600 socket writes a second, and receives as many acknowledgements. Each is a packet through the tunnel's single thread, which took 0.5 to 0.8 cores, more than the gateway itself.
+I had expected that routing a document's clients to a few gateways would cut them. The counts say otherwise: most writes go to clients, one for each reader and tick, wherever that reader is connected.
+
+Each row is one run against one other, on machines whose noise is as large as most of the differences.
+
+| Option | Result | Kept |
+|---|---|---|
+| Replicas on a [ring](replica-ring.md), and a [fixed young generation](jvm-settings.md) | Layout A: p99 174 to 138 ms, with fixed groups instead of the ring | Yes |
+| Pacing the writes of an owner to each gateway (`c830847`, removed by `2790f0c`) | A sequencer sent 32,900 segments a second instead of 42,800. No gain in latency | No |
+| That, with a commit tick of 22 ms and a longer gateway flush interval | Layout B: 125 against 127 ms | No |
+| Gateways that poll every 5 ms | No fewer packets | As an option |
+| CUBIC instead of BBR | A quarter of the peak: 69 against 92 ms, within the noise | No: it is a setting of the machine |
+| ZGC | A quarter of the peak: 311 ms | No |
+| A flush interval that grows when the network is congested | Not built | |
+
+Three runs of `901954f` on layout B then gave 712, 139 and 109 ms. In the first, one gateway machine's tunnel saturated, and its 5% of the clients waited for seconds. Nothing moves clients off a gateway that is slow but answers.
+
+## Rolling restarts need spare sequencers
+
+After [the changes to moves](rolling-restart.md), no rolling restart lost a connection, and the longest pause fell from 10.7 s to 3.4 s in layout B and 1.5 s in D. Both still broke promise 5.
+
+| Layout | Worst 10 s | Cause |
+|---|---|---|
+| B | 1,096 ms | A stopping sequencer handed rooms to a neighbor that had rejoined seconds before (fixed, [handover-at-peak](handover-at-peak.md)). Other spikes hit 2 to 5% of the clients of every class. My unproven guess is a gateway's warm-up, which starves the other gateway on its machine |
+| D | 727 ms | With nine sequencers, the neighbors of a stopped one saturate |
+| E | 108 ms | Invalid: I overwrote 22 of the 40 result files before fetching them |
+
+## Growth to 24 sequencers
+
+The first start of 24 sequencers never finished. Their TLS handshakes kept the one-core coordinators too busy to answer, and each timeout caused another handshake; see [coordinator-client](coordinator-client.md).
+Throughput then grew in proportion, but p99 at the same load per node rose from 28 ms on 3 sequencers to 76 ms on 24. The links between sequencers and gateways grew from 15 to 960.
+
+## 1,000 machines
+
+The plan was to run this once the smaller runs pass. I ran it when the peak and its faults kept the promises, although the 50 ms target was missed and no rolling restart had passed.
+
+The peak ran with p99 101 ms and no lost connection, on 30 sequencers, 110 gateways and 857 generators. It is invalid, because I chose a start time at which 25,912 clients had not opened yet. Three times the server cores of layout B
+gained little: the gateways' processes used 21 cores instead of 12.5, and the sequencers' 16.5 instead of 6.8, for smaller batches on 3,300 links. A second run, with 1,000,000 connections, 90,000 keystrokes/s and an owner
+and a gateway killed, was interrupted and has no result. The machine time for a repetition was not available.
+
+## What would break next
 
 At ten times the peak I expect these to break, in this order:
 
-1. **Packets from owners to gateways.** Clients pick gateways at random, so each group commit writes to nearly every gateway, and the count grows with sequencers times gateways. Routing a document's clients to a few gateways
-   would cut it, and the writes to clients with it.
-2. **Cold opens.** A sequencer serves about 800 a second, so 4 million clients returning without a local copy would need minutes.
-3. **Failover.** A node's share of subscriptions moves at once, and every document loads cold on its new owner.
+1. **Packets from owners to gateways.** Clients pick gateways at random, so each group commit writes to nearly every gateway, and the count grows with sequencers times gateways. Independent cells of about 10 sequencers
+   and 40 gateways, with clients routed by document, would keep it at today's level.
+2. **Cold opens.** Four million clients returning without a local copy would need minutes.
+3. **Failover.** A node's share of subscriptions moves at once onto its four neighbors, which must have the capacity to spare.

@@ -22,7 +22,7 @@ A return is a move: the old connection serves until the new one has opened. It c
 With 40 gateways at 5 s each that is about nine, or 1.3 times the mean by calculation. Behind one load balancer URL, the balancer decides.
 
 Measured with five gateways and 5,000 clients, all restarted within 57 s (one run): the fullest held 2.3 times the mean, since hardly any client had returned yet. A minute after the last restart, each had its
-original connections back to within 2%. No connection was lost, and the longest pause during the gateways' restarts was 83 ms. The peak's rolling restart has to be repeated on real machines to confirm the cause.
+original connections back to within 2%. No connection was lost, and the longest pause during the gateways' restarts was 83 ms. At the peak, [no later rolling restart](peak-on-real-machines.md#rolling-restarts-need-spare-sequencers) lost a connection.
 
 ## The other two steps
 
