@@ -51,20 +51,33 @@ export class Run {
       convergenceMillis = await workload.stopAndConverge(this.faults);
     } catch (error) {
       // The record is still checked, because a safety violation may be the cause.
-      this.#violations.push({ rule: "the cluster recovers", detail: String(error) });
-      printProgress(String(error));
+      this.#reportFailedRecovery(error);
     }
-    await workload.finishRecords();
+    try {
+      await workload.finishRecords();
+    } catch (error) {
+      // Without the stored logs, every acknowledged edit would be reported as lost.
+      this.#reportFailedRecovery(error);
+      return this.#listClusterViolations();
+    }
 
     const timing = checkTiming(workload.records, this.faults, convergenceMillis);
     timing.summaryLines.forEach((line) => console.log(`  ${line}`));
-    const exits = this.cluster.nodes.flatMap(({ unexpectedExits }) => unexpectedExits);
     return [
       ...workload.records.flatMap(checkSafety),
-      ...exits.map((detail) => ({ rule: "nodes keep running", detail })),
-      ...this.#violations,
+      ...this.#listClusterViolations(),
       ...(isLongForm ? timing.violations : []),
     ];
+  }
+
+  #reportFailedRecovery(error: unknown): void {
+    this.#violations.push({ rule: "the cluster recovers", detail: String(error) });
+    printProgress(String(error));
+  }
+
+  #listClusterViolations(): Violation[] {
+    const exits = this.cluster.nodes.flatMap(({ unexpectedExits }) => unexpectedExits);
+    return [...exits.map((detail) => ({ rule: "nodes keep running", detail })), ...this.#violations];
   }
 
   *#scheduleFaults(): Generator<string> {

@@ -114,6 +114,15 @@ await test("reports a delivery after 10 s, also to a client that reconnected", (
   assert.deepEqual(actualRules, ["deliveries take at most 10 s"]);
 });
 
+await test("reports an HTTP request that is answered after 10 s outside an outage", () => {
+  const record = createCorrectRecord();
+  record.answeredRequests.push({ description: "GET deal?seq=2", startedAt: 0, at: 10_001 });
+  const fault = { name: "kill", startedAt: 0, removedAt: 1000, endedAt: 2000 };
+  assert.deepEqual(checkTiming([record], [{ ...fault, isOutage: true }], 0).violations, []);
+  const actualRules = checkTiming([record], [{ ...fault, isOutage: false }], 0).violations.map(({ rule }) => rule);
+  assert.deepEqual(actualRules, ["HTTP requests take at most 10 s"]);
+});
+
 await test("reports a late or missing delivery to an idle reader", () => {
   const isReported = (delayMillis: number, entryCount: number) => {
     const record = createCorrectRecord();

@@ -62,10 +62,18 @@ export interface Restore extends EditId {
   seq: number | undefined;
 }
 
+/** An HTTP request, from its first transmission to the answer of its last one. */
+export interface AnsweredRequest {
+  description: string;
+  startedAt: number;
+  at: number;
+}
+
 export class DocumentRecord {
   readonly creations: Creation[] = [];
   readonly sentEdits: SentEdit[] = [];
   readonly restores: Restore[] = [];
+  readonly answeredRequests: AnsweredRequest[] = [];
   readonly acknowledgements: Acknowledgement[] = [];
   /** Keyed by the number and the received bytes, so that only differing copies of an entry take memory. */
   readonly observations = new Map<string, Observation>();

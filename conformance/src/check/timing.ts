@@ -40,9 +40,13 @@ export function checkTiming(
     `idle readers: longest delay ${formatSeconds(readerDelays.totalMillis)}, and ${formatSeconds(readerDelays.afterRecoveryMillis)} after recovery`,
   );
 
-  const { steady, excluded, longestMillis } = collectLatencies(records, faults);
-  const longestDelivery = `longest delivery outside outages ${formatSeconds(longestMillis)}`;
-  addFigure("deliveries take at most 10 s", longestMillis <= RECOVERY_BOUND_MILLIS, longestDelivery);
+  const { steady, excluded, deliveries } = collectLatencies(records, faults);
+  const requests = new LongestDelays(faults);
+  for (const { description, startedAt, at } of records.flatMap(({ answeredRequests }) => answeredRequests)) {
+    requests.addDelay(description, startedAt, at);
+  }
+  addFigure("deliveries take at most 10 s", deliveries.isWithinBound(), deliveries.describeDelays("delivery"));
+  addFigure("HTTP requests take at most 10 s", requests.isWithinBound(), requests.describeDelays("HTTP request"));
   if (steady.length > 0) {
     const isMet = getPercentile(steady, 0.99) < LATENCY_BOUND_MILLIS;
     addFigure("p99 is under 200 ms", isMet, `steady state: ${describeLatencies(steady)}`);
@@ -51,6 +55,39 @@ export function checkTiming(
     result.summaryLines.push(`left out (start, faults and the 10 s after them): ${describeLatencies(excluded)}`);
   }
   return result;
+}
+
+/** The longest of some delays, with and without the time within an outage. */
+class LongestDelays {
+  readonly #outages: FaultInterval[];
+  #withOutages = { millis: 0, subject: "none", startedAt: 0, at: 0 };
+  #withoutOutages = this.#withOutages;
+
+  constructor(private readonly faults: FaultInterval[]) {
+    this.#outages = faults.filter(({ isOutage }) => isOutage);
+  }
+
+  addDelay(subject: string, startedAt: number, at: number): void {
+    if (at - startedAt > this.#withOutages.millis) {
+      this.#withOutages = { millis: at - startedAt, subject, startedAt, at };
+    }
+    const millis = measureMillisSinceRecovery(startedAt, at, this.#outages);
+    if (millis > this.#withoutOutages.millis) {
+      this.#withoutOutages = { millis, subject, startedAt, at };
+    }
+  }
+
+  isWithinBound(): boolean {
+    return this.#withoutOutages.millis <= RECOVERY_BOUND_MILLIS;
+  }
+
+  describeDelays(kind: string): string {
+    const [without, including] = [this.#withoutOutages, this.#withOutages].map(({ millis, subject, startedAt, at }) => {
+      const faultName = this.faults.findLast((fault) => fault.startedAt < at)?.name ?? "before any fault";
+      return `${formatSeconds(millis)} (${subject} from ${formatSeconds(startedAt)}, ${faultName})`;
+    });
+    return `longest ${kind} outside outages ${without!}, and with them ${including!}`;
+  }
 }
 
 /** The time to the last delivery, from the last edit's typing or the recovery from a fault that began before that delivery. */
@@ -117,13 +154,12 @@ function findLongestWaits(records: DocumentRecord[], faults: FaultInterval[]): M
 
 /**
  * Returns the sorted times from typing an edit to its arrival at each other client that was connected then.
- * `longestMillis` also covers clients that reconnected meanwhile, and leaves out time within an outage.
+ * `deliveries` also covers clients that reconnected meanwhile.
  */
 function collectLatencies(records: DocumentRecord[], faults: FaultInterval[]) {
   const steady: number[] = [];
   const excluded: number[] = [];
-  const outages = faults.filter(({ isOutage }) => isOutage);
-  let longestMillis = 0;
+  const deliveries = new LongestDelays(faults);
   const startedAt = Math.min(...records.flatMap(({ creations }) => creations[0]?.at ?? []));
   const unsteadyIntervals = [{ startedAt, endedAt: startedAt }, ...faults];
   for (const record of records) {
@@ -135,7 +171,7 @@ function collectLatencies(records: DocumentRecord[], faults: FaultInterval[]) {
           if (!edit || edit.clientId === clientId) {
             continue;
           }
-          longestMillis = Math.max(longestMillis, measureMillisSinceRecovery(edit.typedAt, at, outages));
+          deliveries.addDelay(record.id, edit.typedAt, at);
           if (edit.typedAt >= openedAt) {
             const isExcluded = unsteadyIntervals.some(
               (interval) => at >= interval.startedAt && edit.typedAt <= interval.endedAt + RECOVERY_BOUND_MILLIS,
@@ -146,7 +182,7 @@ function collectLatencies(records: DocumentRecord[], faults: FaultInterval[]) {
       }
     }
   }
-  return { steady: Float64Array.from(steady).sort(), excluded: Float64Array.from(excluded).sort(), longestMillis };
+  return { steady: Float64Array.from(steady).sort(), excluded: Float64Array.from(excluded).sort(), deliveries };
 }
 
 function getPercentile(sortedValues: Float64Array, fraction: number): number {

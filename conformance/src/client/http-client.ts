@@ -1,6 +1,6 @@
 import type { DocumentRecord, SentEdit } from "../check/record.js";
 import { computeDigest, Delta } from "../protocol/delta.js";
-import { getNowMillis, sleep, waitUntil } from "../time.js";
+import { formatSeconds, getNowMillis, sleep, waitUntil } from "../time.js";
 import { type Claims, getGatewayUrl, type Service, signToken } from "./service.js";
 
 /** Shorter than the gateway's own wait, so that an abandoned request can still arrive after its repetition. */
@@ -35,13 +35,13 @@ export class HttpClient {
     this.#token = signToken(service, claims);
   }
 
-  /** Sends one request, to the gateway after the previous one. Returns undefined if the outcome is unknown. */
-  async trySendRequest(
+  /** Sends one request, to the gateway after the previous one. Returns the cause if the outcome is unknown. */
+  async #trySendRequest(
     record: DocumentRecord,
     method: string,
     suffix: string,
     body?: string,
-  ): Promise<HttpResponse | undefined> {
+  ): Promise<HttpResponse | string> {
     const url = `${getGatewayUrl(this.service, this.gatewayIndex++)}/v1/documents/${record.id}${suffix}`;
     const headers = { authorization: `Bearer ${this.#token}` };
     const startedAt = getNowMillis();
@@ -49,15 +49,45 @@ export class HttpClient {
     try {
       const response = await fetch(url, { method, headers, body, signal: AbortSignal.timeout(REQUEST_TIMEOUT_MILLIS) });
       [status, text] = [response.status, await response.text()];
-    } catch {
+    } catch (error) {
       await sleep(100);
-      return undefined;
+      return `${url}: ${String((error as Error).cause ?? error)}`;
     }
     if (status === 500) {
       // No fault of this test damages storage, so `internal_error` can only mean a defect.
       record.unexpectedResponses.push(`${method} ${url} at ${startedAt.toFixed()} ms got ${text}`);
     }
-    return status >= 500 || status === 429 ? undefined : { status, body: JSON.parse(text) as ResponseBody, startedAt };
+    return status >= 500 || status === 429
+      ? `${url}: ${status} ${text}`
+      : { status, body: JSON.parse(text) as ResponseBody, startedAt };
+  }
+
+  /** Repeats a request until its outcome is known, and calls `onUnknownOutcome` after each other transmission. */
+  async #repeatRequest(
+    record: DocumentRecord,
+    method: string,
+    suffix: string,
+    body?: string,
+    onUnknownOutcome?: () => void,
+  ): Promise<HttpResponse> {
+    const description = `${method} ${record.id}${suffix}`;
+    const startedAt = getNowMillis();
+    const causes = new Set<string>();
+    let response: HttpResponse | undefined;
+    await waitUntil(`${description} is answered`, RETRY_TIMEOUT_MILLIS, async () => {
+      const result = await this.#trySendRequest(record, method, suffix, body);
+      if (typeof result === "string") {
+        causes.add(result);
+        onUnknownOutcome?.();
+      } else {
+        response = result;
+      }
+      return response !== undefined;
+    }).catch((error: unknown) => {
+      throw new Error(`${(error as Error).message}, from ${formatSeconds(startedAt)}. Got ${[...causes].join("; ")}`);
+    });
+    record.answeredRequests.push({ description, startedAt, at: getNowMillis() });
+    return response!;
   }
 
   /** Repeats a request until its outcome is known. `expectedOutcomes` holds statuses and error codes. */
@@ -68,32 +98,26 @@ export class HttpClient {
     suffix: string,
     body?: string,
   ): Promise<HttpResponse> {
-    let response: HttpResponse | undefined;
-    await waitUntil(`${method} ${record.id}${suffix} is answered`, RETRY_TIMEOUT_MILLIS, async () => {
-      response = await this.trySendRequest(record, method, suffix, body);
-      return response !== undefined;
-    });
-    const { status, body: result, startedAt } = response!;
+    const response = await this.#repeatRequest(record, method, suffix, body);
+    const { status, body: result, startedAt } = response;
     if (!expectedOutcomes.includes(result.code ?? status)) {
       const request = `${method} ${suffix} ${body?.slice(0, 300) ?? ""} at ${startedAt.toFixed()} ms`;
       record.unexpectedResponses.push(
         `${request} got ${status} ${JSON.stringify(result).slice(0, 300)}, expected ${expectedOutcomes.join(" or ")}`,
       );
     }
-    return response!;
+    return response;
   }
 
   async createDocument(record: DocumentRecord, content: Delta): Promise<void> {
-    await waitUntil(`${record.id} is created`, RETRY_TIMEOUT_MILLIS, async () => {
-      const response = await this.trySendRequest(record, "PUT", "", JSON.stringify({ content }));
-      const status = response?.status;
-      if (status === undefined || status === 201 || status === 409) {
-        record.creations.push({ user: this.claims.sub, content, status, at: getNowMillis() });
-      } else {
-        record.unexpectedResponses.push(`PUT got ${JSON.stringify(response)}`);
-      }
-      return status !== undefined;
-    });
+    const recordCreation = (status?: 201 | 409) =>
+      record.creations.push({ user: this.claims.sub, content, status, at: getNowMillis() });
+    const response = await this.#repeatRequest(record, "PUT", "", JSON.stringify({ content }), recordCreation);
+    if (response.status === 201 || response.status === 409) {
+      recordCreation(response.status);
+    } else {
+      record.unexpectedResponses.push(`PUT got ${JSON.stringify(response)}`);
+    }
   }
 
   /** Reads the current version, or version `seq`. Returns undefined if the document does not exist. */
