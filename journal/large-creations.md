@@ -46,6 +46,25 @@ in any second when repeated on them. So the aim was that no event loop allocates
 
 These changes were measured only together; [performance](../docs/performance.md#large-documents-long-histories-and-moves) has the table. The worst second beside the creations fell from 1,905 ms to 84, 223 and 324 ms.
 
+## Abandoned parts
+
+The parts of a creation that failed, through invalid content or a lost gateway, stayed until a document with that ID was created. `admin verify` counted the ID as a
+document, and `admin restore` refused the cluster because of it. The suspicion that parts outlive a deletion was wrong: the creation and the deletion each remove them.
+
+| Option | Verdict |
+|---|---|
+| Each replica drops old parts by its own clock | Not built: replicas would differ, and one could drop a part of a creation that commits |
+| The gateway cancels its upload | Not built: a crashed gateway cannot, and two uploads of one content share their parts |
+| `DELETE` of the absent ID removes them | Not built: it would abort a creation in progress, and nobody deletes a document that was never created |
+| The owner scans all documents | Not built: one seek per stored document |
+| **A stored index of unfinished IDs, and an expiry record that the owner appends** | Chosen |
+
+- The index holds the log index of each ID's latest part. The owner notes its commit index, waits 5 minutes on its monotonic clock, and expires the IDs at or below it. That
+  needs no wall clock and one number per shard. The cost is that an owner change starts the wait again.
+- An expiry only follows parts, which 0.1.0 never meets. Admin commands read a shard from behind the index, so the backup format is unchanged.
+- A completion validates its parts off the event loop. An expiry that is appended meanwhile would leave entry 1 without content, so the owner checks for one before it appends the creation.
+- Owners now join parts until the content is complete, whatever their size, so the simulator can split 30 bytes into five parts.
+
 ## Not solved
 
 The gateway's parser and the owner's validation still allocate whole-document arrays on other threads. Safepoints that normally take a few milliseconds then took up to 340 ms, presumably because G1 zeroes

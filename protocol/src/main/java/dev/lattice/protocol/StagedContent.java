@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param uploadId a hash of the content, from 0 to 2^62 - 1
  */
 public record StagedContent(long uploadId, int byteCount) implements Encodable {
-    /** The size of every part but the last. It is part of the stored format. */
+    /** The size of every part but the last. Owners accept any, but all gateways must agree, because uploads of one content share their parts. */
     public static final int PART_BYTES = 256 << 10;
 
     public static StagedContent readFrom(ByteReader reader) {

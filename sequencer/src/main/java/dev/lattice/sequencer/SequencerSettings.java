@@ -15,6 +15,8 @@ import java.time.Duration;
  * @param maxLiveFrameBytes the most entry bytes in one frame of a live link; gateways read the rest with requests
  * @param commitTickNanos how often the edits of a hot document are sequenced, or 0 to let its gateway count decide
  *     (journal/flush-tick.md)
+ * @param uploadTimeoutMillis how long the staged parts of an unfinished creation are kept after the latest one, at least;
+ *     under one owner they expire within twice this time
  */
 public record SequencerSettings(
         long cacheBytes,
@@ -24,7 +26,8 @@ public record SequencerSettings(
         int maxWaitingEdits,
         long maxWaitingBytes,
         int maxLiveFrameBytes,
-        long commitTickNanos) {
+        long commitTickNanos,
+        long uploadTimeoutMillis) {
     /** Longer than a gateway's flush interval for a room, so that the gateway flushes each commit on arrival. */
     private static final long SHORT_COMMIT_TICK_NANOS = 10_000_000;
 
@@ -33,6 +36,9 @@ public record SequencerSettings(
 
     private static final int MAX_GATEWAYS_FOR_SHORT_TICK = 8;
     private static final long MAX_COMMIT_TICK_NANOS = 100_000_000;
+
+    /** Five times as long as a gateway waits for the answer to a part. */
+    private static final long DEFAULT_UPLOAD_TIMEOUT_MILLIS = 300_000;
 
     /** Suits a heap of 1 GiB or more. */
     public static final SequencerSettings DEFAULT =
@@ -45,7 +51,7 @@ public record SequencerSettings(
         }
     }
 
-    /** Takes the default commit tick. */
+    /** Takes the default commit tick and upload timeout. */
     public SequencerSettings(
             long cacheBytes,
             long idleTimeoutMillis,
@@ -62,7 +68,8 @@ public record SequencerSettings(
                 maxWaitingEdits,
                 maxWaitingBytes,
                 maxLiveFrameBytes,
-                0);
+                0,
+                DEFAULT_UPLOAD_TIMEOUT_MILLIS);
     }
 
     /** Returns the commit tick of a hot document to which {@code gatewayCount} gateway event loops subscribe. */
@@ -82,7 +89,8 @@ public record SequencerSettings(
                 maxWaitingEdits,
                 maxWaitingBytes,
                 maxLiveFrameBytes,
-                commitTickNanos);
+                commitTickNanos,
+                uploadTimeoutMillis);
     }
 
     public SequencerSettings withCommitTick(Duration commitTick) {
@@ -94,6 +102,20 @@ public record SequencerSettings(
                 maxWaitingEdits,
                 maxWaitingBytes,
                 maxLiveFrameBytes,
-                commitTick.toNanos());
+                commitTick.toNanos(),
+                uploadTimeoutMillis);
+    }
+
+    public SequencerSettings withUploadTimeout(Duration uploadTimeout) {
+        return new SequencerSettings(
+                cacheBytes,
+                idleTimeoutMillis,
+                maxTransformEntries,
+                maxInlineCost,
+                maxWaitingEdits,
+                maxWaitingBytes,
+                maxLiveFrameBytes,
+                commitTickNanos,
+                uploadTimeout.toMillis());
     }
 }

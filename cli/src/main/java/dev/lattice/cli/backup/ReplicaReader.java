@@ -57,6 +57,18 @@ final class ReplicaReader {
         return document;
     }
 
+    /** Returns the next document or null at the end, and skips IDs that have only the parts of an unfinished creation. */
+    @Nullable
+    StoredDocument readNextDocument() throws InterruptedException {
+        for (String documentId = peekDocumentId(); documentId != null; documentId = peekDocumentId()) {
+            StoredDocument document = readDocument(documentId);
+            if (document.isRestoring() || document.readHead().exists()) {
+                return document;
+            }
+        }
+        return null;
+    }
+
     /** Returns the entries between {@code afterIndex} and this replica's position, by document. */
     NavigableMap<String, List<LogEntry>> readLog(long afterIndex) throws InterruptedException {
         NavigableMap<String, List<LogEntry>> entriesByDocument = new TreeMap<>();

@@ -3,6 +3,7 @@ package dev.lattice.cli.backup;
 import dev.lattice.protocol.cluster.ClusterConfig;
 import dev.lattice.protocol.cluster.MetadataTable;
 import dev.lattice.protocol.cluster.RestoreRecord;
+import dev.lattice.sequencer.store.StoredDocument;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -76,7 +77,8 @@ public final class RestoreCommand implements Callable<Integer> {
                 cluster.processShards(activity, config.shardCount(), cluster.retryTask(shard -> {
                     try (SequencerConnection owner = cluster.connectToOwner(shard)) {
                         return Optional.ofNullable(
-                                new ReplicaReader(owner, shard, commitIndexes.get(shard)).peekDocumentId());
+                                        new ReplicaReader(owner, shard, commitIndexes.get(shard)).readNextDocument())
+                                .map(StoredDocument::getDocumentId);
                     }
                 }));
         return documentIds.stream().flatMap(Optional::stream).toList();

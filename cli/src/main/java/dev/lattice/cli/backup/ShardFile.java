@@ -40,17 +40,12 @@ record ShardFile(Path path) {
         long documentCount = 0;
         try (var output = new DataOutputStream(
                 new BufferedOutputStream(new GZIPOutputStream(Files.newOutputStream(path), BUFFER_BYTES)))) {
-            for (String documentId = replica.peekDocumentId();
-                    documentId != null;
-                    documentId = replica.peekDocumentId()) {
-                StoredDocument document = replica.readDocument(documentId);
+            for (StoredDocument document = replica.readNextDocument();
+                    document != null;
+                    document = replica.readNextDocument()) {
                 if (document.isRestoring()) {
                     throw new IllegalStateException(
-                            "Cannot back up document " + documentId + ": its restore is incomplete");
-                }
-                if (!document.readHead().exists()) {
-                    // Only the parts of an unfinished creation are stored.
-                    continue;
+                            "Cannot back up document " + document.getDocumentId() + ": its restore is incomplete");
                 }
                 byte[] encoded = document.toBytes();
                 output.writeInt(encoded.length);

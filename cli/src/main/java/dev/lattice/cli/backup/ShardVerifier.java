@@ -55,9 +55,10 @@ final class ShardVerifier {
                 .readLog(Collections.min(replicas, byPosition).getAppliedIndex());
         long documentCount = 0;
         for (String documentId = findNextDocumentId(); documentId != null; documentId = findNextDocumentId()) {
-            compareDocument(documentId, recentEntries.getOrDefault(documentId, List.of()));
-            cluster.countDocument();
-            documentCount++;
+            if (compareDocument(documentId, recentEntries.getOrDefault(documentId, List.of()))) {
+                cluster.countDocument();
+                documentCount++;
+            }
         }
         return new Result(documentCount, problems);
     }
@@ -73,7 +74,8 @@ final class ShardVerifier {
         return first;
     }
 
-    private void compareDocument(String documentId, List<LogEntry> recentEntries) throws InterruptedException {
+    /** Returns false if the replicas have at most the parts of an unfinished creation under {@code documentId}. */
+    private boolean compareDocument(String documentId, List<LogEntry> recentEntries) throws InterruptedException {
         Map<DocumentAudit, List<String>> nodesByAudit = new LinkedHashMap<>();
         for (ReplicaReader replica : replicas) {
             StoredDocument document = replica.readDocument(documentId);
@@ -105,6 +107,8 @@ final class ShardVerifier {
                                                     group.getKey().valuesDigest()))
                                     .collect(Collectors.joining(", ")));
         }
+        return nodesByAudit.isEmpty()
+                || nodesByAudit.keySet().stream().anyMatch(audit -> audit.head().exists());
     }
 
     private void addProblem(String documentId, String description) {

@@ -137,6 +137,31 @@ class BackupTest {
         }
     }
 
+    @Test
+    void commandsDoNotCountPartsOfFailedCreationAsDocument() throws Exception {
+        String backup = directory.resolve("backup").toString();
+        try (var source = new TestCluster(directory.resolve("source"), 1, 1)) {
+            source.createDocument("contract", "");
+            failLargeCreation(source);
+            source.runAdmin("verify").assertSuccess("VERIFIED: 1 documents, 0 problems");
+            source.runAdmin("backup", backup).assertSuccess("Backed up 1 documents");
+        }
+        try (var target = new TestCluster(directory.resolve("target"), 1, 1)) {
+            failLargeCreation(target);
+            target.runAdmin("restore", backup).assertSuccess("Restored 1 documents");
+        }
+    }
+
+    /** The owner validates the content once all its parts are stored. */
+    private static void failLargeCreation(TestCluster cluster) throws Exception {
+        String body = "{\"content\":{\"ops\":[{\"insert\":\"" + "0".repeat(600_000) + " no newline\"}]}}";
+        assertThat(cluster.sendRequest("PUT", "abandoned", body)
+                        .body()
+                        .path("code")
+                        .asText())
+                .isEqualTo("schema_violation");
+    }
+
     private static KeyValue findValue(KeyValueReader store, String documentId, char kind) {
         byte[] prefix = new ByteWriter()
                 .writeRaw(EntryApplier.createKeyPrefix(0))

@@ -1,16 +1,16 @@
 package dev.lattice.sequencer.admin;
 
-import dev.lattice.log.EntryApplier;
 import dev.lattice.log.storage.EntryBatch;
 import dev.lattice.log.storage.StoreFormat;
 import dev.lattice.runtime.storage.KeyValueReader.KeyValue;
 import dev.lattice.runtime.storage.KeyValueStore;
+import dev.lattice.sequencer.store.UploadIndex;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** A replica's stored state at one log position, read a page at a time. Methods block; call one at a time. */
+/** A replica's stored documents at one log position, read a page at a time. Methods block; call one at a time. */
 final class ShardSnapshot implements AutoCloseable {
     /** A page occupies one of the read threads that editors also use. */
     private static final int PAGE_BYTES = 256 << 10;
@@ -22,7 +22,7 @@ final class ShardSnapshot implements AutoCloseable {
     ShardSnapshot(KeyValueStore store, int shard) {
         this.snapshot = store.openSnapshot();
         this.shard = shard;
-        this.nextKey = EntryApplier.createKeyPrefix(shard);
+        this.nextKey = new UploadIndex(shard).createEndKey();
     }
 
     /** Returns 0 for a replica that is being copied, since a copy writes its position last. */

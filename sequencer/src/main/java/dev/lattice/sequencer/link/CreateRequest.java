@@ -107,15 +107,17 @@ record CreateRequest(ServiceContext context, DocumentLog document, Consumer<Docu
 
     private void validateParts(DocumentRequest.CreateFromParts request) {
         Entry entry = createEntry(request.user(), request.content().toStoredDelta());
+        Optional<Failure> expiry = Optional.of(Failures.createExpiredUpload(document.getDocumentId()));
+        long readPosition = document.getCommittedPosition();
         document.readCommitted(
                 TaskClass.CONTENT,
                 reader -> {
                     byte[] content = reader.readStagedContent(request.content());
-                    return content == null
-                            ? Optional.of(Failures.createInternalError(document.getDocumentId()))
-                            : findViolation(content);
+                    return content == null ? expiry : findViolation(content);
                 },
-                violation -> {
+                result -> {
+                    // An expiry that the read missed would discard the parts before the creation is applied.
+                    Optional<Failure> violation = document.hasExpiryAfter(readPosition) ? expiry : result;
                     // Another creation discards the parts.
                     if (violation.isPresent() && document.getAssignedSeq() == 0) {
                         respond.accept(violation.get());

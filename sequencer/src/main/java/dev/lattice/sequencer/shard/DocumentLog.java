@@ -58,6 +58,7 @@ public final class DocumentLog {
     private boolean freezeAppended;
     private boolean deletionAppended;
     private long lastAppendedIndex;
+    private long lastExpiryPosition;
     private int uncommittedCount;
     private long uncommittedBytes;
     private boolean hasUnannouncedCommit;
@@ -136,6 +137,16 @@ public final class DocumentLog {
         return overlay.getCommittedCount() + uncommittedCount;
     }
 
+    /** Returns the position of the latest record that {@link #readCommitted} is certain to see. */
+    public long getCommittedPosition() {
+        return overlay.getCommittedCount();
+    }
+
+    /** Returns whether a {@link LogRecord.UploadExpiry}, committed or not, follows {@code recordPosition}. */
+    public boolean hasExpiryAfter(long recordPosition) {
+        return lastExpiryPosition > recordPosition;
+    }
+
     public boolean isApplied(long recordPosition) {
         return recordPosition <= overlay.getAppliedCount();
     }
@@ -193,6 +204,9 @@ public final class DocumentLog {
         }
         restoring |= record instanceof LogRecord.Restoration;
         uncommittedCount++;
+        if (record instanceof LogRecord.UploadExpiry) {
+            lastExpiryPosition = getRecordPosition();
+        }
         lastAppendedIndex = shard.appendRecord(this, record);
     }
 

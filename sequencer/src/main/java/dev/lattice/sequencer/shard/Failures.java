@@ -47,6 +47,13 @@ public final class Failures {
                 ErrorCode.UNAVAILABLE, "The owner of shard=" + shard + " lost its quorum", OVERLOAD_RETRY_MILLIS);
     }
 
+    public static Failure createExpiredUpload(String documentId) {
+        return new Failure(
+                ErrorCode.INTERNAL_ERROR,
+                "The upload of document " + documentId + " timed out or lacks a part; repeat the request",
+                ERROR_RETRY_MILLIS);
+    }
+
     public static Failure createInternalError(String documentId) {
         return new Failure(
                 ErrorCode.INTERNAL_ERROR,

@@ -18,6 +18,7 @@ public final class SequencerMetrics {
     private final Counter snapshotReads;
     private final Counter storedEntriesRead;
     private final Counter readFailures;
+    private final Counter uploadExpiries;
     private final Map<Enum<?>, Counter> refusalsByReason = new HashMap<>();
 
     public SequencerMetrics(MeterRegistry registry) {
@@ -31,6 +32,7 @@ public final class SequencerMetrics {
         snapshotReads = registry.counter("lattice.sequencer.snapshot.reads");
         storedEntriesRead = registry.counter("lattice.sequencer.storage.entries.read");
         readFailures = registry.counter("lattice.sequencer.storage.read.failures");
+        uploadExpiries = registry.counter("lattice.sequencer.upload.expiries");
     }
 
     /** Counts an edit that was not appended. */
@@ -58,6 +60,10 @@ public final class SequencerMetrics {
     void recordReads(DocumentReader reader) {
         snapshotReads.increment(reader.getSnapshotReadCount());
         storedEntriesRead.increment((double) reader.getStoredEntryCount());
+    }
+
+    void recordUploadExpiry() {
+        uploadExpiries.increment();
     }
 
     void recordReadFailure() {

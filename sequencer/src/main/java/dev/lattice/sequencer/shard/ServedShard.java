@@ -29,6 +29,7 @@ final class ServedShard {
     private final ArrayDeque<AppendedRecord> unappliedRecords = new ArrayDeque<>();
     private final long startNanos;
     private final Set<String> announcedDocumentIds = new HashSet<>();
+    private final UploadSweeper uploadSweeper;
     private long commitIndex;
     private boolean closed;
 
@@ -39,6 +40,7 @@ final class ServedShard {
         this.store = new ShardStore(node, shard);
         this.startNanos = node.loop.getNanoTime();
         this.recoveryEpoch = node.log.getRecoveryEpoch(shard);
+        this.uploadSweeper = new UploadSweeper(this);
         for (LogEntry entry : unappliedEntries) {
             LogRecord record = LogRecord.decode(entry.payload());
             DocumentLog document = getDocument(record.documentId());
@@ -107,6 +109,7 @@ final class ServedShard {
 
     void close() {
         closed = true;
+        uploadSweeper.close();
         List.copyOf(documents.values()).forEach(DocumentLog::close);
     }
 }

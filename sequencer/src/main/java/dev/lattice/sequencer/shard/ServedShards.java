@@ -26,6 +26,7 @@ public final class ServedShards {
     final ReplicatedLog log;
     final SequencerMetrics metrics;
     final ClusterConfig config;
+    final SequencerSettings settings;
     final StandbyDocuments standbyDocuments;
     private final Map<TaskClass, TaskQueue> taskQueues = new EnumMap<>(TaskClass.class);
     private final @Nullable ServedShard[] shards;
@@ -43,6 +44,7 @@ public final class ServedShards {
         this.log = log;
         this.metrics = metrics;
         this.config = config;
+        this.settings = settings;
         this.shards = new ServedShard[config.shardCount()];
         for (TaskClass taskClass : TaskClass.values()) {
             taskQueues.put(taskClass, new TaskQueue(taskClass, environment.readExecutor()));

@@ -10,6 +10,7 @@ import dev.lattice.runtime.storage.KeyValueReader;
 import dev.lattice.runtime.storage.StorageException;
 import dev.lattice.runtime.storage.WriteBatch;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -27,20 +28,24 @@ public final class DocumentApplier implements EntryApplier {
     public void applyEntries(int shard, List<LogEntry> entries, KeyValueReader store, WriteBatch batch) {
         try {
             Map<String, List<LogRecord>> recordsByDocument = new LinkedHashMap<>();
+            Map<String, Long> lastPartIndexes = new HashMap<>();
             for (LogEntry entry : entries) {
                 LogRecord record = LogRecord.decode(entry.payload());
+                if (record instanceof LogRecord.ContentPart) {
+                    lastPartIndexes.put(record.documentId(), entry.index());
+                }
                 if (record instanceof LogRecord.Restoration part) {
                     // Only parts of an unfinished creation precede this, and nothing follows until it is applied.
                     recordsByDocument.remove(part.documentId());
-                    applyRestoration(new DocumentKeys(shard, part.documentId()), part, store, batch);
+                    applyRestoration(shard, part, store, batch);
                 } else {
                     recordsByDocument
                             .computeIfAbsent(record.documentId(), documentId -> new ArrayList<>())
                             .add(record);
                 }
             }
-            recordsByDocument.forEach(
-                    (documentId, records) -> new DocumentUpdate(shard, documentId, store, batch).applyRecords(records));
+            recordsByDocument.forEach((documentId, records) -> new DocumentUpdate(shard, documentId, store, batch)
+                    .applyRecords(records, lastPartIndexes.getOrDefault(documentId, 0L)));
         } catch (MalformedDataException | InvalidDeltaException exception) {
             throw new StorageException(
                     "Cannot apply entries to shard=" + shard + ": " + exception.getMessage(), true, exception);
@@ -48,12 +53,14 @@ public final class DocumentApplier implements EntryApplier {
     }
 
     private static void applyRestoration(
-            DocumentKeys keys, LogRecord.Restoration part, KeyValueReader store, WriteBatch batch) {
+            int shard, LogRecord.Restoration part, KeyValueReader store, WriteBatch batch) {
+        var keys = new DocumentKeys(shard, part.documentId());
         for (KeyValueReader.KeyValue value : part.values()) {
             // Values arrive in key order, so the metadata precedes the restored document's own parts.
             if (DocumentKeys.isMetadata(value.key())
                     && DocumentMetadata.load(store, keys).hasStagedParts()) {
                 keys.deleteOtherParts(batch, null);
+                new UploadIndex(shard).deleteUpload(batch, part.documentId());
             }
             batch.put(keys.addPrefix(value.key()), value.value());
         }
@@ -72,6 +79,7 @@ public final class DocumentApplier implements EntryApplier {
         private final KeyValueReader store;
         private final WriteBatch batch;
         private final List<Entry> chunk = new ArrayList<>();
+        private final boolean hadStagedParts;
         private long chunkDeltaBytes;
         private DocumentHead head;
         private SnapshotSchedule schedule;
@@ -83,21 +91,37 @@ public final class DocumentApplier implements EntryApplier {
             this.store = store;
             this.batch = batch;
             var metadata = DocumentMetadata.load(store, keys);
+            hadStagedParts = metadata.hasStagedParts();
             head = metadata.head();
             schedule = metadata.schedule();
         }
 
-        void applyRecords(List<LogRecord> records) {
+        void applyRecords(List<LogRecord> records, long lastPartIndex) {
             if (records.get(records.size() - 1) instanceof LogRecord.Deletion) {
-                writeTombstone(records);
-                return;
+                replaceByTombstone(records);
+            } else {
+                writeRecords(records);
             }
+            var metadata = new DocumentMetadata(head, schedule);
+            if (metadata.hasStagedParts()) {
+                new UploadIndex(shard).putUpload(batch, documentId, lastPartIndex);
+            } else if (hadStagedParts) {
+                new UploadIndex(shard).deleteUpload(batch, documentId);
+            }
+            if (!head.equals(DocumentHead.ABSENT) || metadata.hasStagedParts()) {
+                batch.put(keys.createMetadataKey(), StoredFormat.encodeValue(metadata));
+            }
+        }
+
+        private void writeRecords(List<LogRecord> records) {
             var clientChanges = new ClientChanges();
             for (LogRecord record : records) {
                 if (record instanceof LogRecord.Numbered numbered) {
                     addToHistory(numbered, clientChanges);
                 } else if (record instanceof LogRecord.ContentPart part) {
                     writePart(part);
+                } else if (record instanceof LogRecord.UploadExpiry && !head.exists()) {
+                    deleteValues();
                 } else if (record instanceof LogRecord.ClientClosure closure) {
                     clientChanges.addClosure(closure);
                 } else if (record instanceof LogRecord.VersionName versionName) {
@@ -114,17 +138,18 @@ public final class DocumentApplier implements EntryApplier {
             if (schedule.isSnapshotDue(head.nonce())) {
                 writeSnapshot(records);
             }
-            batch.put(keys.createMetadataKey(), StoredFormat.encodeValue(new DocumentMetadata(head, schedule)));
         }
 
-        private void writeTombstone(List<LogRecord> records) {
+        private void replaceByTombstone(List<LogRecord> records) {
             for (LogRecord record : records) {
                 head = head.applyRecord(record);
             }
+            deleteValues();
+        }
+
+        private void deleteValues() {
             keys.deleteAllKeys(batch);
-            batch.put(
-                    keys.createMetadataKey(),
-                    StoredFormat.encodeValue(new DocumentMetadata(head, SnapshotSchedule.INITIAL)));
+            schedule = SnapshotSchedule.INITIAL;
         }
 
         private void writePart(LogRecord.ContentPart part) {

@@ -55,6 +55,10 @@ final class DocumentKeys {
         return suffix[0] == METADATA;
     }
 
+    boolean containsKey(byte[] key) {
+        return key.length > prefix.length && Arrays.equals(key, 0, prefix.length, prefix, 0, prefix.length);
+    }
+
     byte[] addPrefix(byte[] suffix) {
         return new ByteWriter(prefix.length + suffix.length)
                 .writeRaw(prefix)
@@ -107,7 +111,7 @@ final class DocumentKeys {
         byte[] startKey = startKey(PART).toByteArray();
         if (keptContent != null) {
             batch.deleteRange(startKey, createPartKey(keptContent.uploadId(), 0));
-            startKey = createPartKey(keptContent.uploadId(), keptContent.getPartCount());
+            startKey = createPartKey(keptContent.uploadId() + 1, 0);
         }
         batch.deleteRange(startKey, startKey(PART + 1).toByteArray());
     }

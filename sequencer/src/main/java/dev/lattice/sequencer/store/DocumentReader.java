@@ -40,6 +40,7 @@ public final class DocumentReader {
     private static final Logger LOGGER = LoggerFactory.getLogger(DocumentReader.class);
 
     private final KeyValueReader store;
+    private final int shard;
     private final String documentId;
     private final DocumentKeys keys;
     private final List<LogRecord> overlay;
@@ -54,6 +55,7 @@ public final class DocumentReader {
      */
     public DocumentReader(KeyValueReader store, int shard, String documentId, List<LogRecord> overlay) {
         this.store = store;
+        this.shard = shard;
         this.documentId = documentId;
         this.keys = new DocumentKeys(shard, documentId);
         this.overlay = overlay;
@@ -63,6 +65,11 @@ public final class DocumentReader {
     public boolean isRestoring() {
         return overlay.stream().anyMatch(LogRecord.Restoration.class::isInstance)
                 || store.get(keys.createRestoringKey()) != null;
+    }
+
+    /** Returns whether the store has staged parts and no document under this ID, and no part after {@code maxLogIndex}. */
+    public boolean hasIdleUpload(long maxLogIndex) {
+        return new UploadIndex(shard).isIdle(store, documentId, maxLogIndex);
     }
 
     public DocumentHead readHead() {
@@ -192,7 +199,7 @@ public final class DocumentReader {
     /** Returns the joined parts of {@code content}, or null if one is missing. */
     public byte @Nullable [] readStagedContent(StagedContent content) {
         var joined = new ByteWriter(content.byteCount());
-        for (int index = 0; index < content.getPartCount(); index++) {
+        for (int index = 0; joined.size() < content.byteCount(); index++) {
             ByteReader part = findPart(content.uploadId(), index);
             if (part == null) {
                 return null;
@@ -284,7 +291,11 @@ public final class DocumentReader {
     }
 
     private @Nullable ByteReader findPart(long uploadId, int index) {
-        for (LogRecord record : overlay) {
+        for (int overlayIndex = overlay.size() - 1; overlayIndex >= 0; overlayIndex--) {
+            LogRecord record = overlay.get(overlayIndex);
+            if (record instanceof LogRecord.UploadExpiry) {
+                return null;
+            }
             if (record instanceof LogRecord.ContentPart part && part.uploadId() == uploadId && part.index() == index) {
                 return new ByteReader(part.bytes());
             }

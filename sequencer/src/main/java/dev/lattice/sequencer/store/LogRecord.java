@@ -31,6 +31,7 @@ public sealed interface LogRecord {
                 new Restoration(documentId, reader.readBoolean(), reader.readList(StoredDocument::readValue));
             case ContentPart.KIND ->
                 new ContentPart(documentId, reader.readInt64(), reader.readVarint32(), reader.readBytes());
+            case UploadExpiry.KIND -> new UploadExpiry(documentId);
             default -> throw new MalformedDataException("Unknown log record kind=" + kind);
         };
     }
@@ -78,6 +79,16 @@ public sealed interface LogRecord {
                     .writeVarint(index)
                     .writeBytes(bytes)
                     .toByteArray();
+        }
+    }
+
+    /** Discards every earlier {@link ContentPart} of an ID that has no document. The ID stays free. */
+    record UploadExpiry(String documentId) implements LogRecord {
+        private static final int KIND = 9;
+
+        @Override
+        public byte[] encode() {
+            return startRecord(KIND, documentId, 0).toByteArray();
         }
     }
 

@@ -72,12 +72,12 @@ public final class StoredDocument implements KeyValueReader, Encodable {
         return createReader().isRestoring();
     }
 
-    /** Applies log entries of this document, as a replica would. */
+    /** Applies log entries of this document, as a replica would, but keeps no {@link UploadIndex}. */
     public void applyEntries(List<LogEntry> entries) {
         var batch = new WriteBatch();
         new DocumentApplier().applyEntries(SHARD, entries, this, batch);
         for (WriteBatch.Mutation mutation : batch.getMutations()) {
-            if (mutation instanceof WriteBatch.Put put) {
+            if (mutation instanceof WriteBatch.Put put && keys.containsKey(put.key())) {
                 values.put(put.key(), put.value());
             } else if (mutation instanceof WriteBatch.Delete delete) {
                 values.remove(delete.key());

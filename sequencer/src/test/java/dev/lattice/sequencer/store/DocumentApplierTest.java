@@ -79,6 +79,7 @@ class DocumentApplierTest {
         assertThat(createReader().readHead()).isEqualTo(backup.readHead());
         assertThat(createReader().readContent(1).getText()).isEqualTo("restored\n");
         assertThat(createReader().readStagedContent(new StagedContent(8, 10))).isNull();
+        assertThat(createReader().hasIdleUpload(Long.MAX_VALUE)).isFalse();
     }
 
     @Test
