@@ -42,8 +42,8 @@ Those changes were written in parallel, so another reader went through their int
 | A request that was repeated after `overloaded` forgot its unknown outcome, so a creator could get 409 for its own document | The same call is repeated |
 | After a return to the first gateway, the previous one reports a departure, which can follow the new selection and hide the user for 20 s | A client that receives its own departure announces its selection again. A message that marks a connection as moving would need a new protocol version |
 
-The simulator now creates half of its documents from one staged part, and fails if a creator is told that its own document exists. The part size belongs to the
-stored format, so uploads of several parts have only unit and cluster tests.
+The simulator now creates half of its documents from staged parts, and fails if a creator is told that its own document exists. Uploads of several parts
+followed later; see [large-creations](large-creations.md#abandoned-parts).
 
 Suspected, and sound on reading:
 

@@ -46,7 +46,7 @@ final class ClusterRun {
         cluster.getSequencers().forEach(SequencerHost::takeBackup);
     }
 
-    /** Ends all faults, and requires progress, repair, convergence and identical replicas, in that order. */
+    /** Ends all faults, and requires progress, repair, convergence, identical replicas and no abandoned part, in that order. */
     void finish() {
         faults.endFaults();
         context.traceEvent("All faults have ended");
@@ -62,6 +62,7 @@ final class ClusterRun {
             waitUntil("every replica of " + history.getDocumentId(), REPAIR_TIMEOUT, () -> isFullyStored(history));
             listReplicas(history).forEach(replicas -> replicas.checkDocument(history));
         }
+        waitUntil("the expiry of abandoned uploads", REPAIR_TIMEOUT, this::areUploadsExpired);
         checkBackgroundFailures();
     }
 
@@ -112,6 +113,11 @@ final class ClusterRun {
 
     private boolean isFullyStored(DocumentHistory history) {
         return listReplicas(history).stream().allMatch(replicas -> replicas.isCurrent(history));
+    }
+
+    private boolean areUploadsExpired() {
+        return cluster.getCommitCheck().listAbsentHistories().stream()
+                .allMatch(history -> !history.getUploads().isUnfinished() && isFullyStored(history));
     }
 
     private List<StoredReplicas> listReplicas(DocumentHistory history) {

@@ -50,6 +50,9 @@ final class RandomFaultSchedule {
             if (index == creationIndex) {
                 run.workload.createContendedDocument();
             }
+            if (random.nextInt(3) == 0) {
+                run.workload.startUnreliableUpload();
+            }
             if (random.nextInt(4) == 0) {
                 run.faults.pickSequencer().takeBackup();
             }

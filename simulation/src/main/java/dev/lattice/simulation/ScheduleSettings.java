@@ -33,7 +33,11 @@ public record ScheduleSettings(
         UserLimits userLimits) {
     private static final SequencerSettings SMALL_SEQUENCER = new SequencerSettings(1, 100, 24, 150, 12, 1 << 16, 120);
 
-    /** Returns fast links and disks with the production limits, under which the time bounds apply. */
+    public Duration getUploadTimeout() {
+        return Duration.ofMillis(sequencer.uploadTimeoutMillis());
+    }
+
+    /** Returns fast links and disks with the production limits but for the upload timeout, under which the time bounds apply. */
     static ScheduleSettings pickRealisticSettings(RandomGenerator random) {
         return new ScheduleSettings(
                 random.nextInt(3, 6),
@@ -48,7 +52,7 @@ public record ScheduleSettings(
                 Duration.ofMillis(2),
                 8 << 10,
                 pickLogSettings(random, 4096),
-                SequencerSettings.DEFAULT,
+                SequencerSettings.DEFAULT.withUploadTimeout(pickUploadTimeout(random)),
                 PlacementSettings.DEFAULTS.withReplaceAfter(Duration.ofSeconds(12)),
                 UserLimits.DEFAULT);
     }
@@ -68,9 +72,15 @@ public record ScheduleSettings(
                 Duration.ofMillis(1L << random.nextInt(6)),
                 512 << random.nextInt(8),
                 pickLogSettings(random, 512 << random.nextInt(4)),
-                random.nextBoolean() ? SMALL_SEQUENCER : SequencerSettings.DEFAULT,
+                (random.nextBoolean() ? SMALL_SEQUENCER : SequencerSettings.DEFAULT)
+                        .withUploadTimeout(pickUploadTimeout(random)),
                 new PlacementSettings(Duration.ofSeconds(random.nextInt(6, 10)), Duration.ofSeconds(1), 64, 8, 8),
                 random.nextInt(8) == 0 ? new UserLimits(100, 25) : UserLimits.DEFAULT);
+    }
+
+    /** Shorter than many faults, so that expiries race with uploads that are still in progress. */
+    private static Duration pickUploadTimeout(RandomGenerator random) {
+        return Duration.ofMillis(250L << random.nextInt(4));
     }
 
     private static LogSettings pickLogSettings(RandomGenerator random, int batchBytes) {

@@ -39,6 +39,7 @@ class SeedSearchTest {
                         "lattice.sequencer.refusals.client_seq_gap",
                         "lattice.sequencer.refusals.missing_bridge",
                         "lattice.sequencer.storage.read.failures",
+                        "lattice.sequencer.upload.expiries",
                         "log.deposed-owner.append",
                         "log.deposed-owner.read",
                         "log.journal.compacted",
@@ -49,7 +50,10 @@ class SeedSearchTest {
                         "log.suffix-truncated",
                         "request.CreateFromParts",
                         "request.Delete",
-                        "request.Freeze");
+                        "request.Freeze",
+                        "upload.abandoned",
+                        "upload.repeated",
+                        "upload.several-parts");
     }
 
     @ParameterizedTest

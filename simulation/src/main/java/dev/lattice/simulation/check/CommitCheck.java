@@ -5,6 +5,7 @@ import dev.lattice.log.storage.LogPosition;
 import dev.lattice.protocol.cluster.ShardRecord;
 import dev.lattice.sequencer.store.LogRecord;
 import dev.lattice.simulation.ScheduleContext;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -29,6 +30,7 @@ public final class CommitCheck {
     private record SyncedEntry(byte[] payload, Set<String> nodeIds) {}
 
     private final ScheduleContext context;
+    private final Duration uploadTimeout;
     private final Map<String, DocumentHistory> histories = new LinkedHashMap<>();
     private final Map<ShardEpoch, ShardRecord> records = new HashMap<>();
     private final Map<ShardEpoch, LogEntry> epochStarts = new HashMap<>();
@@ -37,8 +39,9 @@ public final class CommitCheck {
     private final Map<EntryKey, SyncedEntry> syncedEntries = new HashMap<>();
     private final Map<String, List<ReplicaCheck>> replicaChecks = new HashMap<>();
 
-    public CommitCheck(ScheduleContext context) {
+    public CommitCheck(ScheduleContext context, Duration uploadTimeout) {
         this.context = context;
+        this.uploadTimeout = uploadTimeout;
     }
 
     public DocumentHistory getHistory(String documentId) {
@@ -49,6 +52,13 @@ public final class CommitCheck {
     public List<DocumentHistory> listHistories() {
         return histories.values().stream()
                 .filter(history -> history.getCommittedSeq() > 0)
+                .toList();
+    }
+
+    /** Returns the histories of the IDs that a user has tried to create and that have no document. */
+    public List<DocumentHistory> listAbsentHistories() {
+        return histories.values().stream()
+                .filter(history -> history.getCommittedSeq() == 0)
                 .toList();
     }
 
@@ -136,7 +146,9 @@ public final class CommitCheck {
                     .formatted(entry.index(), shard, nodeIds));
         }
         LogRecord record = LogRecord.decode(entry.payload());
-        getHistory(record.documentId()).recordCommit(record);
+        DocumentHistory history = getHistory(record.documentId());
+        history.getUploads().recordCommit(entry.index(), record, uploadTimeout);
+        history.recordCommit(record);
     }
 
     private void checkFenceQuorum(int shard, long epoch) {

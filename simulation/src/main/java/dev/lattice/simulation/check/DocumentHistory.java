@@ -33,7 +33,7 @@ public final class DocumentHistory {
     private final Map<ClientKey, Long> lastClientSeqs = new HashMap<>();
     private final Set<ClientKey> closedClients = new HashSet<>();
     private final List<EditIntent> committedIntents = new ArrayList<>();
-    private final Map<Long, byte[]> partsByUploadId = new HashMap<>();
+    private final UploadHistory uploads;
     private long revealedSeq;
     private boolean frozen;
     private boolean deleted;
@@ -42,6 +42,7 @@ public final class DocumentHistory {
     public DocumentHistory(String documentId, LongSupplier clock) {
         this.documentId = documentId;
         this.clock = clock;
+        this.uploads = new UploadHistory(documentId, clock);
     }
 
     public String getDocumentId() {
@@ -89,13 +90,8 @@ public final class DocumentHistory {
         return seqsByEdit.containsKey(editId);
     }
 
-    /** Returns the only part of a simulated upload, which must be committed. */
-    public byte[] getCommittedPart(long uploadId) {
-        byte[] part = partsByUploadId.get(uploadId);
-        if (part == null) {
-            throw createViolation("used uploadId=%d before its part committed".formatted(uploadId));
-        }
-        return part;
+    public UploadHistory getUploads() {
+        return uploads;
     }
 
     /**
@@ -119,8 +115,6 @@ public final class DocumentHistory {
             } else {
                 requireEntry(numbered.seq(), entry);
             }
-        } else if (record instanceof LogRecord.ContentPart part) {
-            partsByUploadId.put(part.uploadId(), part.bytes());
         } else if (record instanceof LogRecord.ClientClosure closure) {
             closedClients.add(closure.client());
             checkRejection(closure.client(), closure.finalRecord().lastClientSeq());
@@ -195,7 +189,7 @@ public final class DocumentHistory {
         StagedContent staged = StagedContent.parseStoredDelta(entry.delta());
         return staged == null
                 ? storedEntry
-                : entry.withDelta(getCommittedPart(staged.uploadId())).toBytes();
+                : entry.withDelta(uploads.joinParts(staged)).toBytes();
     }
 
     private void appendVersion(long seq, byte[] encodedEntry) {

@@ -42,7 +42,7 @@ public final class SimulatedCluster {
         this.settings = settings;
         network = new SimulatedNetwork(context.getSimulation());
         coordinator = new SimulatedCoordinator(context.getSimulation(), network);
-        commitCheck = new CommitCheck(context);
+        commitCheck = new CommitCheck(context, settings.getUploadTimeout());
         placement = new PlacementHost(this);
     }
 

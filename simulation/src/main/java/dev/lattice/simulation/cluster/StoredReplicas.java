@@ -3,11 +3,14 @@ package dev.lattice.simulation.cluster;
 import dev.lattice.log.EntryApplier;
 import dev.lattice.log.storage.StoreFormat;
 import dev.lattice.protocol.cluster.ClusterConfig;
+import dev.lattice.protocol.codec.ByteWriter;
 import dev.lattice.runtime.storage.KeyValueReader;
 import dev.lattice.runtime.storage.StorageException;
 import dev.lattice.sequencer.store.DocumentHead;
 import dev.lattice.sequencer.store.DocumentReader;
 import dev.lattice.simulation.check.DocumentHistory;
+import dev.lattice.simulation.check.UploadHistory;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -15,6 +18,8 @@ import java.util.stream.IntStream;
 public record StoredReplicas(KeyValueReader store, int shardCount) {
     /** The first bytes of the keys of a shard: document state, applied position, retained entries and copy cursor. */
     private static final byte[] KEY_TAGS = {EntryApplier.STATE_KEY_TAG, 'p', 'e', 'c'};
+
+    private static final String PART_KEY_KIND = "p";
 
     /** Returns the shards that have a value with a wrong checksum. */
     public List<Integer> listDamagedShards() {
@@ -35,7 +40,8 @@ public record StoredReplicas(KeyValueReader store, int shardCount) {
         DocumentHead head = createReader(history.getDocumentId()).readHead();
         return head.seq() == history.getCommittedSeq()
                 && head.deleted() == history.isDeleted()
-                && (head.freeze() != null) == history.isFrozen();
+                && (head.freeze() != null) == history.isFrozen()
+                && hasExpectedParts(history);
     }
 
     /** Checks that the store holds the entries and the latest content of {@code history}, unless it was deleted. */
@@ -50,6 +56,30 @@ public record StoredReplicas(KeyValueReader store, int shardCount) {
             return true;
         });
         history.checkContent(headSeq, reader.readContent(headSeq).toDelta());
+    }
+
+    private boolean hasExpectedParts(DocumentHistory history) {
+        String documentId = history.getDocumentId();
+        UploadHistory uploads = history.getUploads();
+        if (createReader(documentId).hasIdleUpload(Long.MAX_VALUE) != uploads.isUnfinished()) {
+            return false;
+        }
+        int expectedCount = history.isDeleted() ? 0 : uploads.getRetainedPartCount();
+        // An ID without a document or parts must have no value of any kind.
+        String keyKind = history.getCommittedSeq() == 0 && expectedCount == 0 ? "" : PART_KEY_KIND;
+        return countValues(documentId, keyKind) == expectedCount;
+    }
+
+    private int countValues(String documentId, String keyKind) {
+        byte[] startKey = new ByteWriter()
+                .writeRaw(EntryApplier.createKeyPrefix(ClusterConfig.getShard(documentId, shardCount)))
+                .writeRaw((documentId + '\0' + keyKind).getBytes(StandardCharsets.UTF_8))
+                .toByteArray();
+        byte[] endKey = startKey.clone();
+        endKey[endKey.length - 1]++;
+        int[] valueCount = {0};
+        store.scanRange(startKey, endKey, stored -> ++valueCount[0] > 0);
+        return valueCount[0];
     }
 
     private DocumentReader createReader(String documentId) {

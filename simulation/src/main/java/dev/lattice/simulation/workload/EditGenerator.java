@@ -3,6 +3,8 @@ package dev.lattice.simulation.workload;
 import dev.lattice.ot.Attributes;
 import dev.lattice.ot.Delta;
 import dev.lattice.ot.Document;
+import dev.lattice.protocol.codec.DeltaCodec;
+import dev.lattice.protocol.link.DocumentRequest;
 import dev.lattice.simulation.ScheduleContext;
 import dev.lattice.simulation.check.EditIntent;
 import java.util.List;
@@ -36,8 +38,9 @@ final class EditGenerator {
         this.random = context.getRandom();
     }
 
-    Delta createContent() {
-        return Delta.insertAt(0, createUniqueText(8) + "\n");
+    DocumentRequest.Create createCreation(String user) {
+        byte[] content = DeltaCodec.encode(Delta.insertAt(0, createUniqueText(8) + "\n"));
+        return new DocumentRequest.Create(user, content, random.nextLong(1, 1L << Integer.SIZE));
     }
 
     GeneratedEdit createEdit(Document content) {

@@ -4,10 +4,10 @@ import dev.lattice.protocol.ErrorCode;
 import dev.lattice.protocol.codec.DeltaCodec;
 import dev.lattice.protocol.link.DocumentRequest;
 import dev.lattice.protocol.link.DocumentResponse;
+import dev.lattice.sequencer.shard.Failures;
 import dev.lattice.sequencer.store.ClientKey;
 import dev.lattice.simulation.check.DocumentHistory;
 import dev.lattice.simulation.check.EditId;
-import java.util.Arrays;
 import java.util.function.Supplier;
 
 /** Checks the answers to one request against the history as it was when the request began. */
@@ -24,20 +24,24 @@ final class RequestCheck {
         this.deletionRevealed = history.isDeletionRevealed();
     }
 
-    /** Checks any answer but a retryable failure. */
+    /** Returns whether {@code response} asks for all parts again. A deposed owner may do so although none has expired. */
+    static boolean isExpiredUpload(DocumentHistory history, DocumentResponse response) {
+        return response.equals(Failures.createExpiredUpload(history.getDocumentId()));
+    }
+
+    /** Checks any answer after which the request is not repeated. */
     void checkResponse(DocumentResponse response) {
         if (hasCode(response, ErrorCode.DOCUMENT_DELETED)
                 || (request instanceof DocumentRequest.Delete && response instanceof DocumentResponse.Committed)) {
             history.checkDeletion();
+        } else if (isExpiredUpload(history, response)) {
+            require(request instanceof DocumentRequest.CreateFromParts, response);
         } else if (request instanceof DocumentRequest.Freeze freeze) {
             checkFreeze(freeze, response);
         } else if (request instanceof DocumentRequest.Create create) {
             checkCreation(create.user(), create::content, response);
         } else if (request instanceof DocumentRequest.CreateFromParts create) {
-            checkCreation(
-                    create.user(),
-                    () -> history.getCommittedPart(create.content().uploadId()),
-                    response);
+            checkCreation(create.user(), () -> history.getUploads().joinParts(create.content()), response);
         } else if (request instanceof DocumentRequest.StagePart part) {
             checkPart(part, response);
         } else if (request instanceof DocumentRequest.SubmitEdit edit) {
@@ -70,7 +74,7 @@ final class RequestCheck {
     private void checkPart(DocumentRequest.StagePart part, DocumentResponse response) {
         require(
                 response instanceof DocumentResponse.Committed
-                        ? Arrays.equals(history.getCommittedPart(part.uploadId()), part.bytes())
+                        ? history.getUploads().isCommitted(part.uploadId(), part.index(), part.bytes())
                         : hasCode(response, ErrorCode.DOCUMENT_EXISTS) && history.getCommittedSeq() > 0,
                 response);
     }

@@ -82,7 +82,8 @@ final class RequestSender {
 
         void handleResponse(RequestCheck check, DocumentResponse response) {
             if (response instanceof DocumentResponse.Failure failure
-                    && failure.code().isRetryable()) {
+                    && failure.code().isRetryable()
+                    && !RequestCheck.isExpiredUpload(history, response)) {
                 context.countPath("request.failure." + failure.code().getWireName());
                 return;
             }

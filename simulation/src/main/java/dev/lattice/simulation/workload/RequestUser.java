@@ -1,6 +1,5 @@
 package dev.lattice.simulation.workload;
 
-import dev.lattice.protocol.StagedContent;
 import dev.lattice.protocol.codec.DeltaCodec;
 import dev.lattice.protocol.link.DocumentRequest;
 import dev.lattice.protocol.link.DocumentResponse;
@@ -11,7 +10,6 @@ import dev.lattice.simulation.check.EditId;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 
 /** A user of the HTTP API, who sends one request at a time: reads, edits on old versions, and repeats of old edits. */
@@ -45,27 +43,19 @@ final class RequestUser {
 
     /** Creates the document, perhaps in a race with another user, then runs {@code onCreated} and continues. */
     void start(Runnable onCreated) {
-        byte[] content = DeltaCodec.encode(generator.createContent());
-        long creationId = random.nextLong(1, 1L << Integer.SIZE);
-        Consumer<DocumentResponse> onResponse = response -> {
+        Runnable onAnswered = () -> {
             onCreated.run();
             scheduleRequest();
         };
-        if (random.nextBoolean()) {
-            sender.sendRequest(history, new DocumentRequest.Create(user, content, creationId), onResponse);
-        } else {
-            createFromParts(content, creationId, onResponse);
+        if (random.nextInt(4) == 0) {
+            new Upload(context, sender, history, generator.createCreation(user)).abandonUpload();
         }
-    }
-
-    /** Gateways stage only large contents, but owners and replicas treat one small part in the same way. */
-    private void createFromParts(byte[] content, long creationId, Consumer<DocumentResponse> onResponse) {
-        var staged = new StagedContent(random.nextLong() >>> 2, content.length);
-        sender.sendRequest(
-                history,
-                new DocumentRequest.StagePart(staged.uploadId(), 0, content),
-                response -> sender.sendRequest(
-                        history, new DocumentRequest.CreateFromParts(user, staged, creationId), onResponse));
+        DocumentRequest.Create creation = generator.createCreation(user);
+        if (random.nextBoolean()) {
+            sender.sendRequest(history, creation, response -> onAnswered.run());
+        } else {
+            new Upload(context, sender, history, creation).completeUpload(Duration.ZERO, onAnswered);
+        }
     }
 
     private void scheduleRequest() {

@@ -1,5 +1,6 @@
 package dev.lattice.simulation.workload;
 
+import dev.lattice.simulation.ScheduleContext;
 import dev.lattice.simulation.ScheduleSettings;
 import dev.lattice.simulation.check.DocumentHistory;
 import dev.lattice.simulation.cluster.SimulatedCluster;
@@ -10,6 +11,9 @@ import java.util.stream.Stream;
 
 /** All users of one schedule. Each document has a user of the HTTP API, and a share of the editors. */
 public final class Workload {
+    /** Few enough that uploads meet the parts and the expiries of earlier ones. */
+    private static final int UPLOAD_DOCUMENT_COUNT = 4;
+
     private final SimulatedCluster cluster;
     private final EditGenerator generator;
     private final RequestSender requestSender;
@@ -46,6 +50,22 @@ public final class Workload {
                 .getHistory(getDocumentId(cluster.getSettings().documentCount()));
         startRequestUser(history, new LifecycleUser(cluster.getContext(), requestSender, history)::start);
         startRequestUser(history, () -> {});
+    }
+
+    /** Starts an upload to an ID without editors, which is abandoned or stalls for about the upload timeout. */
+    public void startUnreliableUpload() {
+        ScheduleContext context = cluster.getContext();
+        DocumentHistory history = cluster.getCommitCheck()
+                .getHistory("upload-" + context.getRandom().nextInt(UPLOAD_DOCUMENT_COUNT));
+        var upload = new Upload(context, requestSender, history, generator.createCreation("api-" + requestUserCount++));
+        if (context.getRandom().nextInt(3) > 0) {
+            upload.abandonUpload();
+        } else {
+            upload.completeUpload(
+                    context.pickDuration(
+                            cluster.getSettings().getUploadTimeout().multipliedBy(3), 1),
+                    () -> {});
+        }
     }
 
     public List<Editor> getEditors() {
