@@ -390,8 +390,8 @@ components:
       name: generation
       in: query
       description: >-
-        Fails the request with generation_mismatch unless the document still has this Lattice-Generation. Once a restore from
-        backup or a forced recovery has changed that, an edit, restore, freeze or version name without it gets generation_required.
+        Fails the request with generation_mismatch unless the document still has this Lattice-Generation. After a restore from
+        backup or a forced recovery, an edit, restore, freeze or version name without it gets generation_required, also on newer documents.
       schema: { type: integer, format: int64, minimum: 1 }
     VersionSeq:
       name: seq

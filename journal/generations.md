@@ -24,9 +24,18 @@ loses nothing unless a second disk is old, which is also the condition of an unf
 | Always require it | Breaks every existing program |
 | Require it for a day after the recovery | A caller can hold a `seq` for longer, and the rule would depend on clocks |
 | Accept a `baseSeq` up to the last entry that survived | Needs a stored number per document, and the caller is refused anyway from its second edit |
-| **Require it for changes to a document that is older than its shard's latest recovery** | Chosen |
+| Require it for changes to a document that is older than its shard's latest recovery | Built first, then replaced: see below |
+| **Require it for changes to every document of a shard that was ever recovered** | Chosen |
 
-This needs no new stored state. A restore sets `recoveryEpoch` as a forced recovery does, and half of a new document's nonce is a hash of the cluster ID and that epoch.
-A nonce from 0.1.0 is random, so it counts as older than any recovery. The cost is that programs without the parameter stop writing to recovered documents until they are changed.
+This needs no new stored state, because a restore sets `recoveryEpoch` as a forced recovery does. The cost is that programs without the parameter stop writing to
+recovered shards until they are changed.
 
-Not solved: a document that was lost entirely leaves no trace, so one that is created again under its ID cannot be told from a new one.
+The first version exempted newer documents, which it recognized by a hash of the cluster ID and the recovery epoch in the low half of the nonce. It had two defects:
+
+- A document that was lost entirely leaves no trace, so one that was created again under its ID counted as new. A caller without the parameter could edit, name or freeze it
+  at a `seq` of the lost one. WebSocket clients were safe, because they always send their generation.
+- The snapshot interval is varied by the nonce's low byte, which that hash made equal for all documents. Found by reading; its cost was not measured.
+
+The exemption gained little: a program that fails on every recovered document has to pass the parameter anyway.
+
+Not solved: an empty cluster that replaces a lost one without a restore knows of no earlier document. Only callers that pass a generation are refused there.

@@ -36,15 +36,27 @@ class GenerationTest {
     }
 
     @Test
-    void documentCreatedAfterRecoveryNeedsNoGenerationUntilTheNextRecovery() {
+    void holderOfLostDocumentCannotChangeItsSuccessor() {
+        var earlierFixture = new SequencerFixture();
+        earlierFixture.gateway.createDocument("contract", "lost\n");
+        long lostGeneration = earlierFixture.gateway.readContent("contract", 0).generation();
         forceRecovery(2);
         gateway.createDocument("contract", "ab\n");
+
+        for (DocumentRequest change : CHANGES) {
+            assertThat(getErrorCode(gateway.call("contract", change))).isEqualTo(ErrorCode.GENERATION_REQUIRED);
+            assertThat(getErrorCode(callIfGeneration(lostGeneration, change))).isEqualTo(ErrorCode.GENERATION_MISMATCH);
+        }
+        assertThat(callIfGeneration(gateway.readContent("contract", 0).generation(), EDIT))
+                .isEqualTo(new Committed(2));
+    }
+
+    @Test
+    void failoverDoesNotMakeGenerationRequired() {
+        gateway.createDocument("contract", "ab\n");
         fixture.log.failOver(0);
+
         assertThat(gateway.call("contract", EDIT)).isEqualTo(new Committed(2));
-
-        forceRecovery(4);
-
-        assertThat(getErrorCode(gateway.call("contract", EDIT))).isEqualTo(ErrorCode.GENERATION_REQUIRED);
     }
 
     private void forceRecovery(long recoveryEpoch) {

@@ -96,7 +96,10 @@ class BackupTest {
                 target.runAdmin("backup", backup + "-2").assertSuccess("Backed up 7 documents");
                 source.runAdmin("restore", backup + "-2").assertFailure("The cluster has documents");
                 target.createDocument("new", "");
-                assertThat(target.submitEdit("new", "a", 1, 1, "[]").status()).isEqualTo(200);
+                assertThat(target.submitEdit("new", "a", 1, 1, "[]").status()).isEqualTo(428);
+                assertThat(target.submitEditWithGeneration("new", "a", 1, 1, "[]")
+                                .status())
+                        .isEqualTo(200);
             }
         }
     }

@@ -148,15 +148,15 @@ record CreateRequest(ServiceContext context, DocumentLog document, Consumer<Docu
             document.awaitCommit(() -> compareCreation(entry, creationId), respond::accept);
             return;
         }
-        long randomBits = creationId == DocumentRequest.Create.NO_CREATION_ID
+        long nonce = creationId == DocumentRequest.Create.NO_CREATION_ID
                 ? context.loop().getRandom().nextLong()
                 : creationId;
-        appendRecord(new LogRecord.Creation(document.getDocumentId(), document.createNonce(randomBits), entryBytes), 1);
+        appendRecord(new LogRecord.Creation(document.getDocumentId(), nonce, entryBytes), 1);
     }
 
     /** Answers a repetition like its original. Nonces can collide, so the user and the content must be equal too. */
     private void compareCreation(Entry entry, long creationId) {
-        if (document.getCommittedHead().nonce() != document.createNonce(creationId)) {
+        if (document.getCommittedHead().nonce() != creationId) {
             respond.accept(createConflict());
             return;
         }

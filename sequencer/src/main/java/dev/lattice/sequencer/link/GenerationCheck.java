@@ -44,11 +44,12 @@ record GenerationCheck(long generation, boolean isRequired) {
                     "Document %s no longer has generation=%d; read it again"
                             .formatted(document.getDocumentId(), generation)));
         }
-        if (generation == 0 && isRequired && document.hasChangedGeneration()) {
+        if (generation == 0 && isRequired && document.isShardRecovered()) {
             return Optional.of(Failures.createPermanent(
                     ErrorCode.GENERATION_REQUIRED,
-                    "Document " + document.getDocumentId() + " was restored from a backup or recovered by force, so a"
-                            + " seq is ambiguous; read it again and pass its Lattice-Generation as ?generation="));
+                    "The shard of document " + document.getDocumentId()
+                            + " was restored from a backup or recovered by force, so a"
+                            + " seq is ambiguous; read the document and pass its Lattice-Generation as ?generation="));
         }
         return Optional.empty();
     }

@@ -86,14 +86,12 @@ public final class DocumentLog {
         return getCommittedHead().computeGeneration(shard.node.config.clusterId(), shard.recoveryEpoch);
     }
 
-    /** Returns whether a {@code seq} may have named another version of this document in an earlier generation. */
-    public boolean hasChangedGeneration() {
-        return getCommittedHead().hasChangedGeneration(shard.node.config.clusterId(), shard.recoveryEpoch);
-    }
-
-    /** Returns the nonce for this document's {@link LogRecord.Creation}. */
-    public long createNonce(long randomBits) {
-        return DocumentHead.createNonce(randomBits, shard.node.config.clusterId(), shard.recoveryEpoch);
+    /**
+     * Returns whether the shard was restored or recovered by force, so that a {@code seq} may have named another version
+     * under this ID. That includes documents created since, because a lost one leaves no trace.
+     */
+    public boolean isShardRecovered() {
+        return shard.recoveryEpoch != 0;
     }
 
     /** Returns the last number that may be revealed, or 0 if the document does not exist. */

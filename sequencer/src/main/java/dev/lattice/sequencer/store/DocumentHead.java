@@ -32,21 +32,8 @@ public record DocumentHead(long nonce, long seq, @Nullable FreezeStamp freeze, b
 
     /** Returns a number from 1 to 2^53 - 1 that changes when the document is re-created, restored into a new cluster, or continued by a forced recovery of its shard. */
     public long computeGeneration(long clusterId, long recoveryEpoch) {
-        return Math.floorMod(nonce ^ hashOrigin(clusterId, recoveryEpoch), MAX_GENERATION) + 1;
-    }
-
-    /** Returns the nonce of a new document: 32 random bits, then 32 that identify the cluster and the recovery epoch. */
-    public static long createNonce(long randomBits, long clusterId, long recoveryEpoch) {
-        return (randomBits << Integer.SIZE) | (hashOrigin(clusterId, recoveryEpoch) >>> Integer.SIZE);
-    }
-
-    /** Returns whether the document was created before the shard's latest forced recovery or restore from backup. */
-    public boolean hasChangedGeneration(long clusterId, long recoveryEpoch) {
-        return recoveryEpoch != 0 && nonce != createNonce(nonce >>> Integer.SIZE, clusterId, recoveryEpoch);
-    }
-
-    private static long hashOrigin(long clusterId, long recoveryEpoch) {
-        return (clusterId + recoveryEpoch) * 0x9E3779B97F4A7C15L;
+        long originHash = (clusterId + recoveryEpoch) * 0x9E3779B97F4A7C15L;
+        return Math.floorMod(nonce ^ originHash, MAX_GENERATION) + 1;
     }
 
     /** Returns the head after {@code record}. A record that this head already reflects changes nothing. */
