@@ -4,17 +4,8 @@ import dev.lattice.log.NodeContext;
 import dev.lattice.runtime.EventLoop;
 import java.util.concurrent.TimeUnit;
 
-/**
- * Limits the rate of all shard copies that a node receives. The rate falls when chunks take long to write, which means
- * that the copy competes with edits for cores or the disk (journal/shard-copies.md).
- */
+/** Limits the rate of all shard copies that a node receives. */
 final class CopyThrottle {
-    /** A chunk delays the next request by this many times the duration of its write. */
-    private static final int WRITE_DURATION_FACTOR = 4;
-
-    /** A repair must also finish on a node that stays busy, so the rate falls by at most this factor. */
-    private static final int MAX_SLOWDOWN_FACTOR = 4;
-
     private final NodeContext context;
     private long nextRequestNanos;
 
@@ -22,18 +13,11 @@ final class CopyThrottle {
         this.context = context;
     }
 
-    /** Returns a task that accounts for a chunk of {@code byteCount} whose write starts now. Run it when that ends. */
-    Runnable beginWrite(long byteCount) {
+    void recordBytes(long byteCount) {
         context.incrementCounter("copy.bytes", (double) byteCount);
-        long startNanos = context.getLoop().getNanoTime();
-        long minDelayNanos =
+        long durationNanos =
                 TimeUnit.SECONDS.toNanos(byteCount) / context.settings().copyBytesPerSecond();
-        return () -> {
-            long writeNanos = context.getLoop().getNanoTime() - startNanos;
-            long delayNanos = Math.max(
-                    minDelayNanos, Math.min(WRITE_DURATION_FACTOR * writeNanos, MAX_SLOWDOWN_FACTOR * minDelayNanos));
-            nextRequestNanos = Math.max(nextRequestNanos, startNanos) + delayNanos;
-        };
+        nextRequestNanos = Math.max(nextRequestNanos, context.getLoop().getNanoTime()) + durationNanos;
     }
 
     void runWhenAllowed(Runnable task) {

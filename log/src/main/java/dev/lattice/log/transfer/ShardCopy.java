@@ -76,13 +76,12 @@ final class ShardCopy extends Transfer {
             batch.put(item.key(), item.value());
             byteCount += item.key().length + (long) item.value().length;
         }
-        Runnable endWrite = throttle.beginWrite(byteCount);
+        throttle.recordBytes(byteCount);
         Runnable onWritten;
         if (chunk.last()) {
             StoreFormat.deleteCopyCursor(batch, replica.getShard());
             StoreFormat.putAppliedPosition(batch, replica.getShard(), chunk.position());
             onWritten = () -> {
-                endWrite.run();
                 replica.restoreLog(chunk.position());
                 finish(TransferOutcome.COMPLETED);
             };
@@ -91,7 +90,6 @@ final class ShardCopy extends Transfer {
             var cursor = new CopyCursor(sourceId, chunk.snapshotId(), Arrays.copyOf(lastKey, lastKey.length + 1));
             StoreFormat.putCopyCursor(batch, replica.getShard(), cursor);
             onWritten = () -> {
-                endWrite.run();
                 replica.setCopyCursor(cursor);
                 requestChunk(cursor);
             };
