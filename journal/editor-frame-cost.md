@@ -45,3 +45,8 @@ At 1,000,000 characters (3,000 lines) a frame takes about 40 ms, nearly all of i
 intersection checks for `content-visibility` 7 ms, layout 5, paint and pre-paint 6, hit testing under the resting mouse 4,
 clause numbers 4, applying the edits 3, ProseMirror's view update 2. Removing that needs a DOM that holds only the lines near
 the viewport, which gives up the browser's find, printing and screen reader access to the rest. It was not built.
+
+A later trace at that size, on six busy cores, looked for a cheaper gain. Script took 24 ms of a 69 ms frame, and its two largest parts, clause numbers and applying the edits, were 8% and 7% of the thread.
+I had guessed that frames starved the socket's tasks. They run after every frame, except those that follow a key event. Nothing was changed.
+
+The earlier figures mostly measured the shared machine. On an idle one, alternating, the remote p99 at 300,000 characters was 81, 88 and 108 ms for release 0.1.0, and 75, 90 and 138 ms for `57f7b0a`.
