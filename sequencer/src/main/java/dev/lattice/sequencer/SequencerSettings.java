@@ -81,6 +81,18 @@ public record SequencerSettings(
     }
 
     public SequencerSettings withCacheBytes(long newCacheBytes) {
+        return withTuning(newCacheBytes, commitTickNanos, uploadTimeoutMillis);
+    }
+
+    public SequencerSettings withCommitTick(Duration commitTick) {
+        return withTuning(cacheBytes, commitTick.toNanos(), uploadTimeoutMillis);
+    }
+
+    public SequencerSettings withUploadTimeout(Duration uploadTimeout) {
+        return withTuning(cacheBytes, commitTickNanos, uploadTimeout.toMillis());
+    }
+
+    private SequencerSettings withTuning(long newCacheBytes, long newCommitTickNanos, long newUploadTimeoutMillis) {
         return new SequencerSettings(
                 newCacheBytes,
                 idleTimeoutMillis,
@@ -89,33 +101,7 @@ public record SequencerSettings(
                 maxWaitingEdits,
                 maxWaitingBytes,
                 maxLiveFrameBytes,
-                commitTickNanos,
-                uploadTimeoutMillis);
-    }
-
-    public SequencerSettings withCommitTick(Duration commitTick) {
-        return new SequencerSettings(
-                cacheBytes,
-                idleTimeoutMillis,
-                maxTransformEntries,
-                maxInlineCost,
-                maxWaitingEdits,
-                maxWaitingBytes,
-                maxLiveFrameBytes,
-                commitTick.toNanos(),
-                uploadTimeoutMillis);
-    }
-
-    public SequencerSettings withUploadTimeout(Duration uploadTimeout) {
-        return new SequencerSettings(
-                cacheBytes,
-                idleTimeoutMillis,
-                maxTransformEntries,
-                maxInlineCost,
-                maxWaitingEdits,
-                maxWaitingBytes,
-                maxLiveFrameBytes,
-                commitTickNanos,
-                uploadTimeout.toMillis());
+                newCommitTickNanos,
+                newUploadTimeoutMillis);
     }
 }
