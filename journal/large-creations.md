@@ -65,6 +65,14 @@ document, and `admin restore` refused the cluster because of it. The suspicion t
 - A completion validates its parts off the event loop. An expiry that is appended meanwhile would leave entry 1 without content, so the owner checks for one before it appends the creation.
 - Owners now join parts until the content is complete, whatever their size, so the simulator can split 30 bytes into five parts.
 
+| Rule removed | A failing seed among the first 1,000 |
+|---|---|
+| The completion's check for a later expiry | 54: the creation used a discarded part |
+| Reads honor an unapplied expiry | 23: the same |
+| No expiry after a part that arrived during the sweep's read | 73: an early expiry |
+| A creation leaves the index | 1: an expiry after the creation |
+| The sweep | 1: parts remain |
+
 ## Not solved
 
 The gateway's parser and the owner's validation still allocate whole-document arrays on other threads. Safepoints that normally take a few milliseconds then took up to 340 ms, presumably because G1 zeroes
