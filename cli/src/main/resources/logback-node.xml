@@ -16,7 +16,11 @@
     <neverBlock>true</neverBlock>
     <appender-ref ref="json"/>
   </appender>
+  <appender name="followerErrors" class="dev.lattice.cli.node.FollowerErrorAppender"/>
   <logger name="org.apache.zookeeper" level="ERROR"/>
+  <logger name="org.apache.zookeeper.server.quorum.LearnerHandler" additivity="false">
+    <appender-ref ref="followerErrors"/>
+  </logger>
   <root level="${LATTICE_LOG_LEVEL:-INFO}">
     <appender-ref ref="queue"/>
   </root>
