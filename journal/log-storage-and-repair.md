@@ -22,6 +22,12 @@ compare-and-set can prove a disk current; the one written before keeps an interr
 **What failed.** In 2 of 1,500 random schedules a follower of an idle shard found damage and was never repaired: the
 owner learned of damage only when an append was refused. The follower now asks for a probe.
 
+**One lost disk destroyed a shard.** The whole-cluster simulator found it in 1 of 25,000 schedules. A former owner restarted with every committed entry, but with an
+older commit index and a divergent last entry, so it asked for entries that the new owner no longer retained, and discarded its state for a copy. The third replica was
+copying too, and then the owner's disk was erased. A replica now abandons a copy at the first chunk if it already has the snapshot's position, which also tells it that this
+position is committed. Every committed entry is on two replicas, so only one that really lacks entries gives up its state. Sending the applied position with `NotRetained`
+would save that one chunk, but needs a new field and misses a copy that waited in the queue.
+
 ## Do the tests catch a missing rule?
 
 Each rule was removed in turn.

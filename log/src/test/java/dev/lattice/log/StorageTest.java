@@ -185,6 +185,39 @@ class StorageTest {
     }
 
     @Test
+    void survivesLossOfOwnerDiskWhileBothFollowersAreBehindRetainedEntries() {
+        TestNode formerOwner = cluster.getNode(0);
+        TestNode owner = cluster.getNode(1);
+        TestNode lagging = cluster.getNode(2);
+        lagging.kill();
+        cluster.commitEntries(0, 500);
+        cluster.runFor(Duration.ofSeconds(1));
+        cluster.commitEntries(0, 1);
+        cluster.runFor(Duration.ofMillis(110));
+        // After its restart, the former owner has the last entry without knowing that it is committed, and a divergent
+        // suffix.
+        cluster.isolateNode(formerOwner);
+        formerOwner.getUser().tryAppend(0, 100);
+        cluster.runFor(Duration.ofMillis(10));
+        formerOwner.kill();
+        cluster.getNetwork().resetConnections(owner.getNodeId(), 1);
+        cluster.getNetwork().healPartitions();
+        cluster.runFor(Duration.ofNanos(2 * LogCluster.COMPACTING.retentionNanos()));
+        cluster.getNetwork().setDelayRange(Duration.ofMillis(10), Duration.ofMillis(10));
+        lagging.start();
+        cluster.waitUntil("the copy to the lagging replica", () -> lagging.getCount("copy.bytes") > 0);
+        formerOwner.start();
+        cluster.runFor(Duration.ofSeconds(1));
+        assertThat(lagging.getCount("copies")).as("finished copies").isZero();
+
+        owner.eraseDisk();
+        owner.start();
+
+        cluster.assertReplicasConverge();
+        assertThat(formerOwner.getCount("copy.bytes")).isZero();
+    }
+
+    @Test
     void resumedCopyDoesNotBlameRepairedSourceForEarlierDamage() {
         TestNode source = cluster.getNode(0);
         TestNode receiver = cluster.getNode(2);

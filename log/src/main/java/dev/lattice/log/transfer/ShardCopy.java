@@ -1,6 +1,7 @@
 package dev.lattice.log.transfer;
 
 import dev.lattice.log.storage.CopyCursor;
+import dev.lattice.log.storage.LogPosition;
 import dev.lattice.log.storage.NodeStorage;
 import dev.lattice.log.storage.Replica;
 import dev.lattice.log.storage.StoreFormat;
@@ -64,10 +65,23 @@ final class ShardCopy extends Transfer {
             writeChunk(sourceId, chunk, batch);
             return;
         }
+        if (isAlreadyReplicated(chunk.position())) {
+            // This replica may be the only other one with these entries. The next probe continues from the position.
+            replica.advanceCommitIndex(chunk.position().index());
+            finish(TransferOutcome.FAILED);
+            return;
+        }
         // The old state is given up only now that a replacement is arriving, and only after the journal says so.
         replica.discardLog();
         StoreFormat.deleteShard(batch, replica.getShard());
         storage.getGroupCommit().runAfterSync(guardTask(() -> writeChunk(sourceId, chunk, batch)));
+    }
+
+    /** Returns whether the replica has every entry through {@code position}, perhaps without knowing that they are committed. */
+    private boolean isAlreadyReplicated(LogPosition position) {
+        return !replica.getState().needsCopy()
+                && (position.index() <= replica.getCommitIndex()
+                        || replica.getTail().containsPosition(position));
     }
 
     private void writeChunk(String sourceId, TransferResponse.Chunk chunk, WriteBatch batch) {
