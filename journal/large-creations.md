@@ -48,7 +48,7 @@ These changes were measured only together; [performance](../docs/performance.md#
 
 ## Abandoned parts
 
-The parts of a creation that failed, through invalid content or a lost gateway, stayed until a document with that ID was created. `admin verify` counted the ID as a
+The parts of a creation that failed, for example with its gateway, stayed until a document with that ID was created. `admin verify` counted the ID as a
 document, and `admin restore` refused the cluster because of it. The suspicion that parts outlive a deletion was wrong: the creation and the deletion each remove them.
 
 | Option | Verdict |

@@ -9,6 +9,7 @@ import dev.lattice.cli.TestEditor;
 import dev.lattice.coordination.zookeeper.ClusterAdmin;
 import dev.lattice.coordination.zookeeper.Ensemble;
 import dev.lattice.log.EntryApplier;
+import dev.lattice.log.LogEntry;
 import dev.lattice.log.rocksdb.RocksDbStore;
 import dev.lattice.protocol.cluster.ClusterConfig;
 import dev.lattice.protocol.cluster.MetadataTable;
@@ -16,6 +17,8 @@ import dev.lattice.protocol.codec.ByteWriter;
 import dev.lattice.runtime.storage.KeyValueReader;
 import dev.lattice.runtime.storage.KeyValueReader.KeyValue;
 import dev.lattice.runtime.storage.WriteBatch;
+import dev.lattice.sequencer.store.DocumentApplier;
+import dev.lattice.sequencer.store.LogRecord;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
@@ -145,24 +148,29 @@ class BackupTest {
         String backup = directory.resolve("backup").toString();
         try (var source = new TestCluster(directory.resolve("source"), 1, 1)) {
             source.createDocument("contract", "");
-            failLargeCreation(source);
+            storeAbandonedPart(source);
             source.runAdmin("verify").assertSuccess("VERIFIED: 1 documents, 0 problems");
             source.runAdmin("backup", backup).assertSuccess("Backed up 1 documents");
         }
         try (var target = new TestCluster(directory.resolve("target"), 1, 1)) {
-            failLargeCreation(target);
+            storeAbandonedPart(target);
             target.runAdmin("restore", backup).assertSuccess("Restored 1 documents");
         }
     }
 
-    /** The owner validates the content once all its parts are stored. */
-    private static void failLargeCreation(TestCluster cluster) throws Exception {
-        String body = "{\"content\":{\"ops\":[{\"insert\":\"" + "0".repeat(600_000) + " no newline\"}]}}";
-        assertThat(cluster.sendRequest("PUT", "abandoned", body)
-                        .body()
-                        .path("code")
-                        .asText())
-                .isEqualTo("schema_violation");
+    /** Writes to every replica of shard 0 what a gateway leaves if it crashes after the first part. */
+    private static void storeAbandonedPart(TestCluster cluster) throws Exception {
+        var entry = new LogEntry(1, 1, new LogRecord.ContentPart("abandoned", 7, 0, new byte[100]).encode());
+        for (String nodeId : List.of("sequencer-1", "sequencer-2", "sequencer-3")) {
+            cluster.getCluster().stopNode(nodeId);
+            try (var store =
+                    RocksDbStore.open(cluster.getCluster().getDataDirectory().resolve(nodeId + "/replicas/store"))) {
+                var batch = new WriteBatch();
+                new DocumentApplier().applyEntries(0, List.of(entry), store, batch);
+                store.write(batch, true);
+            }
+            cluster.startNodes(nodeId);
+        }
     }
 
     private static KeyValue findValue(KeyValueReader store, String documentId, char kind) {
