@@ -90,7 +90,10 @@ public final class ServerSampler {
             return Optional.of(new ServerUsage.NodeSample(
                     node.id(),
                     second,
-                    (long) NodeProbe.sumSeries(metrics, "jvm_memory_used_bytes", "area=\"heap\""),
+                    (long) (NodeProbe.sumSeries(metrics, "jvm_memory_used_bytes", "area=\"heap\"")
+                            - NodeProbe.sumSeries(metrics, "jvm_memory_used_bytes", "Eden")),
+                    (long) (NodeProbe.sumSeries(metrics, "lattice_sequencer_active_bytes", "")
+                            + NodeProbe.sumSeries(metrics, "lattice_gateway_cache_entry_bytes", "")),
                     (long) NodeProbe.sumSeries(metrics, "jvm_buffer_memory_used_bytes", "id=\"direct\""),
                     residentKibibytes << 10,
                     fileDescriptors.count()));

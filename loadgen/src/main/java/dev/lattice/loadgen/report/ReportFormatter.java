@@ -135,7 +135,7 @@ public final class ReportFormatter {
             appendLine(
                     "  %s rose by %.0f", name, server.usage().counterIncreases().get(name));
         }
-        appendLine("  Lowest sample in the first and the last third of the run (MiB):");
+        appendLine("  Lowest sample in each third of the run (MiB; heap without eden):");
         server.usage().samples().stream()
                 .collect(Collectors.groupingBy(ServerUsage.NodeSample::nodeId, TreeMap::new, Collectors.toList()))
                 .forEach(this::appendNodeTrend);
@@ -143,19 +143,21 @@ public final class ReportFormatter {
 
     private void appendNodeTrend(String nodeId, List<ServerUsage.NodeSample> samples) {
         appendLine(
-                "  %-15s heap %-12s direct %-12s resident %-14s file descriptors %s",
+                "  %-14s heap %-17s cache %-15s direct %-15s resident %-18s file descriptors %s",
                 nodeId,
                 formatTrend(samples, sample -> sample.heapBytes() >> 20),
+                formatTrend(samples, sample -> sample.cacheBytes() >> 20),
                 formatTrend(samples, sample -> sample.directBytes() >> 20),
                 formatTrend(samples, sample -> sample.residentBytes() >> 20),
                 formatTrend(samples, ServerUsage.NodeSample::fileDescriptorCount));
     }
 
-    /** Uses minimums, because the heap between collections is mostly garbage. */
+    /** Uses minimums, because the old generation accumulates garbage between collections. */
     private static String formatTrend(
             List<ServerUsage.NodeSample> samples, ToLongFunction<ServerUsage.NodeSample> getValue) {
         int third = Math.max(1, samples.size() / 3);
-        return Stream.of(samples.subList(0, third), samples.subList(samples.size() - third, samples.size()))
+        return Stream.of(0, (samples.size() - third) / 2, samples.size() - third)
+                .map(startIndex -> samples.subList(startIndex, startIndex + third))
                 .map(part ->
                         Long.toString(part.stream().mapToLong(getValue).min().orElseThrow()))
                 .collect(Collectors.joining(" -> "));

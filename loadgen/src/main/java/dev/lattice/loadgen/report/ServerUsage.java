@@ -10,11 +10,16 @@ import java.util.Map;
  */
 public record ServerUsage(
         Map<String, Double> cpuSecondsByRole, Map<String, Double> counterIncreases, List<NodeSample> samples) {
-    /** @param second since typing started */
+    /**
+     * @param second since typing started
+     * @param heapBytes the used heap outside eden. After a node's periodic collection it is close to the live heap.
+     * @param cacheBytes the node's estimate of the heap in active documents or cached log entries
+     */
     public record NodeSample(
             String nodeId,
             int second,
             long heapBytes,
+            long cacheBytes,
             long directBytes,
             long residentBytes,
             long fileDescriptorCount) {}
