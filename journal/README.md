@@ -64,6 +64,7 @@ time of writing; [docs/](../README.md#documentation) has the current ones.
 | [baseline](baseline.md) | The first complete version, against which later ones are measured |
 | [load-generator](load-generator.md) | Simulated typists, and a checker that is independent of the transformation code |
 | [jvm-settings](jvm-settings.md) | Compiler, heap and allocator flags |
+| [soak](soak.md) | Heap growth over 30 minutes: garbage that G1 never marked, and the bounds of what is live |
 | [jit-warmup](jit-warmup.md) | Compiling the edit path before a node joins |
 | [wakeup-cost](wakeup-cost.md) | Latency against CPU in a room, and the client's window |
 | [handover-at-peak](handover-at-peak.md) | Each step of an owner change under load: deferred subscriptions, standby versions, and the pace of a restart |

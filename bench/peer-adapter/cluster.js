@@ -55,10 +55,13 @@ function isRunning({ pid }) {
   return existsSync(`/proc/${pid}/exe`);
 }
 
-/** The JVM returns the freed heap to the kernel in the background, after the collection has ended. */
+/**
+ * A class histogram forces a full collection, whereas `GC.run` starts a concurrent cycle on a node.
+ * The JVM returns the freed heap to the kernel in the background, after the collection has ended.
+ */
 async function collectGarbage({ pid }) {
   const jcmdPath = path.join(path.dirname(readlinkSync(`/proc/${pid}/exe`)), "jcmd");
-  await runCommand(jcmdPath, [String(pid), "GC.run"]);
+  await runCommand(jcmdPath, [String(pid), "GC.class_histogram"]);
   await sleep(UNCOMMIT_DELAY_MS);
 }
 

@@ -13,6 +13,7 @@ import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executors;
@@ -23,6 +24,7 @@ import org.slf4j.LoggerFactory;
 /** What every role's process has: metrics, the monitoring port, a graceful stop on SIGTERM, and a halt on any bug. */
 final class NodeProcess {
     private static final Logger LOGGER = LoggerFactory.getLogger(NodeProcess.class);
+    private static final Duration COLLECTION_INTERVAL = Duration.ofMinutes(2);
 
     private final PrometheusMeterRegistry metrics = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
     private volatile BooleanSupplier readiness = () -> false;
@@ -63,6 +65,7 @@ final class NodeProcess {
     /** Reports readiness through {@code isReady} and never returns. SIGTERM or SIGINT runs {@code node.close()}. */
     void runUntilSignal(BooleanSupplier isReady, AutoCloseable node) throws InterruptedException {
         readiness = isReady;
+        PeriodicCollector.startIfConcurrent(COLLECTION_INTERVAL);
         Runtime.getRuntime().addShutdownHook(new Thread(() -> stopNode(node), "shutdown"));
         new CountDownLatch(1).await();
     }
