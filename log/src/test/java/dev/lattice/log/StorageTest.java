@@ -102,32 +102,6 @@ class StorageTest {
     }
 
     @Test
-    void copyChunkStaysBelowOneMebibyteWithDefaultBatchSize() {
-        LogSettings compacting = LogCluster.COMPACTING;
-        cluster = LogCluster.startCluster(
-                3,
-                1,
-                compacting.withCompaction(
-                        compacting.applyIntervalNanos(),
-                        compacting.checkpointIntervalNanos(),
-                        compacting.retentionNanos(),
-                        LogSettings.DEFAULT.batchBytes()));
-        for (int count = 0; count < 8; count++) {
-            assertThat(cluster.getNode(0).getUser().tryAppend(0, 400_000)).isPresent();
-            cluster.runFor(Duration.ofMillis(100));
-        }
-        cluster.runFor(Duration.ofSeconds(6));
-        TestNode follower = cluster.getNode(2);
-        follower.eraseDisk();
-        follower.start();
-
-        cluster.waitUntil("the first chunk", () -> follower.getCount("copy.bytes") > 0);
-
-        assertThat(follower.getCount("copy.bytes")).isLessThan(MEBIBYTE);
-        cluster.assertReplicasConverge();
-    }
-
-    @Test
     void repairsDamagedJournalFromPeers() {
         cluster.commitEntries(0, 5);
         TestNode owner = cluster.getNode(0);

@@ -33,12 +33,6 @@ public final class TransferServer {
     /** An unused snapshot is kept for this many link timeouts, which covers a restart of its receiver. */
     private static final int SNAPSHOT_LINK_TIMEOUTS = 20;
 
-    /**
-     * A chunk exceeds this size by part of one value. Each frame over 1 MiB makes its receiver allocate a new buffer,
-     * which is humongous for G1 and can start a collection (journal/shard-copies.md).
-     */
-    private static final int CHUNK_SPLIT_BYTES = 512 << 10;
-
     private record SnapshotKey(String receiverId, int shard) {}
 
     private final NodeContext context;
@@ -122,7 +116,7 @@ public final class TransferServer {
                     snapshot.endRead();
                     respond.accept(response);
                 },
-                () -> snapshot.readChunk(startKey, Math.min(context.settings().batchBytes(), CHUNK_SPLIT_BYTES)));
+                () -> snapshot.readChunk(startKey, context.settings().batchBytes()));
     }
 
     /** Returns the snapshot with {@code snapshotId} if it is still open, and otherwise a new one. */
