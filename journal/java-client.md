@@ -38,3 +38,9 @@ Each rule was removed in turn, and the 44 scenario, editing and connection tests
 | A rejection is applied before the stream reaches `lastSeq` | 2 |
 
 The first run reported no failure for any change. The changed classes had been compiled to the wrong directory, and were never loaded.
+
+## A blocked uplink behind a full send buffer
+
+In 1 of 90,000 simulated schedules, a client whose uplink was blocked stayed on its gateway for over 10 s. Its resends had filled the send buffer, and a timeout with a full buffer
+did not count as unanswered. It now counts if the buffer had room at an earlier timeout and the oldest edit has at most 64 KiB. Counting for every size was rejected: a large edit on a slow
+link would reconnect forever. Telling the two apart needs the socket's write progress, which neither client reads.

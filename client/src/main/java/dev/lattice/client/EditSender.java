@@ -21,6 +21,9 @@ final class EditSender {
     private static final int MAX_UNANSWERED_RESEND_COUNT = 2;
     private static final int SMOOTHING_DIVISOR = 8;
 
+    /** A larger edit may still be crossing a slow link when its resends time out. */
+    private static final int MAX_SMALL_EDIT_BYTES = 64 << 10;
+
     private final EventLoop loop;
     private final int windowSize;
     private final PendingEdits pendingEdits;
@@ -115,13 +118,13 @@ final class EditSender {
         } else if (pendingEdits.hasSentEdit() && nowNanos >= getAcknowledgementDeadlineNanos()) {
             backoffExponent = Math.min(backoffExponent + 1, MAX_BACKOFF_EXPONENT);
             lastProgressNanos = nowNanos;
+            // Heartbeats show only that the gateway reaches the client, not that the client reaches it.
+            if (isAnswerOverdue(target) && ++unansweredResendCount > MAX_UNANSWERED_RESEND_COUNT) {
+                target.onClose("No answer to resendCount=" + MAX_UNANSWERED_RESEND_COUNT + " resends");
+                return;
+            }
             // A full send buffer still holds the previous transmission.
             if (target.isWritable()) {
-                // Heartbeats show only that the gateway reaches the client, not that the client reaches it.
-                if (!target.isReadingPaused() && ++unansweredResendCount > MAX_UNANSWERED_RESEND_COUNT) {
-                    target.onClose("No answer to resendCount=" + MAX_UNANSWERED_RESEND_COUNT + " resends");
-                    return;
-                }
                 resendEdits(target, nowNanos);
             }
         }
@@ -129,6 +132,13 @@ final class EditSender {
         if (pendingEdits.hasSentEdit()) {
             timer.scheduleBy(getAcknowledgementDeadlineNanos());
         }
+    }
+
+    /** A full send buffer explains a missing answer, unless only resends have filled it and the oldest edit is small. */
+    private boolean isAnswerOverdue(GatewayConnection target) {
+        return !target.isReadingPaused()
+                && (target.isWritable()
+                        || (unansweredResendCount > 0 && pendingEdits.get(0).lastSentBytes <= MAX_SMALL_EDIT_BYTES));
     }
 
     private void waitForSeq(long minSeq, long delayNanos) {
@@ -163,7 +173,9 @@ final class EditSender {
     private void sendEdit(GatewayConnection target, PendingEdits.Edit edit, long nowNanos) {
         edit.sendCount++;
         edit.lastSentNanos = nowNanos;
-        target.send(new ClientMessage.Submit(edit.clientSeq, seq, attempt, DeltaCodec.encode(edit.delta)));
+        byte[] delta = DeltaCodec.encode(edit.delta);
+        edit.lastSentBytes = delta.length;
+        target.send(new ClientMessage.Submit(edit.clientSeq, seq, attempt, delta));
     }
 
     private long getAcknowledgementDeadlineNanos() {

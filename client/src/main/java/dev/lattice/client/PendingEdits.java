@@ -21,6 +21,7 @@ final class PendingEdits {
         Delta delta;
         long lastSentNanos;
         int sendCount;
+        int lastSentBytes;
 
         Edit(long clientSeq, Delta delta) {
             this.clientSeq = clientSeq;

@@ -19,6 +19,8 @@ import dev.lattice.protocol.codec.DeltaCodec;
 import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The editing rules that test-vectors/client-scenarios.json does not cover. */
 class ClientEditingTest {
@@ -64,6 +66,21 @@ class ClientEditingTest {
         socket.writable = true;
         fixture.advanceWithHeartbeats(4000);
 
+        assertThat(getSentDeltas(socket)).hasSize(2);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"3000, true", "100000, false"})
+    void leavesGatewayThatAnswersNoSmallEditAlthoughResendsFillSendBuffer(int editLength, boolean expectedClosed) {
+        FakeSocket socket = fixture.openDocument("\n");
+        fixture.submit(insertAt(0, "x".repeat(editLength)));
+        fixture.advanceWithHeartbeats(2000);
+        assertThat(getSentDeltas(socket)).hasSize(2);
+        socket.writable = false;
+
+        fixture.advanceWithHeartbeats(6000);
+
+        assertThat(socket.closed).isEqualTo(expectedClosed);
         assertThat(getSentDeltas(socket)).hasSize(2);
     }
 
