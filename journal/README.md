@@ -10,6 +10,7 @@ time of writing; [docs/](../README.md#documentation) has the current ones.
 | [log-and-lease-choice](log-and-lease-choice.md) | Ratis, JRaft, BookKeeper and ZooKeeper sessions, measured against a purpose-built log with leases granted by replicas |
 | [log-leases-and-handover](log-leases-and-handover.md) | Fast failover without spurious owner changes: the lease clock, handover and membership changes |
 | [log-storage-and-repair](log-storage-and-repair.md) | Journal compaction, catch-up, shard copies, and detecting old disks |
+| [shard-copies](shard-copies.md) | What adding, draining and repairing a sequencer cost other documents; smaller chunks and an adaptive pace |
 | [log-flush-interval](log-flush-interval.md) | The interval between group commits: latency against CPU |
 | [segment-journal](segment-journal.md) | Preallocated segment files instead of RocksDB for the journal |
 
