@@ -114,6 +114,11 @@ After [the changes to moves](rolling-restart.md), no rolling restart lost a conn
 | B | 1,096 ms | A stopping sequencer handed rooms to a neighbor that had rejoined seconds before (fixed, [handover-at-peak](handover-at-peak.md)). Other spikes hit 2 to 5% of the clients of every class. My unproven guess is a gateway's warm-up, which starves the other gateway on its machine |
 | D | 727 ms | With nine sequencers, the neighbors of a stopped one saturate |
 | E | 108 ms | Invalid: I overwrote 22 of the 40 result files before fetching them |
+| E, `8bb5f7e` | 321 ms | Not the restarts: p99 was as high before them, and fell to 75 ms while one gateway was down. Its host took 1.7 of its cores (steal time), and its bare round trip was 59 ms at the median. A second machine was nearly as slow |
+| The same, with clients on the other 38 gateways | 108 ms | Passed |
+
+The last run changes the machines, not the product, so the one before it stands as a finding: a slow gateway breaks promise 5, as it did in layout B. A client cannot tell a slow gateway from a slow link or owner
+without measuring a second gateway. A gateway could compare its round trips to all sequencers with those of its peers, and send `MOVE`. That is not built.
 
 ## Growth to 24 sequencers
 
