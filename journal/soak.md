@@ -58,3 +58,19 @@ The cost is a smaller young generation on a gateway whose heap has shrunk.
 A dedicated node has a fixed young generation and a minimum heap, so it should pay only for the cycle; that was not measured on a cluster.
 
 `-XX:+ExplicitGCInvokesConcurrent` also makes the collection after the [warm-up](jit-warmup.md) concurrent, and `jcmd GC.run`. The peer adapter therefore forces its full collection with a class histogram.
+
+## The 30-minute run with the cycle
+
+`8bb5f7e` on 12 cores passed, with a p99 of 85 and 88 ms, and 124 ms in the worst 10 s. The machine's other load differed from that of the first run, so the lower latency is no measured gain.
+
+| Node | Lowest heap without eden in each third | Highest heap sample after minute 5 | Lowest resident in each third | Live heap after typing |
+|---|---|---|---|---|
+| gateway-2 | 87, 105, 105 | 226 | 322, 337, 310 | 63, with its clients leaving |
+| sequencer-2 | 34, 41, 49 | 100 | 243, 254, 268 | 42, of which 15 in active documents |
+| sequencer-3 | 65, 71, 80 | 134 | 269, 288, 308 | 74, of which 46 in active documents |
+
+Against minute 12 of the earlier histograms, only the ropes' classes and arrays had grown by more than 0.1 MiB on the sequencers, and the counts of tokens (27,800) and retained batches (39,800) had not risen. The heap beside the estimate for active documents was 27 and 28 MiB,
+against 25 and 22 MiB; I did not trace that difference, which may be the estimate's error.
+
+**A cost that the short runs understated.** Once a local cluster's sequencer has shrunk to about 100 MiB, G1's own threshold lies near the live heap, and it marked 8 to 30 times a minute. Pauses still totalled
+0.4 to 0.7 s a minute, and none exceeded 29 ms on these nodes during typing, apart from one that a SIGSTOP interrupted. A dedicated node's heap does not shrink that far.
