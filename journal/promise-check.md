@@ -14,16 +14,22 @@ source until its client and checker had passed a first run. It had seen the desi
 | Targets 2 | One order without gaps or duplicates, across gateways; a resent edit applies once | yes |
 | Targets 3 | Copies match the stored document within 2 s after typing stops | time: once per long run; content: throughout |
 | Targets 4 | A failover or network cut delays edits for at most 10 s; no number is given twice | yes |
+| guarantees.md | Promise 4 holds up to every other editor, also to one that only reads an idle document | yes |
 | Targets 5 | Steady p99 from edit to screen is under 200 ms | yes, at this test's small load |
 | protocol.md | The server transforms as `quill-delta` does; snapshots and checksums are those of the stored content | yes |
 | protocol.md | A heartbeat's `seq` is the last entry sent; nothing but `ERROR` precedes `OPENED` (the later `QUEUED` is ignored as an unknown type); a resume sends no snapshot | yes |
 | protocol.md | After `REJECTED`, edits through `lastClientSeq` are saved and no later one ever is | yes |
 | http-api.md | `GET` includes every edit acknowledged before it; past versions and log pages are exact | yes |
 | http-api.md | A repeated edit gets its original `seq`; a document is created once; a 4xx changes nothing | yes |
+| http-api.md | Content over 512 KiB is created and opened exactly, also when creations race; the only creator never gets 409 without an unknown outcome | yes |
+| history.md | A restore yields the past version, and fails if another restore follows its `baseSeq` | yes |
+| architecture.md | A new owner that starts from a standby version has the right content | yes |
+| architecture.md | A replica that is behind the retained entries copies the shard | one run, seed 324 |
+| CHANGELOG.md | A rolling upgrade from 0.1.0 works | by `scripts/test-upgrade.sh`, without faults |
 | security.md | The author is the token's `sub`; a `clientId` is scoped to its user; roles and the history permission hold | yes |
 | runbook.md, architecture.md | Editing continues with every coordinator down; old and empty disks catch up before they count; the cluster restarts by itself after every node was killed; a drain loses nothing | yes |
 | architecture.md | Nobody learns a number before a quorum has fsynced it | the quorum only: a killed process keeps its unsynced writes |
-| Various | Presence, token refresh and expiry of open connections, size and rate limits, slow readers, named versions, freeze, deletion, backup, `force-recover`, stalled or corrupt disks, clock steps | no |
+| Various | Presence, token refresh and expiry of open connections, size and rate limits, slow readers, named versions, freeze, deletion, backup, `force-recover`, generations, the expiry of staged parts, stalled or corrupt disks, clock steps | no |
 
 ## Choices
 
@@ -64,7 +70,7 @@ conflicting entries, 528 stale results and 6 lost documents.
 
 ## Findings
 
-No run found a product defect.
+No run of this first check found a product defect.
 
 The documentation was enough to write a working client at the first attempt, but left these out. They are now in `docs/`:
 
@@ -124,3 +130,90 @@ A model that did not write them read the changes that made the editor's browser 
 | 9b885ff | `expectConvergence` also waits for the SDK's copy | Stricter: it adds an assertion and removes none. A test that edits that copy next no longer races with the editor by accident; concurrent editing has its own tests |
 | 54073ff | The 8 s token is signed in the test's process, not by a JVM | As strict: the lifetime and every assertion are unchanged |
 | 2b65962 | The name field is selected by role and exact name | Stricter: the selector matches less |
+
+## Check of the changes after 0.1.0
+
+Two more models, which wrote none of the product, extended the test and ran it. The second continued from the first one's logs. Unless the table says otherwise, a run is
+`conformance/run.sh --namespaces --sequencers 4 --seed N --duration 420`. From seed 308 on, up to two ran at once on 10 cores of a shared machine.
+"Delivery" and "HTTP" are the longest times to another client and to an answer. Like "Wait", they leave out outages, and are empty before their checks existed.
+
+| Seed | Product | Form | Faults | Entries | Wait | Delivery | HTTP | Steady p99 | Result |
+|---|---|---|---|---|---|---|---|---|---|
+| 301 | 428525c | the earlier workload | 23 | 120,650 | 4.3 s | | | 22 ms | passed |
+| 302 | 922092a | | 24 | 295,236 | 4.5 s | | | 25 ms | passed |
+| 303 | da0f885 | 8 kinds of fault | 24 | 257,846 | 2.0 s | | | 48 ms | passed |
+| 304 | da0f885, modified | `restart-owner` | 3 | | | | | | **failed**: [an unanswered read](#seed-304-a-history-read-was-never-answered) |
+| 304 | 462bb42 | `restart-owner` | 3 | 48,578 | 0.9 s | | | 80 ms | passed |
+| 304 | da0f885 | `restart-owner`, no namespaces | 6 | 62,414 | 0.2 s | | | 51 ms | passed |
+| 304 | da0f885 | the same for 400 s | 57 | 325,600 | 1.1 s | | | 26 ms | passed |
+| 304 | 107b0a7, mutated | `restart-owner`, no namespaces | 7 | | | | | | **failed**, as intended |
+| 305 | 462bb42 | | 23 | 279,101 | 4.7 s | | | 34 ms | passed, with [a delivery of 11.1 s](#seed-305-a-delivery-took-111-s) |
+| 305 | b6dc52a | with the delivery bound | 25 | 307,688 | 4.3 s | 4.7 s | | 29 ms | passed |
+| 306 | 1fe9e6b | | 22 | | | | | | interrupted before its check |
+| 308 | 805c22b | `overlap-faults` for 720 s | 20 | 228,865 | 1.3 s | 1.3 s | 1.3 s | 113 ms | passed |
+| 309 | 805c22b | disk faults and drains for 900 s | 35 | 454,971 | 2.0 s | 2.0 s | 2.0 s | 30 ms | passed |
+| 310 | e504306 | | 24 | 285,881 | 4.2 s | 5.1 s | | 53 ms | passed |
+| 311 | 107b0a7 | only outages | 15 | 181,108 | 1.3 s | 1.3 s | 1.1 s | 30 ms | passed |
+| 312 | 107b0a7 | no outages | 26 | 332,677 | 4.1 s | 7.4 s | 6.4 s | 137 ms | passed |
+| 313 | 107b0a7 | | 24 | 278,593 | 4.3 s | 4.3 s | 6.5 s | 60 ms | passed |
+| 314 | 107b0a7 | 3 sequencers | 27 | 297,031 | 3.3 s | 4.2 s | 6.4 s | 48 ms | passed |
+| 315 | 107b0a7 | | 26 | 310,446 | 4.0 s | 4.1 s | 6.3 s | 44 ms | passed |
+| 316 | 107b0a7 | | 24 | 303,058 | 4.3 s | 4.3 s | 6.5 s | 39 ms | passed |
+| 317 | 107b0a7 | 3 sequencers | 24 | 269,696 | 3.3 s | 7.5 s | 6.4 s | 30 ms | passed |
+| 318 | 805c22b | 5 sequencers | 25 | 282,170 | 4.1 s | 8.2 s | 6.6 s | 25 ms | passed |
+| 319 | 805c22b | | 24 | 287,451 | 4.2 s | 4.2 s | 4.6 s | 76 ms | passed |
+| 320 | 8bb5f7e | | 26 | 300,023 | 4.1 s | 4.1 s | 6.5 s | 26 ms | passed |
+| 321 | 8bb5f7e | | 26 | 315,601 | 4.2 s | 4.3 s | 6.8 s | 50 ms | passed |
+| 322 | 8bb5f7e | | 27 | 295,247 | 4.3 s | 5.4 s | 6.4 s | 35 ms | passed |
+| 323 | 8bb5f7e | | 24 | 302,173 | 4.4 s | 4.4 s | 6.6 s | 22 ms | passed |
+| 324 | 8bb5f7e | short form: 50 pauses, then 4 faults that cause shard copies | 54 | 80,645 | 4.8 s | 4.9 s | 6.4 s | | passed |
+
+Seeds 320 to 323, on the final product code, injected all 34 faults between them. Copies matched within 58 ms. On the same commit, `scripts/test-upgrade.sh 1e522e5` passed with
+36,392 entries and no lost connection.
+
+A replica retains applied entries for 10 minutes from its last start, so an empty disk normally catches up from those, and the ordinary runs whose logs were searched had copied no shard.
+Seed 324 therefore restarted no node for 12 minutes before it emptied disks. Its sequencers logged 47 copies. As a short form, it only reports its times.
+
+### Defects
+
+Neither was found by a run. Both were found while explaining why a preload reported new documents as existing, and 922092a fixes them:
+
+- A creation that committed during a handover got 503, and its repetition 409. In a preload of 600,000 documents with 6 restarts, that affected 213 before the fix and none after it.
+- A creation in parts could get 409 for its own document, because the gateway forgot an unknown outcome while it waited for an overloaded owner.
+
+The simulator found defects that these runs missed, among them a possible loss of a shard. See [simulation](simulation.md), [log-storage-and-repair](log-storage-and-repair.md) and [java-client](java-client.md).
+
+### Seed 304: a history read was never answered
+
+`GET small-2?seq=1013` timed out after 240 s. The data was deleted and a rerun passed, with no cause recorded, so the failure was reopened.
+
+- **Wrong guess:** a leaked slot of the link's history queue. Every confirmation and task calls back once, and a gateway replaces a link that holds a request for 60 s.
+- **The checkout was modified.** The next reset rewrote `StandbyDocuments.java` and `RequestClient.java`, which no commit in between had changed, and a test of the second had failed
+  seconds before the run. These were evidently mutations to prove the new checks. Their text is lost.
+- **A mutation reproduces it.** With a standby version that lacks its last entry, a new owner accepts edits that do not fit the log. Reads of the hot and four small documents, `small-2` among them,
+  then got 500, and the run ended in the same timeout of a past version. Small documents can have standby versions too, so the mutation is not confined to the busy one.
+- **Without it,** the same commit passed 63 restarts of the owner.
+
+The test hid the cause. A timeout now lists the responses, a failed read of the logs still reports exited nodes and writes the record, and every HTTP request has a bound of 10 s instead of 240 s.
+
+### Seed 305: a delivery took 11.1 s
+
+That maximum included outages, and a passed run keeps no record, so **the delivery itself cannot be attributed.** It was most likely inside an outage:
+
+- The figure covers only connections that stay open from the keystroke to the delivery. It reached 8.4 s in both runs that had only outages (308, 311), and 3.4 s in the one without any (312).
+- Outside outages, that run acknowledged every edit within 4.7 s, and its idle readers had each within another 4.1 s.
+- The bound that was added afterwards is stricter, because it also covers clients that reconnect. It held in all 18 runs since. Counting outages, deliveries took up to 29 s.
+
+The closest approach, 8.2 s, has a known cause. When a gateway stops hearing its clients, TCP still delivers one more segment to them. If that is an idle document's heartbeat, up to 4 s after
+the cut, the reader leaves 5.5 s later. That allows 9.5 s plus a reconnection, so a longer heartbeat interval or silence tolerance would break promise 4.
+
+### Second reading
+
+| Commit | Change | Verdict |
+|---|---|---|
+| 1adc8c9 | Readiness needs the discarded position | It cannot stay false under an owner. That position's epoch is at most the promised one, whose owner has the entry, and a later owner's epoch-start entry is higher. `MembershipTest` requires readiness after three kinds of forced recovery |
+| e504306 | The simulator waits for a copy to end | As strict: the same values within the same timeout. The product uses no store in mid-copy: an owner's reads fail once it resigns, a copy's source must not need a copy, backup and verify need the applied position, which a copy writes last, and a reset invalidates standby versions |
+| 805c22b | A replica that has the snapshot's position abandons the copy | Correct: that position is committed, and a diverged replica still copies, because it is marked as needing one |
+| 99a3aa9, f4abe76 | Staged parts expire | No defect found. The simulator's checks only gained conditions |
+| 104172a | A recovered shard requires the generation for every document | The replaced test asserted the old rule; the new one is stricter |
+| 8bb5f7e | The Java client leaves a blocked uplink behind a full buffer | Correct. The TypeScript SDK still waits whenever its socket has buffered bytes, whatever the edit's size |
