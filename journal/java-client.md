@@ -44,3 +44,4 @@ The first run reported no failure for any change. The changed classes had been c
 In 1 of 90,000 simulated schedules, a client whose uplink was blocked stayed on its gateway for over 10 s. Its resends had filled the send buffer, and a timeout with a full buffer
 did not count as unanswered. It now counts if the buffer had room at an earlier timeout and the oldest edit has at most 64 KiB. Counting for every size was rejected: a large edit on a slow
 link would reconnect forever. Telling the two apart needs the socket's write progress, which neither client reads.
+The independent check found the same rule missing in the SDK, which the simulator does not run. It has it now.

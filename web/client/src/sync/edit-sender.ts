@@ -7,6 +7,8 @@ const MAX_IN_FLIGHT_COUNT = 8;
 const MIN_STALL_AGE_MILLIS = 250;
 const MIN_RESEND_TIMEOUT_MILLIS = 1000;
 const MAX_BACKOFF_FACTOR = 4;
+/** A larger edit may still be crossing a slow link when its resends time out. */
+const MAX_SMALL_EDIT_BYTES = 64 << 10;
 
 /**
  * Decides when pending edits are sent and resent, by the rules under "Editing" in docs/protocol.md.
@@ -88,7 +90,9 @@ export class EditSender {
       if (this.#sentCount === 0) this.#timer.setDeadline(nowMillis + this.#getTimeoutMillis());
       pendingEdit.sendCount++;
       this.#sentCount++;
-      this.#stream.send(encodeSubmit(pendingEdit.clientSeq, seq, this.attempt, pendingEdit.edit));
+      const message = encodeSubmit(pendingEdit.clientSeq, seq, this.attempt, pendingEdit.edit);
+      pendingEdit.lastSentByteCount = message.length;
+      this.#stream.send(message);
     }
   }
 
@@ -122,17 +126,26 @@ export class EditSender {
 
   #handleTimeout(): void {
     if (this.#mode === "sending") {
-      // A large edit that is still uploading is not lost, and a second copy would only delay it.
+      if (this.#isAnswerOverdue()) {
+        // The gateway is not silent, but repeated resends got no answer: the link may carry only one direction.
+        if (this.#backoffFactor === MAX_BACKOFF_FACTOR) this.#stream.connect();
+        this.#backoffFactor = Math.min(this.#backoffFactor * 2, MAX_BACKOFF_FACTOR);
+      }
+      // An edit that is still uploading is not lost, and a second copy would only delay it.
       if (this.#stream.hasBufferedBytes()) {
         this.#timer.setDelay(this.#getTimeoutMillis());
         return;
       }
-      // The gateway is not silent, but repeated resends got no answer: the link may carry only one direction.
-      if (this.#backoffFactor === MAX_BACKOFF_FACTOR) this.#stream.connect();
-      this.#backoffFactor = Math.min(this.#backoffFactor * 2, MAX_BACKOFF_FACTOR);
     }
     this.#beginAttempt();
     this.sendEdits();
+  }
+
+  /** Buffered bytes explain a missing answer, unless only resends have caused them and the oldest edit is small. */
+  #isAnswerOverdue(): boolean {
+    if (!this.#stream.hasBufferedBytes()) return true;
+    const [oldest] = this.#state.pendingEdits;
+    return this.#backoffFactor > 1 && oldest !== undefined && oldest.lastSentByteCount <= MAX_SMALL_EDIT_BYTES;
   }
 
   #getTimeoutMillis(): number {

@@ -13,6 +13,7 @@ export class PendingEdit {
   readonly saved = new Deferred<number>();
   sendCount = 0;
   firstSentAtMillis = 0;
+  lastSentByteCount = 0;
   /** The number of later edits that were composed into this one. */
   revision = 0;
   /** The revision that the edit store is known to hold, if it holds any. */

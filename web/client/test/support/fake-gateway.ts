@@ -28,6 +28,7 @@ export class FakeConnection implements Socket {
   dropsOutput = false;
   /** Keeps what the client sends, even past a close, until `releaseInput`. */
   holdsInput = false;
+  isSendBufferFull = false;
   /** The `seq` of an OPEN that a scripted cluster leaves to the test. */
   unansweredOpenSeq: number | null = null;
   readonly receivedTypes: number[] = [];
@@ -55,7 +56,7 @@ export class FakeConnection implements Socket {
   }
 
   hasBufferedBytes(): boolean {
-    return false;
+    return this.isSendBufferFull;
   }
 
   close(): void {

@@ -145,6 +145,24 @@ describe("reconnecting", () => {
     expect([document.status, cluster.log.getText()]).toEqual(["saved", "A\n"]);
   });
 
+  it.for([
+    { editLength: 3000, expectedStatus: "saved" },
+    { editLength: 100_000, expectedStatus: "saving" },
+  ])(
+    "is $expectedStatus after resends of $editLength characters have filled the send buffer",
+    async ({ editLength, expectedStatus }) => {
+      const cluster = new FakeCluster("\n");
+      const document = await cluster.openDocument();
+      const blocked = cluster.getConnection(document);
+      blocked.holdsInput = true;
+      void document.submit(insertAt(0, "x".repeat(editLength)));
+      await advanceTime(1500);
+      blocked.isSendBufferFull = true;
+      await advanceTime(6000);
+      expect(document.status).toBe(expectedStatus);
+    },
+  );
+
   it("opens the next connection before it closes a draining one", async () => {
     const cluster = new FakeCluster("\n");
     const document = await cluster.openDocument();
