@@ -31,9 +31,12 @@ Seeds are those of the simulator at the time. Each regression test fails without
 | 9467, 61927 | Just after an outage, a reconnect that the Java client itself requested inherited up to 3.2 s of backoff, so its copy had not converged after 2 s | `ClientConnectionTest.requestedReconnectIsPromptAlsoAfterShortConnections` |
 | 3458 | A freeze that committed together with a deletion was answered `not_found` | `DeletionTest.freezeThatCommitsTogetherWithDeletionReportsTheDeletion` |
 | 2092801 | A node reported ready after a shard copy that ended one committed entry before the log that it had discarded. The schedule therefore rolled back the only other disk with that entry, and the shard rightly waited for an operator. Readiness now requires the discarded position | `StorageTest.copiedReplicaIsReportedUnverifiedUntilItRegainsDiscardedEntries` |
+| 114881 | [A replica with every committed entry discarded it for a copy](log-storage-and-repair.md), so that one lost disk then destroyed the shard | `StorageTest`, from 805c22b |
+| 315080 | [The Java client stayed behind a blocked uplink](java-client.md#a-blocked-uplink-behind-a-full-send-buffer) for over 10 s | `ClientEditingTest.leavesGatewayThatAnswersNoSmallEditAlthoughResendsFillSendBuffer` |
 
-None of them lost, duplicated or reordered an edit.
+Seed 114881 lost data; no other lost, duplicated or reordered an edit. The searches below had passed with that defect present, so a clean search bounds a defect's rate and no more.
 At commit 99b25d1, seeds 100,000 to 139,999 all passed (260 simulated hours). At 32f4375, with the bound on HTTP edits restored, so did the 104,000 new seeds from 1,000,000 (about 675 hours).
+At ba7d152, two of 104,000 failed (2075954 and 2092801). At 8bb5f7e, the 104,000 new seeds from 2,200,000 all passed (682 hours).
 
 ## Failures that were the simulator's own
 
