@@ -45,3 +45,6 @@ In 1 of 90,000 simulated schedules, a client whose uplink was blocked stayed on 
 did not count as unanswered. It now counts if the buffer had room at an earlier timeout and the oldest edit has at most 64 KiB. Counting for every size was rejected: a large edit on a slow
 link would reconnect forever. Telling the two apart needs the socket's write progress, which neither client reads.
 The independent check found the same rule missing in the SDK, which the simulator does not run. It has it now.
+
+A second reader then modelled slow links: 60 kB at 6 kB/s, which used to be saved in 10 s, was still unsaved after 11 reconnects, because each one restarted the upload at 7 s. With a kernel buffer large enough
+to hide the edit, that loop had always existed. Both clients now double the timeouts of an edit of over 4 KiB for each gateway that they leave without an acknowledgement. Keystrokes keep the 7 s.

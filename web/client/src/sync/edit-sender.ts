@@ -9,6 +9,9 @@ const MIN_RESEND_TIMEOUT_MILLIS = 1000;
 const MAX_BACKOFF_FACTOR = 4;
 /** A larger edit may still be crossing a slow link when its resends time out. */
 const MAX_SMALL_EDIT_BYTES = 64 << 10;
+/** Any usable link carries an edit of this size before its resends time out. */
+const MAX_QUICK_UPLOAD_BYTES = 4 << 10;
+const MAX_UPLOAD_FACTOR = 16;
 
 /**
  * Decides when pending edits are sent and resent, by the rules under "Editing" in docs/protocol.md.
@@ -31,6 +34,8 @@ export class EditSender {
   #progressSeq = 0;
   #minRoundTripMillis: number | null = null;
   #backoffFactor = 1;
+  /** Doubles with each gateway left since the last acknowledgement, because every reconnect restarts a slow upload. */
+  #uploadFactor = 1;
 
   /** @param isStored whether an edit store holds copies of the pending edits */
   constructor(state: SyncState, stream: Stream, isStored: boolean) {
@@ -63,6 +68,7 @@ export class EditSender {
   }
 
   handleAcknowledgement(pendingEdit: PendingEdit): void {
+    this.#uploadFactor = 1;
     if (this.#mode !== "sending") return;
     const nowMillis = performance.now();
     // The acknowledgement of a resent edit could answer either copy.
@@ -87,7 +93,7 @@ export class EditSender {
         if (this.#sentCount > 0 && !this.#canPipelineEdit(nowMillis)) return;
         pendingEdit.firstSentAtMillis = nowMillis;
       }
-      if (this.#sentCount === 0) this.#timer.setDeadline(nowMillis + this.#getTimeoutMillis());
+      if (this.#sentCount === 0) this.#timer.setDeadline(nowMillis + this.#getAcknowledgementTimeoutMillis());
       pendingEdit.sendCount++;
       this.#sentCount++;
       const message = encodeSubmit(pendingEdit.clientSeq, seq, this.attempt, pendingEdit.edit);
@@ -128,12 +134,15 @@ export class EditSender {
     if (this.#mode === "sending") {
       if (this.#isAnswerOverdue()) {
         // The gateway is not silent, but repeated resends got no answer: the link may carry only one direction.
-        if (this.#backoffFactor === MAX_BACKOFF_FACTOR) this.#stream.connect();
+        if (this.#backoffFactor === MAX_BACKOFF_FACTOR) {
+          this.#uploadFactor = Math.min(this.#uploadFactor * 2, MAX_UPLOAD_FACTOR);
+          this.#stream.connect();
+        }
         this.#backoffFactor = Math.min(this.#backoffFactor * 2, MAX_BACKOFF_FACTOR);
       }
       // An edit that is still uploading is not lost, and a second copy would only delay it.
       if (this.#stream.hasBufferedBytes()) {
-        this.#timer.setDelay(this.#getTimeoutMillis());
+        this.#timer.setDelay(this.#getAcknowledgementTimeoutMillis());
         return;
       }
     }
@@ -144,8 +153,15 @@ export class EditSender {
   /** Buffered bytes explain a missing answer, unless only resends have caused them and the oldest edit is small. */
   #isAnswerOverdue(): boolean {
     if (!this.#stream.hasBufferedBytes()) return true;
-    const [oldest] = this.#state.pendingEdits;
-    return this.#backoffFactor > 1 && oldest !== undefined && oldest.lastSentByteCount <= MAX_SMALL_EDIT_BYTES;
+    return this.#backoffFactor > 1 && this.#getOldestByteCount() <= MAX_SMALL_EDIT_BYTES;
+  }
+
+  #getOldestByteCount(): number {
+    return this.#state.pendingEdits[0]?.lastSentByteCount ?? 0;
+  }
+
+  #getAcknowledgementTimeoutMillis(): number {
+    return this.#getTimeoutMillis() * (this.#getOldestByteCount() > MAX_QUICK_UPLOAD_BYTES ? this.#uploadFactor : 1);
   }
 
   #getTimeoutMillis(): number {

@@ -163,6 +163,26 @@ describe("reconnecting", () => {
     },
   );
 
+  it.for([
+    { editLength: 3000, expectedConnectionCount: 3 },
+    { editLength: 60_000, expectedConnectionCount: 2 },
+  ])(
+    "allows a longer upload on the next connection only if $editLength characters may need it",
+    async ({ editLength, expectedConnectionCount }) => {
+      const cluster = new FakeCluster("\n");
+      const document = await cluster.openDocument();
+      cluster.ignoresSubmissions = true;
+      void document.submit(insertAt(0, "x".repeat(editLength)));
+      await advanceTime(7500);
+      expect(cluster.connectionCount).toBe(2);
+      await advanceTime(7500);
+      expect(cluster.connectionCount).toBe(expectedConnectionCount);
+      cluster.ignoresSubmissions = false;
+      await advanceTime(7000);
+      expect([document.status, cluster.log.getText().length]).toEqual(["saved", editLength + 1]);
+    },
+  );
+
   it("opens the next connection before it closes a draining one", async () => {
     const cluster = new FakeCluster("\n");
     const document = await cluster.openDocument();

@@ -24,6 +24,11 @@ final class EditSender {
     /** A larger edit may still be crossing a slow link when its resends time out. */
     private static final int MAX_SMALL_EDIT_BYTES = 64 << 10;
 
+    /** Any usable link carries an edit of this size before its resends time out. */
+    private static final int MAX_QUICK_UPLOAD_BYTES = 4 << 10;
+
+    private static final int MAX_UPLOAD_EXPONENT = 4;
+
     private final EventLoop loop;
     private final int windowSize;
     private final PendingEdits pendingEdits;
@@ -43,6 +48,10 @@ final class EditSender {
 
     private int backoffExponent;
     private int unansweredResendCount;
+
+    /** Rises with each gateway left since the last acknowledgement, because every reconnect restarts a slow upload. */
+    private int uploadExponent;
+
     private long minRoundTripNanos;
     private long smoothedRoundTripNanos;
 
@@ -91,6 +100,7 @@ final class EditSender {
         lastProgressNanos = loop.getNanoTime();
         backoffExponent = 0;
         unansweredResendCount = 0;
+        uploadExponent = 0;
         // The acknowledgement of a resent edit could answer any of its transmissions.
         if (edit.sendCount == 1) {
             long sampleNanos = lastProgressNanos - edit.lastSentNanos;
@@ -120,6 +130,7 @@ final class EditSender {
             lastProgressNanos = nowNanos;
             // Heartbeats show only that the gateway reaches the client, not that the client reaches it.
             if (isAnswerOverdue(target) && ++unansweredResendCount > MAX_UNANSWERED_RESEND_COUNT) {
+                uploadExponent = Math.min(uploadExponent + 1, MAX_UPLOAD_EXPONENT);
                 target.onClose("No answer to resendCount=" + MAX_UNANSWERED_RESEND_COUNT + " resends");
                 return;
             }
@@ -179,7 +190,9 @@ final class EditSender {
     }
 
     private long getAcknowledgementDeadlineNanos() {
-        return Math.max(pendingEdits.get(0).lastSentNanos, lastProgressNanos) + (getTimeoutNanos() << backoffExponent);
+        PendingEdits.Edit oldest = pendingEdits.get(0);
+        int exponent = backoffExponent + (oldest.lastSentBytes > MAX_QUICK_UPLOAD_BYTES ? uploadExponent : 0);
+        return Math.max(oldest.lastSentNanos, lastProgressNanos) + (getTimeoutNanos() << exponent);
     }
 
     private long getTimeoutNanos() {

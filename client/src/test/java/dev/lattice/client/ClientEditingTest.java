@@ -84,6 +84,22 @@ class ClientEditingTest {
         assertThat(getSentDeltas(socket)).hasSize(2);
     }
 
+    @ParameterizedTest
+    @CsvSource({"3000, true", "60000, false"})
+    void allowsLongerUploadAfterLeavingGateway(int editLength, boolean expectedClosed) {
+        FakeSocket firstSocket = fixture.openDocument("\n");
+        fixture.submit(insertAt(0, "x".repeat(editLength)));
+        fixture.advanceWithHeartbeats(7100);
+        assertThat(firstSocket.closed).isTrue();
+        FakeSocket secondSocket = fixture.waitForOpenMessage();
+        secondSocket.deliverMessages(fixture.createOpened(1, false));
+
+        fixture.advanceWithHeartbeats(7100);
+
+        assertThat(secondSocket.closed).isEqualTo(expectedClosed);
+        assertThat(getSentDeltas(secondSocket)).isNotEmpty();
+    }
+
     @Test
     void offlineTypingIsSentWithoutFurtherInputAfterVeryLongCatchUp() {
         fixture.openDocument("\n").listener.onClose("Connection reset");
