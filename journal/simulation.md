@@ -37,6 +37,7 @@ Seeds are those of the simulator at the time. Each regression test fails without
 Seed 114881 lost data; no other lost, duplicated or reordered an edit. The searches below had passed with that defect present, so a clean search bounds a defect's rate and no more.
 At commit 99b25d1, seeds 100,000 to 139,999 all passed (260 simulated hours). At 32f4375, with the bound on HTTP edits restored, so did the 104,000 new seeds from 1,000,000 (about 675 hours).
 At ba7d152, two of 104,000 failed (2075954 and 2092801). At 8bb5f7e, the 104,000 new seeds from 2,200,000 all passed (682 hours).
+At c408f42, so did 104,000 from 2,400,000 and 300,000 from 2,600,000 (2,655 hours).
 
 ## Failures that were the simulator's own
 
