@@ -167,8 +167,9 @@ Two more models, which wrote none of the product, extended the test and ran it. 
 | 322 | 8bb5f7e | | 27 | 295,247 | 4.3 s | 5.4 s | 6.4 s | 35 ms | passed |
 | 323 | 8bb5f7e | | 24 | 302,173 | 4.4 s | 4.4 s | 6.6 s | 22 ms | passed |
 | 324 | 8bb5f7e | short form: 50 pauses, then 4 faults that cause shard copies | 54 | 80,645 | 4.8 s | 4.9 s | 6.4 s | | passed |
+| 330 | 2e9743e | after two fixes to the clients' resend timeouts | 26 | 322,435 | 3.9 s | 4.4 s | 6.4 s | 31 ms | passed |
 
-Seeds 320 to 323, on the final product code, injected all 34 faults between them. Copies matched within 58 ms. On the same commit, `scripts/test-upgrade.sh 1e522e5` passed with
+Seeds 320 to 323, on the final server code, injected all 34 faults between them. Copies matched within 58 ms. On the same commit, `scripts/test-upgrade.sh 1e522e5` passed with
 36,392 entries and no lost connection.
 
 A replica retains applied entries for 10 minutes from its last start, so an empty disk normally catches up from those, and the ordinary runs whose logs were searched had copied no shard.
