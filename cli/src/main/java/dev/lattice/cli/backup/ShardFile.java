@@ -1,6 +1,7 @@
 package dev.lattice.cli.backup;
 
 import dev.lattice.protocol.codec.ByteReader;
+import dev.lattice.protocol.codec.Sha256;
 import dev.lattice.runtime.disk.FileOperations;
 import dev.lattice.sequencer.store.StoredDocument;
 import java.io.BufferedInputStream;
@@ -12,8 +13,6 @@ import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.DigestInputStream;
-import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
 import java.util.HexFormat;
 import java.util.Locale;
 import java.util.zip.GZIPInputStream;
@@ -76,11 +75,9 @@ record ShardFile(Path path) {
 
     private String computeSha256() throws IOException {
         try (var file = Files.newInputStream(path)) {
-            var input = new DigestInputStream(file, MessageDigest.getInstance("SHA-256"));
+            var input = new DigestInputStream(file, Sha256.createDigest());
             input.transferTo(OutputStream.nullOutputStream());
             return HexFormat.of().formatHex(input.getMessageDigest().digest());
-        } catch (NoSuchAlgorithmException exception) {
-            throw new IllegalStateException("Every JDK provides SHA-256", exception);
         }
     }
 }
