@@ -4,6 +4,9 @@ import java.util.random.RandomGenerator;
 
 /** The thread, clock and randomness of a state machine. Only {@link #execute} may be called from another thread. */
 public interface EventLoop {
+    /** The delay between turns of long work. A timer lets the loop read its sockets first; a task that is queued by a task may not. */
+    long YIELD_NANOS = 50_000;
+
     /** A scheduled task. */
     interface Timer {
         void cancel();

@@ -2,6 +2,7 @@ package dev.lattice.gateway.netty;
 
 import dev.lattice.gateway.common.TimerWheel;
 import dev.lattice.gateway.http.Json;
+import dev.lattice.runtime.EventLoop;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
@@ -39,7 +40,6 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     private static final long CLOSE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
 
     private static final int BODY_SLICE_BYTES = 256 << 10;
-    private static final long YIELD_NANOS = 50_000;
     private static final HttpDecoderConfig DECODER_CONFIG =
             new HttpDecoderConfig().setMaxHeaderSize(16 << 10).setMaxChunkSize(64 << 10);
     private static final Logger LOGGER = LoggerFactory.getLogger(HttpConnection.class);
@@ -100,7 +100,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         channel.writeAndFlush(isLast ? new DefaultLastHttpContent(slice) : new DefaultHttpContent(slice))
                 .addListener(write -> {
                     if (write.isSuccess() && !isLast) {
-                        worker.loop().schedule(YIELD_NANOS, () -> writeBody(body, endOffset, keepAlive));
+                        worker.loop().schedule(EventLoop.YIELD_NANOS, () -> writeBody(body, endOffset, keepAlive));
                     } else {
                         finishResponse(keepAlive && write.isSuccess());
                     }

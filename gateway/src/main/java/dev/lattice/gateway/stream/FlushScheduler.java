@@ -13,8 +13,6 @@ import org.jspecify.annotations.Nullable;
  * loop is busy, the first entry after a pause is flushed at once.
  */
 final class FlushScheduler {
-    /** A timer lets the loop read its sockets first; a task that is queued by a task may not. */
-    static final long YIELD_NANOS = TimeUnit.MICROSECONDS.toNanos(50);
 
     private static final int MAX_WRITES_PER_TURN = 256;
 
@@ -89,7 +87,7 @@ final class FlushScheduler {
         long endNanos = loop.getNanoTime();
         loadDelay.recordWriteTime(endNanos - startNanos, endNanos);
         if (!dueFlushes.isEmpty()) {
-            armTimer(endNanos + YIELD_NANOS, endNanos);
+            armTimer(endNanos + EventLoop.YIELD_NANOS, endNanos);
         } else if (!delayedFlushes.isEmpty()) {
             armTimer(delayedFlushes.peek().dueNanos, endNanos);
         }

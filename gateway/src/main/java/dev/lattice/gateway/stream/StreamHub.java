@@ -3,6 +3,7 @@ package dev.lattice.gateway.stream;
 import dev.lattice.gateway.auth.RevocationList;
 import dev.lattice.gateway.common.RefusalException;
 import dev.lattice.protocol.ErrorCode;
+import dev.lattice.runtime.EventLoop;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -41,7 +42,7 @@ public final class StreamHub {
         entryBudget = new EntryCacheBudget(MAX_ENTRY_CACHE_BYTES, context.metrics());
         snapshotBudget = new SnapshotBudget(MAX_SNAPSHOT_BYTES, context.metrics());
         flushScheduler = new FlushScheduler(context.loop());
-        admissions = new PacedQueue(context.loop(), ADMISSIONS_PER_TURN, FlushScheduler.YIELD_NANOS);
+        admissions = new PacedQueue(context.loop(), ADMISSIONS_PER_TURN, EventLoop.YIELD_NANOS);
         moves = new PacedQueue(context.loop(), CUT_OFF_MOVES_PER_INTERVAL, MOVE_INTERVAL_NANOS);
     }
 

@@ -2,6 +2,7 @@ package dev.lattice.gateway.stream;
 
 import dev.lattice.protocol.client.ServerMessage;
 import dev.lattice.protocol.codec.ByteWriter;
+import dev.lattice.runtime.EventLoop;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -165,7 +166,7 @@ final class StreamReader {
     private void scheduleTurn() {
         if (!turnScheduled) {
             turnScheduled = true;
-            context.loop().schedule(FlushScheduler.YIELD_NANOS, () -> {
+            context.loop().schedule(EventLoop.YIELD_NANOS, () -> {
                 turnScheduled = false;
                 sendBacklog();
             });

@@ -34,7 +34,6 @@ final class DocumentSequencer {
     private static final long MAX_BACKGROUND_COST = 100_000_000;
 
     private static final long MAX_UNCOMMITTED_BYTES = 32 << 20;
-    private static final long YIELD_NANOS = 50_000;
     private static final int REFUSAL_COST = 16;
 
     private final DocumentLog log;
@@ -154,7 +153,7 @@ final class DocumentSequencer {
         while (!paused) {
             if (costSinceYield > settings.maxInlineCost()) {
                 paused = true;
-                loop.schedule(YIELD_NANOS, this::resumeQueue);
+                loop.schedule(EventLoop.YIELD_NANOS, this::resumeQueue);
                 break;
             }
             Submission submission = queue.pollSubmission();

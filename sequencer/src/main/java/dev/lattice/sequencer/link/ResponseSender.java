@@ -12,7 +12,6 @@ import java.util.ArrayDeque;
 final class ResponseSender {
     private static final int PART_BYTES = 256 << 10;
     private static final int MAX_UNSPLIT_BYTES = 2 * PART_BYTES;
-    private static final long YIELD_NANOS = 50_000;
 
     private record Transfer(long requestId, DocumentResponse.Content content, int sentBytes, Runnable onSent) {}
 
@@ -42,7 +41,7 @@ final class ResponseSender {
     void continueTransfers() {
         if (!turnScheduled && !transfers.isEmpty() && link.isWritable()) {
             turnScheduled = true;
-            loop.schedule(YIELD_NANOS, this::sendNextPart);
+            loop.schedule(EventLoop.YIELD_NANOS, this::sendNextPart);
         }
     }
 
