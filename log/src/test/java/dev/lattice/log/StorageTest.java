@@ -6,6 +6,7 @@ import dev.lattice.log.harness.LogCluster;
 import dev.lattice.log.harness.TestNode;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -139,13 +140,7 @@ class StorageTest {
         cluster.commitEntries(0, 5);
         cluster.runFor(Duration.ofMillis(110));
         // The owner dies before it has applied, with an uncommitted suffix, so it can resume only from its old store.
-        cluster.isolateNode(intact);
-        intact.getUser().tryAppend(0, 100);
-        cluster.runFor(Duration.ofMillis(10));
-        intact.cutPower();
-        cluster.getNetwork().resetConnections(damaged.getNodeId(), 1);
-        cluster.getNetwork().healPartitions();
-        cluster.runFor(Duration.ofNanos(2 * LogCluster.COMPACTING.retentionNanos()));
+        failOwnerWithUncommittedSuffix(intact, TestNode::cutPower, damaged);
         // The follower writes the only entry of a higher epoch, and fails before its peer has copied the shard.
         lagging.start();
         assertThat(cluster.getSimulation().runUntil(() -> damaged.getCount("takeovers") > 0, Duration.ofSeconds(5)))
@@ -170,13 +165,7 @@ class StorageTest {
         cluster.runFor(Duration.ofMillis(110));
         // After its restart, the former owner has the last entry without knowing that it is committed, and a divergent
         // suffix.
-        cluster.isolateNode(formerOwner);
-        formerOwner.getUser().tryAppend(0, 100);
-        cluster.runFor(Duration.ofMillis(10));
-        formerOwner.kill();
-        cluster.getNetwork().resetConnections(owner.getNodeId(), 1);
-        cluster.getNetwork().healPartitions();
-        cluster.runFor(Duration.ofNanos(2 * LogCluster.COMPACTING.retentionNanos()));
+        failOwnerWithUncommittedSuffix(formerOwner, TestNode::kill, owner);
         cluster.getNetwork().setDelayRange(Duration.ofMillis(10), Duration.ofMillis(10));
         lagging.start();
         cluster.waitUntil("the copy to the lagging replica", () -> lagging.getCount("copy.bytes") > 0);
@@ -295,5 +284,16 @@ class StorageTest {
         follower.start();
         cluster.runFor(Duration.ofSeconds(3));
         return follower.getCount("copies");
+    }
+
+    /** Fails {@code owner} after an append that reaches no peer, and waits for longer than entries are retained. */
+    private void failOwnerWithUncommittedSuffix(TestNode owner, Consumer<TestNode> fault, TestNode follower) {
+        cluster.isolateNode(owner);
+        owner.getUser().tryAppend(0, 100);
+        cluster.runFor(Duration.ofMillis(10));
+        fault.accept(owner);
+        cluster.getNetwork().resetConnections(follower.getNodeId(), 1);
+        cluster.getNetwork().healPartitions();
+        cluster.runFor(Duration.ofNanos(2 * LogCluster.COMPACTING.retentionNanos()));
     }
 }
