@@ -2,9 +2,17 @@ import type { BrowserContext, WebSocketRoute } from "playwright-core";
 
 type Direction = "toServer" | "toPage";
 
-/** Silently drops a browser's WebSocket messages. As with TCP, a connection delivers nothing after a loss. */
+/**
+ * Delays or silently drops a browser's WebSocket messages. As with TCP, a connection keeps their
+ * order and delivers nothing after a loss.
+ */
 export class FaultyNetwork {
   readonly #blockedDirections = new Set<Direction>();
+  readonly #oneWayDelayMillis: number;
+
+  constructor({ roundTripMillis = 0 } = {}) {
+    this.#oneWayDelayMillis = roundTripMillis / 2;
+  }
 
   async attach(context: BrowserContext): Promise<void> {
     await context.routeWebSocket(/\/stream$/, (page) => {
@@ -26,7 +34,8 @@ export class FaultyNetwork {
     let hasLostMessage = false;
     source.onMessage((message) => {
       hasLostMessage ||= this.#blockedDirections.has(direction);
-      if (!hasLostMessage) target.send(message);
+      // Timers of equal duration fire in the order of their creation.
+      if (!hasLostMessage) setTimeout(() => target.send(message), this.#oneWayDelayMillis);
     });
   }
 }
