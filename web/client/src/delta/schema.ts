@@ -1,5 +1,7 @@
 // Version 1 of the document schema, as docs/protocol.md defines it.
 export const SCHEMA_VERSION = 1;
+/** The version of a new document, and the only one that older gateways accept in the first field of OPEN. */
+export const INITIAL_SCHEMA_VERSION = 1;
 /** The most UTF-16 code units in a document. */
 export const MAX_DOCUMENT_LENGTH = 16_000_000;
 /** The most UTF-16 code units that one edit inserts. */

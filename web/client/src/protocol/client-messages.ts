@@ -1,7 +1,8 @@
 import type { Edit } from "../delta/edit.js";
-import { SCHEMA_VERSION } from "../delta/schema.js";
+import { INITIAL_SCHEMA_VERSION, SCHEMA_VERSION } from "../delta/schema.js";
 import { ByteWriter } from "./byte-writer.js";
 import { encodeEdit } from "./edit-codec.js";
+import { HIGHEST_FEATURE_LEVEL } from "./feature-level.js";
 
 export const SUBPROTOCOL = "lattice.v1";
 
@@ -27,13 +28,15 @@ function encodeMessage(type: number, fields: ByteWriter): EncodedMessage {
 
 export function encodeOpen(token: string, request: OpenRequest): EncodedMessage {
   const fields = new ByteWriter()
-    .writeVarint(SCHEMA_VERSION)
+    .writeVarint(INITIAL_SCHEMA_VERSION)
     .writeString(token)
     .writeString(request.clientId)
     .writeVarint(request.generation)
     .writeVarint(request.seq)
     .writeBytes(request.resumeToken)
-    .writeBoolean(request.acceptsSnapshot);
+    .writeBoolean(request.acceptsSnapshot)
+    .writeVarint(HIGHEST_FEATURE_LEVEL)
+    .writeVarint(SCHEMA_VERSION);
   return encodeMessage(OPEN, fields);
 }
 

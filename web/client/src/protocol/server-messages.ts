@@ -2,6 +2,7 @@
 import type { Role } from "../types.js";
 import { readAuthor } from "./authors.js";
 import { ByteReader } from "./byte-reader.js";
+import { INITIAL_FEATURE_LEVEL } from "./feature-level.js";
 
 /** EDITS has no decoder here, because `FrameReader` reads it entry by entry. */
 export const EDITS = 18;
@@ -16,6 +17,7 @@ const DECODERS = {
     headSeq: reader.readVarint(),
     resumeToken: new Uint8Array(reader.readBytes()),
     sendsSnapshot: reader.readBoolean(),
+    featureLevel: reader.position < reader.limit ? reader.readVarint() : INITIAL_FEATURE_LEVEL,
   }),
   17: (reader: ByteReader) => ({
     type: "snapshot" as const,

@@ -133,6 +133,7 @@ export class Session implements StreamListener {
       throw new LatticeError("user_changed", `The token is for user "${opened.user}", expected "${state.user}"`);
     }
     state.user = opened.user;
+    state.featureLevel = opened.featureLevel;
     this.sender.stop();
     this.#snapshot = opened.sendsSnapshot ? { opened, parts: new ByteWriter(), byteCount: 0 } : null;
     if (!opened.sendsSnapshot) this.#startStreaming(opened);

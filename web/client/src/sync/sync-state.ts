@@ -2,6 +2,7 @@ import { Edit } from "../delta/edit.js";
 import { SMALL_EDIT_OP_COUNT } from "../delta/prepare-edit.js";
 import { MAX_INSERTED_LENGTH } from "../delta/schema.js";
 import { LatticeError } from "../errors.js";
+import { INITIAL_FEATURE_LEVEL } from "../protocol/feature-level.js";
 import { Deferred } from "../util/deferred.js";
 import { createRandomId } from "../util/random.js";
 
@@ -31,6 +32,8 @@ export class SyncState {
   user = "";
   clientId = createRandomId();
   generation = 0;
+  /** What the last OPENED permitted. See `FEATURE_LEVELS`. */
+  featureLevel: number = INITIAL_FEATURE_LEVEL;
   resumeToken: Uint8Array = new Uint8Array(0);
   /** The last applied entry, or 0 before the first snapshot. */
   seq = 0;

@@ -4,6 +4,7 @@ import dev.lattice.ot.Delta;
 import dev.lattice.ot.InvalidDeltaException;
 import dev.lattice.ot.Schema;
 import dev.lattice.protocol.ErrorCode;
+import dev.lattice.protocol.FeatureLevel;
 import dev.lattice.protocol.Limits;
 import dev.lattice.protocol.client.ClientMessage;
 import dev.lattice.protocol.client.ServerMessage;
@@ -41,6 +42,7 @@ public final class DocumentClient {
     private String role = "";
     private byte[] resumeToken = {};
     private long generation;
+    private int featureLevel = FeatureLevel.INITIAL;
     private long catchUpSeq = NOT_CATCHING_UP;
     private @Nullable SnapshotAssembler snapshotAssembler;
 
@@ -143,6 +145,11 @@ public final class DocumentClient {
         return role;
     }
 
+    /** Returns the {@link FeatureLevel} that the last OPENED permitted. */
+    public int getFeatureLevel() {
+        return featureLevel;
+    }
+
     /** Returns the length of the local copy. */
     public int getLength() {
         return copy.getLength();
@@ -179,6 +186,7 @@ public final class DocumentClient {
         }
         user = opened.user();
         role = opened.role();
+        featureLevel = opened.featureLevel();
         stream.setAuthor(user, clientId);
         sender.stop();
         catchUpSeq = NOT_CATCHING_UP;
@@ -339,7 +347,7 @@ public final class DocumentClient {
             // During a move the old connection still advances the copy, which a snapshot could then rewind.
             boolean acceptsSnapshot = pendingEdits.isEmpty() && connector.getActiveConnection() == null;
             return new ClientMessage.Open(
-                    Schema.VERSION, token, clientId, generation, getSeq(), resumeToken, acceptsSnapshot);
+                    Schema.INITIAL_VERSION, token, clientId, generation, getSeq(), resumeToken, acceptsSnapshot);
         }
 
         @Override

@@ -42,7 +42,8 @@ public final class GatewayCore {
                 revocations,
                 quotas,
                 new ResumeTokens(settings.resumeSecret()),
-                environment.metrics()));
+                environment.metrics(),
+                environment.network().getClusterLevel()));
     }
 
     public void start() {

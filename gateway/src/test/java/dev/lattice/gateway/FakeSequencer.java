@@ -4,6 +4,7 @@ import dev.lattice.ot.Delta;
 import dev.lattice.ot.InvalidDeltaException;
 import dev.lattice.protocol.Entry;
 import dev.lattice.protocol.ErrorCode;
+import dev.lattice.protocol.FeatureLevel;
 import dev.lattice.protocol.cluster.Revocation;
 import dev.lattice.protocol.codec.ByteChunks;
 import dev.lattice.protocol.codec.ByteReader;
@@ -28,6 +29,8 @@ import java.util.function.Function;
 
 /** The sequencer's side of the gateway links, for a cluster with one shard. */
 public final class FakeSequencer {
+    int featureLevel = FeatureLevel.HIGHEST;
+
     private static final int MAX_PAGE_BYTES = 1 << 20;
 
     private record Subscriber(Link link, int subscriptionId, String documentId) {}
@@ -120,7 +123,7 @@ public final class FakeSequencer {
     }
 
     private void sendShardMap(Link link) {
-        link.send(new OwnerMessage.ShardMap(nodeId, clusterId, 1, nodes, List.of(route)));
+        link.send(new OwnerMessage.ShardMap(nodeId, clusterId, 1, nodes, List.of(route), featureLevel));
     }
 
     private void sendHeartbeats() {

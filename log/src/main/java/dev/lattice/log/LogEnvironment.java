@@ -1,6 +1,7 @@
 package dev.lattice.log;
 
 import dev.lattice.runtime.BackgroundExecutor;
+import dev.lattice.runtime.ClusterLevel;
 import dev.lattice.runtime.EventLoop;
 import dev.lattice.runtime.MetadataStore;
 import dev.lattice.runtime.Network;
@@ -30,4 +31,8 @@ public record LogEnvironment(
         BackgroundExecutor journalExecutor,
         BackgroundExecutor applyExecutor,
         BackgroundExecutor readExecutor,
-        MeterRegistry metrics) {}
+        MeterRegistry metrics) {
+    public ClusterLevel getClusterLevel() {
+        return network.getClusterLevel();
+    }
+}

@@ -12,6 +12,10 @@ import java.util.List;
  * existing content.
  */
 public final class Schema {
+    /** The version of a new document, which every client understands. */
+    public static final int INITIAL_VERSION = 1;
+
+    /** The highest version that this release understands. */
     public static final int VERSION = 1;
 
     /** In UTF-16 code units, as are all lengths. */

@@ -23,4 +23,7 @@ public interface Network {
 
     /** Accepts links for {@code service}. {@link LinkListener#onOpen} follows each call of {@code acceptor}. */
     void listen(Service service, Function<Link, LinkListener> acceptor);
+
+    /** Returns this event loop's view of the cluster's feature level. Nodes that do not support it get no link. */
+    ClusterLevel getClusterLevel();
 }

@@ -1,5 +1,6 @@
 package dev.lattice.testkit;
 
+import dev.lattice.runtime.ClusterLevel;
 import dev.lattice.runtime.Link;
 import dev.lattice.runtime.LinkListener;
 import dev.lattice.runtime.Network;
@@ -39,7 +40,13 @@ public final class SimulatedNetwork {
     /** Returns the network as {@code process} sees it. Its address is its host name. */
     public Network attachProcess(SimulatedProcess process) {
         process.addExitListener(() -> closeLinks(process));
+        var clusterLevel = new ClusterLevel();
         return new Network() {
+            @Override
+            public ClusterLevel getClusterLevel() {
+                return clusterLevel;
+            }
+
             @Override
             public Link connect(String address, Service service, LinkListener listener) {
                 return connectLink(process, address, service.name(), listener);

@@ -162,6 +162,7 @@ public final class ShardRouter {
             }
             table = replaceCluster(source, map);
         }
+        network.getClusterLevel().raiseTo(map.featureLevel());
         for (NodeAddress node : map.nodes()) {
             addressesByNodeId.put(node.nodeId(), node.address());
             connectTo(node.address());

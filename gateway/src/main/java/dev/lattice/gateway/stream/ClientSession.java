@@ -7,6 +7,8 @@ import dev.lattice.gateway.common.RefusalException;
 import dev.lattice.gateway.common.TimerWheel;
 import dev.lattice.ot.Schema;
 import dev.lattice.protocol.ErrorCode;
+import dev.lattice.protocol.Feature;
+import dev.lattice.protocol.FeatureLevel;
 import dev.lattice.protocol.Limits;
 import dev.lattice.protocol.Participant;
 import dev.lattice.protocol.client.ClientMessage;
@@ -65,6 +67,7 @@ final class ClientSession extends TimerWheel.Task implements ConnectionListener 
     /** Null until the client sends an edit. */
     private @Nullable EditForwarder editForwarder;
 
+    private int featureLevel = FeatureLevel.INITIAL;
     private int queuedControlCount;
     private int pendingRefreshCount;
     private boolean hasPresence;
@@ -87,6 +90,11 @@ final class ClientSession extends TimerWheel.Task implements ConnectionListener 
 
     boolean isOpen() {
         return state == State.OPEN;
+    }
+
+    /** Returns whether both the cluster and the client support {@code feature}. False until OPENED is sent. */
+    boolean isEnabled(Feature feature) {
+        return feature.isEnabledAt(featureLevel);
     }
 
     boolean isRevoked() {
@@ -194,6 +202,9 @@ final class ClientSession extends TimerWheel.Task implements ConnectionListener 
             return;
         }
         state = State.OPEN;
+        ClientMessage.Open request = Objects.requireNonNull(openRequest);
+        featureLevel =
+                Math.min(request.maxFeatureLevel(), context.clusterLevel().getLevel());
         openRequest = null;
         lastProgressNanos = context.loop().getNanoTime();
         var opened = new ServerMessage.Opened(
@@ -203,7 +214,9 @@ final class ClientSession extends TimerWheel.Task implements ConnectionListener 
                 liveStream.getGeneration(),
                 Math.max(seq, liveStream.getHeadSeq()),
                 resumeToken,
-                snapshot != null);
+                snapshot != null,
+                featureLevel,
+                Math.min(request.maxSchemaVersion(), Schema.VERSION));
         reader = new StreamReader(context, liveStream, this, connection);
         liveStream.addReader(reader);
         reader.start(opened, seq, snapshot);
@@ -272,10 +285,10 @@ final class ClientSession extends TimerWheel.Task implements ConnectionListener 
     }
 
     private void handleOpen(ClientMessage.Open open) {
-        if (open.schemaVersion() != Schema.VERSION) {
+        if (open.schemaVersion() != Schema.INITIAL_VERSION) {
             throw new RefusalException(
                     ErrorCode.UNSUPPORTED_SCHEMA,
-                    "schemaVersion=" + open.schemaVersion() + " must be " + Schema.VERSION);
+                    "schemaVersion=" + open.schemaVersion() + " must be " + Schema.INITIAL_VERSION);
         }
         if (!Limits.isValidClientId(open.clientId())) {
             throw new MalformedDataException("clientId must be 1 to 64 characters of A-Z a-z 0-9 _ . : -");

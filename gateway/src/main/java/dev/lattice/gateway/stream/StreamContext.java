@@ -8,6 +8,7 @@ import dev.lattice.gateway.common.GatewayMetrics;
 import dev.lattice.gateway.common.TimerWheel;
 import dev.lattice.gateway.routing.RequestClient;
 import dev.lattice.gateway.routing.Subscriptions;
+import dev.lattice.runtime.ClusterLevel;
 import dev.lattice.runtime.EventLoop;
 
 /** What the sessions and documents of one event loop share. */
@@ -20,4 +21,5 @@ public record StreamContext(
         RevocationList revocations,
         UserQuotas quotas,
         ResumeTokens resumeTokens,
-        GatewayMetrics metrics) {}
+        GatewayMetrics metrics,
+        ClusterLevel clusterLevel) {}

@@ -1,5 +1,7 @@
 package dev.lattice.protocol.client;
 
+import dev.lattice.ot.Schema;
+import dev.lattice.protocol.FeatureLevel;
 import dev.lattice.protocol.codec.ByteReader;
 import dev.lattice.protocol.codec.ByteWriter;
 import dev.lattice.protocol.codec.MalformedDataException;
@@ -23,10 +25,16 @@ public sealed interface ClientMessage extends TypedMessage {
                         readSafeInteger(fields),
                         readSafeInteger(fields),
                         fields.readBytes(),
-                        fields.readBoolean());
+                        fields.readBoolean(),
+                        FeatureLevel.readAppended(fields),
+                        fields.hasRemaining() ? fields.readVarint32() : Schema.INITIAL_VERSION);
             case Submit.TYPE ->
                 new Submit(
-                        readSafeInteger(fields), readSafeInteger(fields), readSafeInteger(fields), fields.readBytes());
+                        readSafeInteger(fields),
+                        readSafeInteger(fields),
+                        readSafeInteger(fields),
+                        fields.readBytes(),
+                        fields.hasRemaining() && fields.readBoolean());
             case SetPresence.TYPE ->
                 new SetPresence(readSafeInteger(fields), fields.readVarint32(), fields.readVarint32());
             case RefreshToken.TYPE -> new RefreshToken(fields.readString());
@@ -44,7 +52,11 @@ public sealed interface ClientMessage extends TypedMessage {
         return value;
     }
 
-    /** Authenticates, and opens the document (generation 0) or resumes it. */
+    /**
+     * Authenticates, and opens the document (generation 0) or resumes it.
+     *
+     * @param schemaVersion always {@link Schema#INITIAL_VERSION}, which is all that older gateways accept
+     */
     record Open(
             int schemaVersion,
             String token,
@@ -52,9 +64,32 @@ public sealed interface ClientMessage extends TypedMessage {
             long generation,
             long seq,
             byte[] resumeToken,
-            boolean acceptsSnapshot)
+            boolean acceptsSnapshot,
+            int maxFeatureLevel,
+            int maxSchemaVersion)
             implements ClientMessage {
         public static final int TYPE = 1;
+
+        /** Offers everything that this release supports. */
+        public Open(
+                int schemaVersion,
+                String token,
+                String clientId,
+                long generation,
+                long seq,
+                byte[] resumeToken,
+                boolean acceptsSnapshot) {
+            this(
+                    schemaVersion,
+                    token,
+                    clientId,
+                    generation,
+                    seq,
+                    resumeToken,
+                    acceptsSnapshot,
+                    FeatureLevel.HIGHEST,
+                    Schema.VERSION);
+        }
 
         @Override
         public int getType() {
@@ -69,13 +104,20 @@ public sealed interface ClientMessage extends TypedMessage {
                     .writeVarint(generation)
                     .writeVarint(seq)
                     .writeBytes(resumeToken)
-                    .writeBoolean(acceptsSnapshot);
+                    .writeBoolean(acceptsSnapshot)
+                    .writeVarint(maxFeatureLevel)
+                    .writeVarint(maxSchemaVersion);
         }
     }
 
-    /** One edit. */
-    record Submit(long clientSeq, long baseSeq, long attempt, byte[] delta) implements ClientMessage {
+    /** One edit. The inserts of a {@code continuation} precede logged inserts at the same index. */
+    record Submit(long clientSeq, long baseSeq, long attempt, byte[] delta, boolean continuation)
+            implements ClientMessage {
         public static final int TYPE = 2;
+
+        public Submit(long clientSeq, long baseSeq, long attempt, byte[] delta) {
+            this(clientSeq, baseSeq, attempt, delta, false);
+        }
 
         @Override
         public int getType() {
@@ -87,7 +129,8 @@ public sealed interface ClientMessage extends TypedMessage {
             writer.writeVarint(clientSeq)
                     .writeVarint(baseSeq)
                     .writeVarint(attempt)
-                    .writeBytes(delta);
+                    .writeBytes(delta)
+                    .writeBoolean(continuation);
         }
     }
 

@@ -1,5 +1,7 @@
 package dev.lattice.protocol.client;
 
+import dev.lattice.ot.Schema;
+import dev.lattice.protocol.FeatureLevel;
 import dev.lattice.protocol.codec.ByteReader;
 import dev.lattice.protocol.codec.ByteWriter;
 import dev.lattice.protocol.codec.TypedMessage;
@@ -21,7 +23,9 @@ public sealed interface ServerMessage extends TypedMessage {
                         fields.readVarint(),
                         fields.readVarint(),
                         fields.readBytes(),
-                        fields.readBoolean());
+                        fields.readBoolean(),
+                        FeatureLevel.readAppended(fields),
+                        fields.hasRemaining() ? fields.readVarint32() : Schema.INITIAL_VERSION);
             case Snapshot.TYPE ->
                 new Snapshot(fields.readVarint(), fields.readInt32(), fields.readVarint32(), fields.readBytes());
             case Edits.TYPE -> new Edits(fields.readVarint(), fields.readList(ByteReader::readBytes));
@@ -47,7 +51,7 @@ public sealed interface ServerMessage extends TypedMessage {
         };
     }
 
-    /** Accepts an open or a resume. */
+    /** Accepts an open or a resume, and says which {@code featureLevel} and {@code schemaVersion} the connection may use. */
     record Opened(
             String user,
             String role,
@@ -55,9 +59,32 @@ public sealed interface ServerMessage extends TypedMessage {
             long generation,
             long headSeq,
             byte[] resumeToken,
-            boolean sendsSnapshot)
+            boolean sendsSnapshot,
+            int featureLevel,
+            int schemaVersion)
             implements ServerMessage {
         public static final int TYPE = 16;
+
+        /** Permits everything that this release supports. */
+        public Opened(
+                String user,
+                String role,
+                long expiresInMillis,
+                long generation,
+                long headSeq,
+                byte[] resumeToken,
+                boolean sendsSnapshot) {
+            this(
+                    user,
+                    role,
+                    expiresInMillis,
+                    generation,
+                    headSeq,
+                    resumeToken,
+                    sendsSnapshot,
+                    FeatureLevel.HIGHEST,
+                    Schema.VERSION);
+        }
 
         @Override
         public int getType() {
@@ -72,7 +99,9 @@ public sealed interface ServerMessage extends TypedMessage {
                     .writeVarint(generation)
                     .writeVarint(headSeq)
                     .writeBytes(resumeToken)
-                    .writeBoolean(sendsSnapshot);
+                    .writeBoolean(sendsSnapshot)
+                    .writeVarint(featureLevel)
+                    .writeVarint(schemaVersion);
         }
     }
 

@@ -1,17 +1,28 @@
 package dev.lattice.protocol.cluster;
 
+import dev.lattice.protocol.FeatureLevel;
 import java.nio.charset.StandardCharsets;
 import java.util.zip.CRC32C;
 
 /**
- * The settings that cluster creation fixes. Written after every {@link ShardRecord}, so its presence means that the
+ * The settings of a cluster, of which only the feature level changes after creation. Written after every {@link ShardRecord}, so its presence means that the
  * cluster exists.
  *
  * @param clusterId random and positive; a restore from backup creates a cluster with another one
+ * @param featureLevel see {@link FeatureLevel}; releases of the initial level store none
  */
-public record ClusterConfig(long clusterId, int shardCount) {
+public record ClusterConfig(long clusterId, int shardCount, int featureLevel) {
     /** The only key of {@link MetadataTable#CLUSTER}. */
     public static final String KEY = "config";
+
+    public ClusterConfig {
+        featureLevel = Math.max(featureLevel, FeatureLevel.INITIAL);
+    }
+
+    /** The settings of a new cluster, which starts at the highest feature level. */
+    public ClusterConfig(long clusterId, int shardCount) {
+        this(clusterId, shardCount, FeatureLevel.HIGHEST);
+    }
 
     /** Returns the shard whose hash range holds {@code documentId}. Stored data depends on this function. */
     public static int getShard(String documentId, int shardCount) {

@@ -1,6 +1,7 @@
 package dev.lattice.protocol.link;
 
 import dev.lattice.protocol.ErrorCode;
+import dev.lattice.protocol.FeatureLevel;
 import dev.lattice.protocol.cluster.Revocation;
 import dev.lattice.protocol.codec.ByteReader;
 import dev.lattice.protocol.codec.ByteWriter;
@@ -21,7 +22,8 @@ public sealed interface OwnerMessage extends TypedMessage {
                         fields.readVarint(),
                         fields.readVarint32(),
                         fields.readList(NodeAddress::readFrom),
-                        fields.readList(ShardRoute::readFrom));
+                        fields.readList(ShardRoute::readFrom),
+                        FeatureLevel.readAppended(fields));
             case Heartbeat.TYPE -> new Heartbeat();
             case Subscribed.TYPE ->
                 new Subscribed(fields.readVarint32(), fields.readVarint(), fields.readVarint(), fields.readVarint());
@@ -60,8 +62,14 @@ public sealed interface OwnerMessage extends TypedMessage {
         int subscriptionId();
     }
 
-    /** The first map has every node and shard; later ones list only changes. {@code nodeId} is the sender. */
-    record ShardMap(String nodeId, long clusterId, int shardCount, List<NodeAddress> nodes, List<ShardRoute> routes)
+    /** The first map has every node and shard; later ones list only changes. {@code nodeId} is the sender, and {@code featureLevel} is that of the cluster. */
+    record ShardMap(
+            String nodeId,
+            long clusterId,
+            int shardCount,
+            List<NodeAddress> nodes,
+            List<ShardRoute> routes,
+            int featureLevel)
             implements OwnerMessage {
         public static final int TYPE = 1;
 
@@ -76,7 +84,8 @@ public sealed interface OwnerMessage extends TypedMessage {
                     .writeVarint(clusterId)
                     .writeVarint(shardCount)
                     .writeList(nodes, (output, node) -> node.writeTo(output))
-                    .writeList(routes, (output, route) -> route.writeTo(output));
+                    .writeList(routes, (output, route) -> route.writeTo(output))
+                    .writeVarint(featureLevel);
         }
     }
 

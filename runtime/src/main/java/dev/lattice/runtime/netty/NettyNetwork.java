@@ -3,6 +3,7 @@ package dev.lattice.runtime.netty;
 import dev.lattice.protocol.codec.ByteReader;
 import dev.lattice.protocol.codec.MalformedDataException;
 import dev.lattice.runtime.BackgroundExecutor;
+import dev.lattice.runtime.ClusterLevel;
 import dev.lattice.runtime.Link;
 import dev.lattice.runtime.LinkListener;
 import dev.lattice.runtime.Network;
@@ -37,6 +38,7 @@ public final class NettyNetwork implements Network {
     private final @Nullable SslContext clientContext;
     private final @Nullable SslContext serverContext;
     private final Map<String, Function<Link, LinkListener>> acceptors = new HashMap<>();
+    private final ClusterLevel clusterLevel = new ClusterLevel();
 
     public NettyNetwork(NettyEventLoop loop, @Nullable ClusterCredentials credentials) {
         this.loop = loop;
@@ -70,6 +72,11 @@ public final class NettyNetwork implements Network {
     @Override
     public void listen(Service service, Function<Link, LinkListener> acceptor) {
         acceptors.put(service.name(), acceptor);
+    }
+
+    @Override
+    public ClusterLevel getClusterLevel() {
+        return clusterLevel;
     }
 
     private static InetSocketAddress resolveAddress(String address) {

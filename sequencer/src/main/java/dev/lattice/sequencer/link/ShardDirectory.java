@@ -61,6 +61,7 @@ public final class ShardDirectory {
 
     void startWatching(Consumer<OwnerMessage.ShardMap> listener) {
         changeListener = listener;
+        environment.getClusterLevel().addListener(() -> changeListener.accept(createMap(List.of(), List.of())));
         environment.metadata().watchTable(MetadataTable.NODES, (nodeId, node) -> {
             var address = new NodeAddress(nodeId, node.value().address());
             if (!nodeId.equals(environment.nodeId()) && !address.equals(addresses.put(nodeId, address))) {
@@ -90,6 +91,11 @@ public final class ShardDirectory {
 
     private OwnerMessage.ShardMap createMap(List<NodeAddress> nodes, List<ShardRoute> changedRoutes) {
         return new OwnerMessage.ShardMap(
-                environment.nodeId(), config.clusterId(), config.shardCount(), nodes, changedRoutes);
+                environment.nodeId(),
+                config.clusterId(),
+                config.shardCount(),
+                nodes,
+                changedRoutes,
+                environment.getClusterLevel().getLevel());
     }
 }

@@ -1,0 +1,17 @@
+package dev.lattice.protocol;
+
+/** A message, field or record that older nodes or clients would misread, and the {@link FeatureLevel} that enables it. */
+public enum Feature {
+    /** The continuation flag of a submitted edit. */
+    CONTINUATIONS(2);
+
+    private final int level;
+
+    Feature(int level) {
+        this.level = level;
+    }
+
+    public boolean isEnabledAt(int featureLevel) {
+        return featureLevel >= level;
+    }
+}
