@@ -22,6 +22,8 @@ import dev.lattice.loadgen.workload.WorkloadBuilder;
 import dev.lattice.runtime.disk.FileOperations;
 import dev.lattice.runtime.netty.PortRange;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -39,7 +41,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
-/** Runs a whole benchmark on this machine: cluster, preload, generators, faults and the report. */
+/** Runs a whole benchmark: cluster, preload, generators, faults and the report. */
 @Command(
         name = "bench",
         description =
@@ -51,13 +53,20 @@ import picocli.CommandLine.Option;
             "2:Bad usage",
             "3:The run is invalid"
         },
-        subcommands = {PreloadCommand.class, GenerateCommand.class, MergeCommand.class, DocumentCostCommand.class})
+        subcommands = {
+            PreloadCommand.class,
+            JoinCommand.class,
+            GenerateCommand.class,
+            MergeCommand.class,
+            ProbeCommand.class,
+            DocumentCostCommand.class
+        })
 public final class BenchCommand implements Callable<Integer> {
     /** Leaves room under the common limit of 20,000 open files for clients that move, and so hold two sockets. */
     private static final int MAX_CONNECTIONS_PER_PROCESS = 14_000;
 
     private static final int COORDINATOR_COUNT = 3;
-    private static final long START_DELAY_MILLIS = 500;
+    private static final long START_DELAY_MILLIS = 1_000;
 
     @Mixin
     private WorkloadOptions workloadOptions;
@@ -88,6 +97,19 @@ public final class BenchCommand implements Callable<Integer> {
             paramLabel = "N",
             description = "Event loops per generator. Default: one per core, up to 8.")
     private @Nullable Integer threadCount;
+
+    @Option(
+            names = "--listen",
+            paramLabel = "HOST:PORT",
+            converter = AddressParser.class,
+            description = "Waits here for --generators processes of `bench join`, instead of starting them.")
+    private @Nullable InetSocketAddress listenAddress;
+
+    @Option(
+            names = "--results-dir",
+            paramLabel = "DIR",
+            description = "Keeps the results of generator processes in a new subdirectory, for `bench merge`.")
+    private @Nullable Path resultsDirectory;
 
     @Option(names = "--skip-preload", description = "Assumes that the stored documents exist.")
     private boolean skipsPreload;
@@ -130,7 +152,9 @@ public final class BenchCommand implements Callable<Integer> {
     }
 
     private RunPlan createPlan() {
-        WorkloadBuilder builder = workloadOptions.createBuilder();
+        long runSeed =
+                Objects.requireNonNullElse(seed, ThreadLocalRandom.current().nextLong(1_000_000_000));
+        WorkloadBuilder builder = workloadOptions.createBuilder().drawShape(runSeed);
         if (fault != null) {
             switch (fault) {
                 case "kill-owner" -> builder.addFault(FaultSpec.Action.KILL, "owner", 5);
@@ -148,7 +172,7 @@ public final class BenchCommand implements Callable<Integer> {
         }
         return new RunPlan(
                 workload,
-                Objects.requireNonNullElse(seed, ThreadLocalRandom.current().nextLong(1_000_000_000)),
+                runSeed,
                 RunPlan.buildRunId(System.currentTimeMillis()),
                 Objects.requireNonNullElse(generatorCount, countProcesses(workload)));
     }
@@ -224,14 +248,22 @@ public final class BenchCommand implements Callable<Integer> {
 
     private Generators createGenerators(RunPlan plan, Target target, @Nullable LocalCluster cluster, Path directory)
             throws IOException {
-        if (plan.generatorCount() == 1) {
+        if (plan.generatorCount() == 1 && listenAddress == null) {
             return new Generators.InProcess(
                     new LoadGenerator(plan, 0, target, threadCount, BenchCommand::printProgress));
         }
-        var arguments = new ArrayList<>(targetOptions.listArguments(cluster));
-        int coreShare = Math.max(1, Runtime.getRuntime().availableProcessors() / plan.generatorCount());
-        arguments.add("--threads=" + Objects.requireNonNullElse(threadCount, Math.min(4, coreShare)));
-        return new GeneratorProcesses(plan, arguments, directory);
+        var generators = new JoinedGenerators(
+                plan,
+                Objects.requireNonNullElse(listenAddress, new InetSocketAddress(InetAddress.getLoopbackAddress(), 0)),
+                Objects.requireNonNullElse(resultsDirectory, directory),
+                BenchCommand::printProgress);
+        if (listenAddress == null) {
+            var arguments = new ArrayList<>(targetOptions.listArguments(cluster));
+            int coreShare = Math.max(1, Runtime.getRuntime().availableProcessors() / plan.generatorCount());
+            arguments.add("--threads=" + Objects.requireNonNullElse(threadCount, Math.min(4, coreShare)));
+            generators.startProcesses(arguments);
+        }
+        return generators;
     }
 
     private static void printProgress(String line) {

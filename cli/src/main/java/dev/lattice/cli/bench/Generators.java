@@ -5,7 +5,7 @@ import dev.lattice.loadgen.measure.RunClock;
 import dev.lattice.loadgen.report.ResultMerger;
 import java.io.IOException;
 
-/** The load generators of a benchmark on this machine. */
+/** The load generators of a benchmark. */
 interface Generators extends AutoCloseable {
     /** Creates the documents, and returns when every client is open. */
     void openClients() throws IOException, InterruptedException;
@@ -14,7 +14,7 @@ interface Generators extends AutoCloseable {
     ResultMerger runWorkload(RunClock clock) throws IOException, InterruptedException;
 
     @Override
-    void close();
+    void close() throws IOException;
 
     /** One generator in this process. */
     record InProcess(LoadGenerator generator) implements Generators {

@@ -72,7 +72,10 @@ class BenchCommandTest {
         assertThat(report.at("/counts/verified-entries").asInt()).isPositive();
         assertThat(report.at("/classes/0/steadyState/count").asInt()).isPositive();
         assertThat(report.at("/classes/0/steadyState/missingCount").asInt()).isZero();
-        assertThat(report.get("operations").findValuesAsText("name")).contains("cold open", "shared save");
+        assertThat(report.get("operations").findValuesAsText("name"))
+                .contains("cold open", "shared save", "bare round trip to a gateway");
+        assertThat(report.at("/counts/received-edit-messages").asInt()).isPositive();
+        assertThat(report.at("/counts/sent-edit-messages").asInt()).isPositive();
         assertThat(report.get("leftOut").findValuesAsText("reason")).contains("slow readers");
     }
 

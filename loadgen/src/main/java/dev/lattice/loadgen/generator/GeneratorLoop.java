@@ -2,12 +2,14 @@ package dev.lattice.loadgen.generator;
 
 import dev.lattice.client.ClientEnvironment;
 import dev.lattice.client.ClientSettings;
+import dev.lattice.client.ClientTransport;
 import dev.lattice.client.TokenProvider;
 import dev.lattice.client.netty.WebSocketTransport;
 import dev.lattice.loadgen.check.Check;
 import dev.lattice.loadgen.check.ClientHistory;
 import dev.lattice.loadgen.check.Violations;
 import dev.lattice.loadgen.http.Target;
+import dev.lattice.loadgen.measure.Counter;
 import dev.lattice.loadgen.measure.LatencyTimeline;
 import dev.lattice.loadgen.measure.Measurements;
 import dev.lattice.loadgen.measure.RunClock;
@@ -47,7 +49,7 @@ final class GeneratorLoop implements AutoCloseable {
 
     private final Target target;
     private final NettyEventLoop loop;
-    private final WebSocketTransport transport;
+    private final ClientTransport transport;
     private final Map<List<Integer>, ClientEnvironment> environments = new HashMap<>();
     private final Set<SimulatedClient> clients = new LinkedHashSet<>();
     private final Map<String, List<ClientHistory>> closedClients = new HashMap<>();
@@ -74,7 +76,7 @@ final class GeneratorLoop implements AutoCloseable {
             LOGGER.error("A simulated client failed on thread={}", thread.getName(), failure);
             violations.add(Check.CLIENT_ERRORS, "A simulated client threw " + failure);
         }));
-        transport = new WebSocketTransport(loop, sslContext);
+        transport = new CountingTransport(new WebSocketTransport(loop, sslContext), this::countIfMeasured);
         measuredStartNanos = plan.workload().warmupSeconds() * SECOND_NANOS;
         stopNanos = plan.workload().computeStopSecond() * SECOND_NANOS;
     }
@@ -182,6 +184,10 @@ final class GeneratorLoop implements AutoCloseable {
     Map<String, List<ClientHistory>> closeAllClients() {
         List.copyOf(clients).forEach(client -> closeClient(client, true));
         return closedClients;
+    }
+
+    private void countIfMeasured(Counter counter) {
+        measurements.addCount(counter, isMeasured(getElapsedNanos()) ? 1 : 0);
     }
 
     /** Shows the lag of a loop that has no typists too, since it delays deliveries and opens. */

@@ -10,6 +10,7 @@ import dev.lattice.loadgen.http.Preloader;
 import dev.lattice.loadgen.http.Target;
 import dev.lattice.loadgen.measure.Counter;
 import dev.lattice.loadgen.measure.Measurements;
+import dev.lattice.loadgen.measure.RoundTripProbe;
 import dev.lattice.loadgen.measure.RunClock;
 import dev.lattice.loadgen.report.GeneratorResult;
 import dev.lattice.loadgen.typing.ContractText;
@@ -26,6 +27,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SplittableRandom;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -50,6 +53,7 @@ public final class LoadGenerator implements AutoCloseable {
     private final int generatorIndex;
     private final Consumer<String> progress;
     private final GatewayApi api;
+    private final Target target;
     private final Violations violations = new Violations();
     private final Measurements measurements = new Measurements();
     private final List<GeneratorLoop> loops = new ArrayList<>();
@@ -70,6 +74,7 @@ public final class LoadGenerator implements AutoCloseable {
         }
         workload.requireGateways(target.gatewayUrls().size());
         api = new GatewayApi(target);
+        this.target = target;
         SslContext sslContext = target.createSslContext();
         SplittableRandom random = plan.createRandom(generatorIndex);
         SplittableRandom populationRandom = random.split();
@@ -124,6 +129,9 @@ public final class LoadGenerator implements AutoCloseable {
         startTyping(clock);
         clock.sleepUntilSecond(0);
         int lateClientCount = population.getClientCount() - population.getOpenedCount();
+        var roundTrips = new FutureTask<>(
+                () -> RoundTripProbe.measureRoundTrips(target.listAddresses(), clock, workload.computeStopSecond()));
+        new Thread(roundTrips, "round-trip-probe").start();
         var progressLine = new ProgressLine(workload, measurements);
 
         observeSeconds(clock, 1, workload.warmupSeconds(), progressLine);
@@ -141,6 +149,11 @@ public final class LoadGenerator implements AutoCloseable {
         waitUntilSettled(clock);
         Map<String, List<ClientHistory>> histories = closeClients();
         collectMeasurements();
+        try {
+            measurements.getTimeline(Measurements.BARE_ROUND_TRIP).addAll(roundTrips.get());
+        } catch (ExecutionException exception) {
+            throw new IllegalStateException("The round trip probe failed", exception);
+        }
         List<DocumentDigest> sharedDocuments = new RunVerifier(api, plan, violations, measurements)
                 .verifyDocuments(histories, population.getActiveDocuments(), progress);
         return new GeneratorResult(

@@ -4,6 +4,7 @@ import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import java.io.IOException;
 import java.io.InputStream;
+import java.net.InetSocketAddress;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -33,6 +34,14 @@ public record Target(
 
     public Target {
         gatewayUrls = gatewayUrls.stream().map(Target::normalizeUrl).toList();
+    }
+
+    public List<InetSocketAddress> listAddresses() {
+        return gatewayUrls.stream()
+                .map(url -> new InetSocketAddress(
+                        url.getHost(),
+                        url.getPort() >= 0 ? url.getPort() : url.getScheme().equals("https") ? 443 : 80))
+                .toList();
     }
 
     public TrustManagerFactory createTrustManagers() {

@@ -14,6 +14,15 @@ public enum Counter {
     DISCONNECTS,
     /** Resumes that the gateway answered with a snapshot. */
     RESUME_SNAPSHOTS,
+    /** WebSocket messages in the measured period, by their first protocol message, as the clients see them. */
+    RECEIVED_EDIT_MESSAGES,
+    RECEIVED_HEARTBEAT_MESSAGES,
+    RECEIVED_PRESENCE_MESSAGES,
+    RECEIVED_OTHER_MESSAGES,
+    SENT_EDIT_MESSAGES,
+    SENT_PING_MESSAGES,
+    SENT_PRESENCE_MESSAGES,
+    SENT_OTHER_MESSAGES,
     VERIFIED_DOCUMENTS,
     VERIFIED_ENTRIES,
     VERIFIED_STREAMS,

@@ -17,6 +17,9 @@ public final class Measurements {
 
     public static final String COLD_OPEN = "cold open";
 
+    /** A TCP handshake with a gateway; see {@link RoundTripProbe}. */
+    public static final String BARE_ROUND_TRIP = "bare round trip to a gateway";
+
     /** From a lost connection until the client is current again. */
     public static final String RESUME = "resume";
 

@@ -46,7 +46,8 @@ public record GeneratorResult(
         }
     }
 
-    public void writeFile(Path path) throws IOException {
+    /** Returns the content of this result's file. */
+    public byte[] toBytes() throws IOException {
         byte[] bytes = encode();
         for (int bits = 5; bits >= 2 && bytes.length > TARGET_TOTAL_BYTES / plan.generatorCount(); bits--) {
             bytes = new GeneratorResult(
@@ -62,7 +63,7 @@ public record GeneratorResult(
                             lateClientCount)
                     .encode();
         }
-        Files.write(path, bytes);
+        return bytes;
     }
 
     private byte[] encode() throws IOException {

@@ -58,6 +58,7 @@ final class LatencyAnalysis {
         operations.add(summarizeTimeline(Measurements.OPEN, this::isSteady));
         operations.add(summarizeTimeline(Measurements.COLD_OPEN, this::isSteady));
         operations.add(summarizeTimeline(Measurements.RESUME, this::isMeasured));
+        operations.add(summarizeTimeline(Measurements.BARE_ROUND_TRIP, this::isSteady));
         operations.add(summarizeTimeline(Measurements.GENERATOR_LAG, this::isMeasured));
         operations.removeIf(operation -> operation.steadyState().count() == 0);
         return operations;

@@ -4,6 +4,7 @@ import dev.lattice.loadgen.check.Check;
 import dev.lattice.loadgen.check.Violations;
 import dev.lattice.loadgen.measure.Counter;
 import dev.lattice.loadgen.measure.LatencySummary;
+import dev.lattice.loadgen.workload.DocumentGroup;
 import dev.lattice.loadgen.workload.RunPlan;
 import java.util.List;
 import java.util.Locale;
@@ -56,6 +57,23 @@ public final class ReportFormatter {
         appendLine(
                 "%,d lost connections, %,d resumes by snapshot; copies current %,d ms after typing stopped",
                 getCount(Counter.DISCONNECTS), getCount(Counter.RESUME_SNAPSHOTS), report.convergenceMillis());
+        appendLine(
+                "Messages per second to clients: %,d edits, %,d heartbeats, %,d presence, %,d other",
+                getCount(Counter.RECEIVED_EDIT_MESSAGES) / durationSeconds,
+                getCount(Counter.RECEIVED_HEARTBEAT_MESSAGES) / durationSeconds,
+                getCount(Counter.RECEIVED_PRESENCE_MESSAGES) / durationSeconds,
+                getCount(Counter.RECEIVED_OTHER_MESSAGES) / durationSeconds);
+        appendLine(
+                "Messages per second from clients: %,d edits, %,d pings, %,d presence, %,d other",
+                getCount(Counter.SENT_EDIT_MESSAGES) / durationSeconds,
+                getCount(Counter.SENT_PING_MESSAGES) / durationSeconds,
+                getCount(Counter.SENT_PRESENCE_MESSAGES) / durationSeconds,
+                getCount(Counter.SENT_OTHER_MESSAGES) / durationSeconds);
+        for (DocumentGroup group : plan.workload().groups()) {
+            appendLine(
+                    "  %s: %,d documents, %,d typists at %.2f keys/s",
+                    group.name(), group.documents(), group.countAllTypists(), group.keysPerSecond());
+        }
     }
 
     private void appendLatencies() {

@@ -195,7 +195,8 @@ public final class ResultMerger {
         }
         for (Report.Latency latency : analysis.summarizeClasses()) {
             if (latency.seconds().stream().allMatch(second -> second.count() == 0)) {
-                reasons.add("Class " + latency.name() + " has no timed delivery; each document needs two clients");
+                reasons.add(
+                        "Class " + latency.name() + " has no timed delivery; some of its documents need two clients");
             }
         }
         return reasons;

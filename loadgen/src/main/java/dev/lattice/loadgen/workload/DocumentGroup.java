@@ -41,6 +41,8 @@ public record DocumentGroup(
         int overloadEndSecond,
         LatencyBound latencyBound,
         ScaledQuantity scaleBy) {
+    private static final double GOLDEN_RATIO = (1 + Math.sqrt(5)) / 2;
+
     /** When the time bounds of the promises apply to a group. */
     public enum LatencyBound {
         STEADY_STATE,
@@ -94,7 +96,12 @@ public record DocumentGroup(
                 .sum();
     }
 
+    public int countAllTypists() {
+        return IntStream.range(0, documents).map(this::countTypists).sum();
+    }
+
+    /** Rounds up for an even share of the documents, so that half a reader per typist leaves every second one alone. */
     public int countReaders(int documentIndex) {
-        return (int) Math.round(countTypists(documentIndex) * readersPerTypist);
+        return (int) (countTypists(documentIndex) * readersPerTypist + (0.5 + documentIndex * GOLDEN_RATIO) % 1);
     }
 }

@@ -16,6 +16,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.SplittableRandom;
 import java.util.stream.Collectors;
 
 /** Reads a workload's JSON, fills in the defaults and applies overrides. Bad input throws IllegalArgumentException. */
@@ -35,6 +36,8 @@ public final class WorkloadBuilder {
             "overload",
             "soak",
             "jit-warmup");
+
+    private static final String RANGES = "ranges";
 
     private final JsonNode defaults = readResource("defaults");
     private final ObjectNode root;
@@ -88,7 +91,52 @@ public final class WorkloadBuilder {
         } catch (JsonProcessingException exception) {
             throw new IllegalArgumentException("value='%s' of path='%s' is not JSON".formatted(value, path), exception);
         }
+        if (parent.get(RANGES) instanceof ObjectNode ranges) {
+            ranges.remove(pointer.last().getMatchingProperty());
+        }
         addNestedDefaults();
+        return this;
+    }
+
+    /**
+     * Replaces each field that its group lists under {@code ranges} by a log-uniform draw from that range. The group's
+     * document count then changes to keep its keystroke rate, and the idle connections to keep the connection count.
+     * Fields of one name share their draw, so that all groups reach the end of a range together.
+     */
+    public WorkloadBuilder drawShape(long seed) {
+        Workload nominal = build();
+        for (JsonNode group : root.get("groups")) {
+            for (Map.Entry<String, JsonNode> range : group.get(RANGES).properties()) {
+                double minimum = range.getValue().path(0).asDouble();
+                double maximum = range.getValue().path(1).asDouble();
+                if (!group.path(range.getKey()).isNumber() || minimum <= 0 || maximum < minimum) {
+                    throw new IllegalArgumentException(
+                            "Invalid workload: ranges.%s=%s must give a numeric field a positive minimum and a maximum"
+                                    .formatted(range.getKey(), range.getValue()));
+                }
+                double quantile =
+                        new SplittableRandom(seed * 31 + range.getKey().hashCode()).nextDouble();
+                ((ObjectNode) group).put(range.getKey(), minimum * Math.pow(maximum / minimum, quantile));
+            }
+        }
+        List<DocumentGroup> drawnGroups = build().groups();
+        for (int index = 0; index < drawnGroups.size(); index++) {
+            DocumentGroup before = nominal.groups().get(index);
+            DocumentGroup after = drawnGroups.get(index);
+            multiplyCounts(
+                    root.get("groups").get(index),
+                    before.countAllTypists()
+                            * before.keysPerSecond()
+                            / (after.countAllTypists() * after.keysPerSecond()),
+                    "documents");
+        }
+        int idleCount = nominal.idle().connections();
+        root.withObjectProperty("idle")
+                .put(
+                        "connections",
+                        idleCount == 0
+                                ? 0
+                                : Math.max(0, idleCount + nominal.countConnections() - build().countConnections()));
         return this;
     }
 
@@ -101,8 +149,10 @@ public final class WorkloadBuilder {
     }
 
     public Workload build() {
+        ObjectNode fields = root.deepCopy();
+        fields.get("groups").forEach(group -> ((ObjectNode) group).remove(RANGES));
         try {
-            return BenchJson.MAPPER.treeToValue(root, Workload.class);
+            return BenchJson.MAPPER.treeToValue(fields, Workload.class);
         } catch (JsonProcessingException exception) {
             String reason = exception instanceof ValueInstantiationException && exception.getCause() != null
                     ? exception.getCause().getMessage()
@@ -130,7 +180,7 @@ public final class WorkloadBuilder {
                         "Invalid workload: %s=%s must be an integer".formatted(field, node.get(field)));
             }
             int count = node.get(field).asInt();
-            ((ObjectNode) node).put(field, count == 0 ? 0 : Math.max(1, Math.round(count * scale)));
+            ((ObjectNode) node).put(field, count == 0 ? 0 : Math.toIntExact(Math.max(1, Math.round(count * scale))));
         }
     }
 

@@ -156,7 +156,7 @@ class ResultMergerTest {
 
         var largePlan = new RunPlan(plan.workload(), 1, "run", 900);
 
-        createResult(largePlan, 0).writeFile(file);
+        Files.write(file, createResult(largePlan, 0).toBytes());
         GeneratorResult result = GeneratorResult.readFile(file);
 
         LatencySummary expected = deliveries.summarize(0, 180);

@@ -7,6 +7,7 @@ import dev.lattice.loadgen.workload.RunPlan.DocumentShare;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -49,6 +50,43 @@ class WorkloadTest {
             assertThat(shares.stream().filter(share -> share.documentId().equals("hot-run-0")))
                     .hasSize(Math.min(generatorCount, 30));
         }
+    }
+
+    @Test
+    void drawsPeakShapesOverTheWholeRangeAtConstantLoad() {
+        List<Workload> shapes = IntStream.range(0, 200)
+                .mapToObj(seed -> new WorkloadBuilder("peak").drawShape(seed).build())
+                .toList();
+
+        for (Workload shape : shapes) {
+            assertThat(shape.countConnections()).isEqualTo(400_000);
+            assertThat(shape.groups().stream()
+                            .mapToDouble(group -> group.countAllTypists() * group.keysPerSecond())
+                            .sum())
+                    .isBetween(59_800.0, 60_300.0);
+        }
+        IntSummaryStatistics documentCounts = shapes.stream()
+                .mapToInt(shape -> shape.groups().stream()
+                        .mapToInt(DocumentGroup::documents)
+                        .sum())
+                .summaryStatistics();
+        assertThat(documentCounts.getMin()).isBetween(3_800, 6_000);
+        assertThat(documentCounts.getMax()).isBetween(45_000, 61_000);
+        DocumentGroup small = shapes.get(0).groups().get(2);
+        assertThat(IntStream.range(0, small.documents()))
+                .anyMatch(index -> small.countTypists(index) + small.countReaders(index) == 1);
+    }
+
+    @Test
+    void keepsOverriddenFieldOutOfTheDraw() {
+        Workload workload = new WorkloadBuilder("peak")
+                .setField("groups.1.keysPerSecond", "2")
+                .drawShape(1)
+                .build();
+
+        assertThat(workload.groups().get(1))
+                .extracting(DocumentGroup::keysPerSecond, DocumentGroup::documents)
+                .containsExactly(2.0, 244);
     }
 
     @Test

@@ -1,0 +1,51 @@
+package dev.lattice.cli.bench;
+
+import dev.lattice.loadgen.generator.LoadGenerator;
+import dev.lattice.loadgen.http.Target;
+import dev.lattice.loadgen.measure.RunClock;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.concurrent.Callable;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+        name = "join",
+        description = "Runs one generator for a `bench --listen`, which sets the workload and the start.")
+final class JoinCommand implements Callable<Integer> {
+    @Mixin
+    private TargetOptions targetOptions;
+
+    @Option(
+            names = "--leader",
+            required = true,
+            paramLabel = "HOST:PORT",
+            converter = AddressParser.class,
+            description = "Where that benchmark listens.")
+    private InetSocketAddress leaderAddress;
+
+    @Option(names = "--threads", paramLabel = "N", description = "Event loops. Default: one per core, up to 8.")
+    private @Nullable Integer threadCount;
+
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+        Target target = targetOptions.createTarget(targetOptions.openLocalCluster());
+        try (var link = RunLink.connectToLeader(leaderAddress)) {
+            RunLink.Assignment assignment = link.receiveAssignment();
+            Consumer<String> progress =
+                    assignment.generatorIndex() == 0 ? line -> System.err.println("[generator 0] " + line) : line -> {};
+            try (var generator =
+                    new LoadGenerator(assignment.plan(), assignment.generatorIndex(), target, threadCount, progress)) {
+                generator.openClients();
+                generator.waitUntilOpen();
+                link.sendResult(generator
+                        .runWorkload(new RunClock(link.exchangeStartTime()))
+                        .toBytes());
+            }
+        }
+        return 0;
+    }
+}

@@ -1,0 +1,101 @@
+package dev.lattice.cli.bench;
+
+import dev.lattice.cli.JavaLauncher;
+import dev.lattice.loadgen.measure.RunClock;
+import dev.lattice.loadgen.report.ResultMerger;
+import dev.lattice.loadgen.workload.RunPlan;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.net.SocketTimeoutException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** Generators in other processes, on any machine, which run {@code bench join}. Typing starts once all are ready. */
+final class JoinedGenerators implements Generators {
+    private final RunPlan plan;
+    private final Path resultDirectory;
+    private final Consumer<String> progress;
+    private final ServerSocket server = new ServerSocket();
+    private final List<RunLink> links = new ArrayList<>();
+    private final List<Process> processes = new ArrayList<>();
+
+    /** @param parentDirectory receives a new directory, named by the run ID, with the results */
+    JoinedGenerators(RunPlan plan, InetSocketAddress address, Path parentDirectory, Consumer<String> progress)
+            throws IOException {
+        this.plan = plan;
+        this.progress = progress;
+        resultDirectory =
+                Files.createDirectory(Files.createDirectories(parentDirectory).resolve(plan.runId()));
+        server.setReuseAddress(true);
+        server.bind(address, plan.generatorCount());
+        server.setSoTimeout((int) RunLink.JOIN_TIMEOUT.toMillis());
+    }
+
+    /** Starts all generators as child processes. */
+    void startProcesses(List<String> options) throws IOException {
+        var arguments = new ArrayList<>(List.of("bench", "join", "--leader=localhost:" + server.getLocalPort()));
+        arguments.addAll(options);
+        for (int index = 0; index < plan.generatorCount(); index++) {
+            processes.add(new ProcessBuilder(JavaLauncher.createCommand(arguments))
+                    .inheritIO()
+                    .start());
+        }
+    }
+
+    @Override
+    public void openClients() throws IOException {
+        while (links.size() < plan.generatorCount()) {
+            try {
+                links.add(new RunLink(server.accept()));
+            } catch (SocketTimeoutException exception) {
+                throw new IllegalStateException(
+                        "Only %d of --generators=%d joined".formatted(links.size(), plan.generatorCount()), exception);
+            }
+        }
+        for (int index = 0; index < links.size(); index++) {
+            links.get(index).sendAssignment(new RunLink.Assignment(plan, index));
+        }
+        for (int index = 0; index < links.size(); index++) {
+            try {
+                links.get(index).waitUntilClientsOpen();
+            } catch (IOException exception) {
+                throw new IllegalStateException(
+                        "Generator " + index + " ended before its clients were open", exception);
+            }
+        }
+    }
+
+    /** A generator that fails after the start leaves a gap, which makes the run invalid. */
+    @Override
+    public ResultMerger runWorkload(RunClock clock) throws IOException {
+        for (RunLink link : links) {
+            link.sendStartTime(clock.getStartEpochMillis());
+        }
+        progress.accept("Typing starts at Unix time " + clock.getStartEpochMillis() / 1000);
+        var files = new ArrayList<Path>();
+        for (int index = 0; index < links.size(); index++) {
+            try {
+                files.add(links.get(index).receiveResult(resultDirectory.resolve("generator-" + index + ".json.gz")));
+            } catch (IOException exception) {
+                progress.accept("Generator " + index + " sent no result: " + exception);
+            }
+        }
+        if (files.isEmpty()) {
+            throw new IllegalStateException("No generator sent a result");
+        }
+        return ResultMerger.readFiles(files);
+    }
+
+    @Override
+    public void close() throws IOException {
+        processes.forEach(Process::destroyForcibly);
+        for (RunLink link : links) {
+            link.close();
+        }
+        server.close();
+    }
+}
