@@ -1,5 +1,6 @@
 // Expected results: operations from quill-delta, and the encoding and checksum written from docs/protocol.md alone.
 import { writeFileSync } from "node:fs";
+import Delta from "quill-delta";
 import { RandomDeltas } from "./random-deltas.js";
 
 export function createOperationCases(seed, caseCount) {
@@ -11,6 +12,11 @@ export function createOperationCases(seed, caseCount) {
     const afterFirst = content.compose(first);
     const next = random.createEdit(afterFirst);
     const index = random.nextInteger(content.length());
+    // A continuation's inserts come first but its attributes lose, and quill-delta has one priority for both.
+    const formatsOfFirst = new Delta(
+      first.ops.filter((op) => !("insert" in op)).map((op) => ("delete" in op ? { retain: op.delete } : op)),
+    );
+    const continuation = formatsOfFirst.transform(concurrent, true);
     return {
       content: content.ops,
       first: first.ops,
@@ -22,6 +28,8 @@ export function createOperationCases(seed, caseCount) {
       composed: first.compose(next).ops,
       transformedWithPriority: first.transform(concurrent, true).ops,
       transformedWithoutPriority: first.transform(concurrent, false).ops,
+      continuationAfterFirst: first.transform(continuation, false).ops,
+      firstAfterContinuation: continuation.transform(first, true).ops,
       indexWithPriority: first.transformPosition(index, true),
       indexWithoutPriority: first.transformPosition(index, false),
     };

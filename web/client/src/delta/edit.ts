@@ -1,4 +1,5 @@
 import { Delta, type Op } from "./delta.js";
+import { transformDeltas } from "./transform.js";
 
 /** Returns the content in `[start, end)` as inserts. */
 export type RangeReader = (start: number, end: number) => Op[];
@@ -44,18 +45,25 @@ export class Edit {
     return edits.reduce((earlier, later) => earlier.compose(later), Edit.fromOps([]));
   }
 
-  /** Transforms two concurrent edits past each other, in place. `earlier` precedes `later` in the log. */
-  static transformPair(earlier: Edit, later: Edit): void {
+  /**
+   * Transforms two concurrent edits past each other, in place. `earlier` precedes `later` in the log.
+   *
+   * @param isContinuation the flag of `later`: whether its insert comes first at one index
+   */
+  static transformPair(earlier: Edit, later: Edit, isContinuation = false): void {
     if (earlier.isEmpty || later.isEmpty) return;
     if (earlier.index + earlier.baseLength < later.index) {
       later.index += earlier.lengthChange;
     } else if (later.index + later.baseLength < earlier.index) {
       earlier.index += later.lengthChange;
     } else if (!later.#transformEnclosed(earlier)) {
-      const earlierDelta = new Delta(earlier.toOps());
-      const laterDelta = new Delta(later.toOps());
-      Object.assign(later, Edit.fromOps(earlierDelta.transform(laterDelta, true).ops));
-      Object.assign(earlier, Edit.fromOps(laterDelta.transform(earlierDelta, false).ops));
+      const [earlierDelta, laterDelta] = transformDeltas(
+        new Delta(earlier.toOps()),
+        new Delta(later.toOps()),
+        isContinuation,
+      );
+      Object.assign(earlier, Edit.fromOps(earlierDelta.ops));
+      Object.assign(later, Edit.fromOps(laterDelta.ops));
     }
   }
 

@@ -40,9 +40,15 @@ export function encodeOpen(token: string, request: OpenRequest): EncodedMessage 
   return encodeMessage(OPEN, fields);
 }
 
-export function encodeSubmit(clientSeq: number, baseSeq: number, attempt: number, edit: Edit): EncodedMessage {
+export function encodeSubmit(
+  clientSeq: number,
+  baseSeq: number,
+  attempt: number,
+  edit: Edit,
+  isContinuation = false,
+): EncodedMessage {
   const fields = new ByteWriter().writeVarint(clientSeq).writeVarint(baseSeq).writeVarint(attempt);
-  return encodeMessage(SUBMIT, fields.writeBytes(encodeEdit(edit)));
+  return encodeMessage(SUBMIT, fields.writeBytes(encodeEdit(edit)).writeBoolean(isContinuation));
 }
 
 export function encodeSetPresence(seq: number, anchor: number, head: number): EncodedMessage {

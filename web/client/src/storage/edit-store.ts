@@ -2,7 +2,8 @@ import type { Op } from "../delta/delta.js";
 
 /** What one open document has not saved, as one consistent state. It survives `structuredClone`. */
 export interface StoredEdits {
-  readonly formatVersion: 1;
+  /** Version 1 has no `continuationFlags`, and an SDK that reads only that version must not send these edits. */
+  readonly formatVersion: 1 | 2;
   readonly user: string;
   readonly clientId: string;
   readonly generation: number;
@@ -11,6 +12,8 @@ export interface StoredEdits {
   readonly baseSeq: number;
   readonly firstClientSeq: number;
   readonly edits: readonly Op[][];
+  /** For each of `edits`, the flag with which it is sent and transformed. */
+  readonly continuationFlags?: readonly boolean[];
   readonly rejections: readonly { code: string; message: string; edits: Op[][] }[];
 }
 

@@ -80,6 +80,11 @@ export class Stream implements ConnectionListener {
     this.#refreshTimer.cancel();
   }
 
+  /** Treats the current connection as lost, and retries with backoff. */
+  abandonConnection(error: LatticeError): void {
+    if (this.#current !== null) this.handleLoss(this.#current, error, false);
+  }
+
   send(message: EncodedMessage): void {
     this.#current?.send(message);
   }

@@ -162,7 +162,10 @@ export class FakeConnection implements Socket {
     else {
       this.#sentSeq = sendsSnapshot ? log.seq : seq;
       fields.writeVarint(this.cluster.generation).writeVarint(log.seq);
-      this.sendMessage(16, fields.writeString(String(this.#sentSeq)).writeBoolean(sendsSnapshot));
+      this.sendMessage(
+        16,
+        fields.writeString(String(this.#sentSeq)).writeBoolean(sendsSnapshot).writeVarint(this.cluster.featureLevel),
+      );
       if (sendsSnapshot) this.#sendSnapshot();
       this.sendNewEntries();
       this.#heartbeatTimer = setInterval(() => this.#sendHeartbeat(), HEARTBEAT_INTERVAL_MILLIS);
@@ -196,7 +199,8 @@ export class FakeConnection implements Socket {
     const { user, clientId } = this;
     const [clientSeq, baseSeq, attempt] = [reader.readVarint(), reader.readVarint(), reader.readVarint()];
     const delta = new Delta(readEdit(new ByteReader(reader.readBytes())).toOps());
-    const submission: Submission = { user, clientId, clientSeq, baseSeq, attempt, delta };
+    const isContinuation = reader.readBoolean();
+    const submission: Submission = { user, clientId, clientSeq, baseSeq, attempt, delta, isContinuation };
     this.cluster.submissions.push(submission);
     if (this.cluster.ignoresSubmissions) return;
     const outcome = this.cluster.log.submitEdit(submission);

@@ -1,5 +1,6 @@
 // The owner's rules for one document. It uses only quill-delta, so that it is an oracle for the SDK's own algorithms.
 import { Delta } from "../../src/delta/delta.js";
+import { transformDeltas } from "../../src/delta/transform.js";
 
 export interface LogEntry {
   user: string;
@@ -11,6 +12,7 @@ export interface LogEntry {
 export interface Submission extends LogEntry {
   baseSeq: number;
   attempt: number;
+  isContinuation?: boolean;
 }
 
 interface ClientRecord {
@@ -66,7 +68,7 @@ export class FakeLog {
     client.bridge = [...client.bridge.filter(({ seq }) => seq > baseSeq), ...tail];
     let { delta } = submission;
     for (const other of client.bridge) {
-      [delta, other.delta] = [other.delta.transform(delta, true), delta.transform(other.delta, false)];
+      [other.delta, delta] = transformDeltas(other.delta, delta, submission.isContinuation ?? false);
     }
     this.entries.push({ user, clientId, clientSeq, delta });
     Object.assign(client, { lastClientSeq: clientSeq, lastSeq: this.seq, bridgeBaseSeq: baseSeq });

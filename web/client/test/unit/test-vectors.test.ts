@@ -8,7 +8,16 @@ import { Rope } from "../../src/rope/rope.js";
 import { readVectors } from "../support/test-vectors.js";
 
 type OperationVector = Record<
-  "content" | "first" | "concurrent" | "next" | "afterFirst" | "inverse" | "composed" | "transformedWithPriority",
+  | "content"
+  | "first"
+  | "concurrent"
+  | "next"
+  | "afterFirst"
+  | "inverse"
+  | "composed"
+  | "transformedWithPriority"
+  | "continuationAfterFirst"
+  | "firstAfterContinuation",
   Op[]
 >;
 
@@ -49,6 +58,12 @@ it("applies, inverts, composes and transforms the shared deltas", () => {
     expect(first.compose(Edit.fromOps(vector.next)).toOps()).toEqual(vector.composed);
     rope.applyEdit(first);
     expect(rope.readRange(0, rope.length)).toEqual(vector.afterFirst);
+    const [logged, continuation] = [first.clone(), concurrent.clone()];
+    Edit.transformPair(logged, continuation, true);
+    expect([logged.toOps(), continuation.toOps()]).toEqual([
+      vector.firstAfterContinuation,
+      vector.continuationAfterFirst,
+    ]);
     Edit.transformPair(first, concurrent);
     expect(concurrent.toOps()).toEqual(vector.transformedWithPriority);
   }

@@ -4,6 +4,7 @@ import dev.lattice.ot.Delta;
 import dev.lattice.ot.InvalidDeltaException;
 import dev.lattice.ot.Schema;
 import dev.lattice.protocol.ErrorCode;
+import dev.lattice.protocol.Feature;
 import dev.lattice.protocol.FeatureLevel;
 import dev.lattice.protocol.Limits;
 import dev.lattice.protocol.client.ClientMessage;
@@ -99,11 +100,19 @@ public final class DocumentClient {
         }
         pendingEdits.requireCapacity(edit);
         copy.applyLocalEdit(edit);
-        long clientSeq = pendingEdits.add(edit);
+        long clientSeq = pendingEdits.add(edit, Feature.CONTINUATIONS.isEnabledAt(featureLevel));
         presence.handleLocalChange(edit);
         sender.sendDueEdits();
         updateStatus();
         return clientSeq;
+    }
+
+    /**
+     * Returns whether the character before {@code index} of the local copy is from this client's current run of typing. A
+     * caret there stays before a remote insert at its index, and any other caret moves after it.
+     */
+    public boolean followsOwnTyping(int index) {
+        return pendingEdits.getTypingRun().precedesIndex(index);
     }
 
     /** Returns whether the content is loaded, the role may edit, and the client has not stopped. */
@@ -183,6 +192,11 @@ public final class DocumentClient {
         }
         if (generation == 0 && !opened.sendsSnapshot()) {
             throw new MalformedDataException("The first OPENED announces no snapshot");
+        }
+        if (!Feature.CONTINUATIONS.isEnabledAt(opened.featureLevel()) && pendingEdits.hasContinuation()) {
+            // This gateway has not learned of the cluster's level yet, and a flag cannot be withdrawn.
+            connector.onFailure(connection, "Pending edits need more than featureLevel=" + opened.featureLevel());
+            return;
         }
         user = opened.user();
         role = opened.role();

@@ -186,7 +186,7 @@ final class EditSender {
         edit.lastSentNanos = nowNanos;
         byte[] delta = DeltaCodec.encode(edit.delta);
         edit.lastSentBytes = delta.length;
-        target.send(new ClientMessage.Submit(edit.clientSeq, seq, attempt, delta));
+        target.send(new ClientMessage.Submit(edit.clientSeq, seq, attempt, delta, edit.continuation));
     }
 
     private long getAcknowledgementDeadlineNanos() {

@@ -19,17 +19,23 @@ final class PendingEdits {
     static final class Edit {
         final long clientSeq;
         Delta delta;
+
+        /** Never changes once the edit was sent. */
+        boolean continuation;
+
         long lastSentNanos;
         int sendCount;
         int lastSentBytes;
 
-        Edit(long clientSeq, Delta delta) {
+        Edit(long clientSeq, Delta delta, boolean continuation) {
             this.clientSeq = clientSeq;
             this.delta = delta;
+            this.continuation = continuation;
         }
     }
 
     private final List<Edit> edits = new ArrayList<>(0);
+    private final TypingRun typingRun = new TypingRun();
     private long lastClientSeq;
 
     boolean isEmpty() {
@@ -46,6 +52,14 @@ final class PendingEdits {
 
     boolean hasSentEdit() {
         return !edits.isEmpty() && edits.get(0).sendCount > 0;
+    }
+
+    boolean hasContinuation() {
+        return edits.stream().anyMatch(edit -> edit.continuation);
+    }
+
+    TypingRun getTypingRun() {
+        return typingRun;
     }
 
     List<Delta> getDeltas() {
@@ -70,18 +84,23 @@ final class PendingEdits {
 
     /**
      * Adds {@code delta} and returns its {@code clientSeq}. It is composed only into an edit that was never sent: the
-     * server may already hold a sent one, and would drop the addition as a duplicate.
+     * server may already hold a sent one, and would drop the addition as a duplicate. A composed edit has the
+     * flag of its first insert, so a continuation takes no insert that starts another run.
      */
-    long add(Delta delta) {
+    long add(Delta delta, boolean mayContinue) {
+        boolean continuation = typingRun.recordEdit(delta) && mayContinue;
         Edit last = edits.isEmpty() ? null : edits.get(edits.size() - 1);
         if (last != null && last.sendCount == 0) {
+            boolean hasInsert = last.delta.getInsertedLength() > 0;
+            boolean startsRun = !continuation && delta.getInsertedLength() > 0;
             Delta composed = last.delta.compose(delta);
-            if (isWellWithinLimits(composed)) {
+            if (isWellWithinLimits(composed) && !(hasInsert && last.continuation && startsRun)) {
+                last.continuation = hasInsert ? last.continuation : continuation;
                 last.delta = composed;
                 return last.clientSeq;
             }
         }
-        edits.add(new Edit(++lastClientSeq, delta));
+        edits.add(new Edit(++lastClientSeq, delta, continuation));
         return lastClientSeq;
     }
 
@@ -91,9 +110,10 @@ final class PendingEdits {
         for (int index = 0; index < edits.size(); index++) {
             Edit edit = edits.get(index);
             Delta original = edit.delta;
-            edit.delta = change.transform(original, true);
-            change = original.transform(change, false);
+            edit.delta = change.transformSubmitted(original, edit.continuation);
+            change = original.transformLogged(change, edit.continuation);
         }
+        typingRun.transform(change);
         return change;
     }
 
@@ -104,6 +124,7 @@ final class PendingEdits {
     /** Removes all edits, and starts the numbering of a new client ID. */
     void reset() {
         edits.clear();
+        typingRun.clear();
         lastClientSeq = 0;
     }
 

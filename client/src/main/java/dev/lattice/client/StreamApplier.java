@@ -40,6 +40,7 @@ final class StreamApplier {
             Delta content = assembler.addPart(part);
             if (content != null) {
                 copy.loadContent(content);
+                pendingEdits.getTypingRun().clear();
                 setSeq(part.seq());
                 verifyChecksum(part.checksum());
             }

@@ -5,7 +5,7 @@ import java.util.List;
 
 /**
  * An edit of many components that is transformed in place. A step past an entry transforms only the components
- * around that entry, with the same result as {@link Delta#transform}. See journal/large-edits.md.
+ * around that entry, with the same result as {@link Delta#transformSubmitted}. See journal/large-edits.md.
  */
 final class ComponentBuffer {
     private Component[] components = new Component[0];
@@ -13,12 +13,14 @@ final class ComponentBuffer {
     private int[] baseLengths = new int[0];
 
     private int size;
+    private final boolean continuation;
 
-    ComponentBuffer(Delta edit) {
+    ComponentBuffer(Delta edit, boolean continuation) {
+        this.continuation = continuation;
         replaceRange(0, 0, edit.getComponents());
     }
 
-    /** Transforms the edit past {@code entry}, which has priority. */
+    /** Transforms the edit past the logged {@code entry}. */
     void transformPast(Delta entry) {
         if (entry.isEmpty()) {
             return;
@@ -43,7 +45,10 @@ final class ComponentBuffer {
         }
         Delta window = Delta.create(Arrays.asList(components).subList(startIndex, endIndex));
         Delta shiftedEntry = startPosition == 0 ? entry : entry.shiftBy(-startPosition);
-        replaceRange(startIndex, endIndex, shiftedEntry.transform(window, true).getComponents());
+        replaceRange(
+                startIndex,
+                endIndex,
+                shiftedEntry.transformSubmitted(window, continuation).getComponents());
     }
 
     Delta toDelta() {

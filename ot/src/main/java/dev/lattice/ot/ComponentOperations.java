@@ -36,13 +36,14 @@ final class ComponentOperations {
         return result.build();
     }
 
-    static Delta transform(Delta appliedDelta, Delta otherDelta, boolean priority) {
+    static Delta transform(
+            Delta appliedDelta, Delta otherDelta, boolean appliedInsertsFirst, boolean appliedAttributesWin) {
         var applied = new Cursor(appliedDelta);
         var other = new Cursor(otherDelta);
         var result = new DeltaBuilder();
         // After the last component of otherDelta only a trailing retain could follow.
         while (other.hasNext()) {
-            if (applied.component.isInsert() && (priority || !other.component.isInsert())) {
+            if (applied.component.isInsert() && (appliedInsertsFirst || !other.component.isInsert())) {
                 result.retain(applied.remainingLength);
                 applied.advance(applied.remainingLength);
             } else if (other.component.isInsert()) {
@@ -55,7 +56,10 @@ final class ComponentOperations {
                 } else if (applied.component.isRetain()) {
                     Attributes attributes = other.component.attributes();
                     result.retain(
-                            length, priority ? attributes.removeKeysOf(applied.component.attributes()) : attributes);
+                            length,
+                            appliedAttributesWin
+                                    ? attributes.removeKeysOf(applied.component.attributes())
+                                    : attributes);
                 }
                 applied.advance(length);
                 other.advance(length);

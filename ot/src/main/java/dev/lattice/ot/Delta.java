@@ -12,8 +12,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * An immutable Quill Delta in canonical form: an edit, or the content of a document. Positions are UTF-16 code units.
  *
- * <p>For a logged edit {@code a} and a later concurrent edit {@code b}, {@code a.transform(b, true)} applies after
- * {@code a}, and {@code b.transform(a, false)} applies after {@code b}.
+ * <p>For a logged entry and a concurrent edit that is submitted later, {@link #transformSubmitted} gives the edit as it
+ * applies after the entry, and {@link #transformLogged} the entry as it applies after the edit.
  *
  * <p>A <em>simple</em> delta is empty, or one insert or one delete after an optional plain retain. Nearly every
  * keystroke has that shape, so it is stored in this one object, and never as components.
@@ -217,8 +217,26 @@ public final class Delta {
      *     and its value for the same attribute key wins
      */
     public Delta transform(Delta other, boolean priority) {
+        return transform(other, priority, priority);
+    }
+
+    /**
+     * Returns the submitted {@code edit}, changed to apply after this logged entry, whose attributes win.
+     *
+     * @param continuation the flag of {@code edit}: whether its insert precedes this entry's at the same index
+     */
+    public Delta transformSubmitted(Delta edit, boolean continuation) {
+        return transform(edit, !continuation, true);
+    }
+
+    /** Returns the logged {@code entry}, changed to apply after this submitted edit, whose flag is {@code continuation}. */
+    public Delta transformLogged(Delta entry, boolean continuation) {
+        return transform(entry, continuation, false);
+    }
+
+    private Delta transform(Delta other, boolean insertsFirst, boolean attributesWin) {
         if (components == null && other.components == null) {
-            long shape = SimpleShapes.transform(getShape(), other.getShape(), priority);
+            long shape = SimpleShapes.transform(getShape(), other.getShape(), insertsFirst);
             if (shape != SimpleShapes.NOT_SIMPLE) {
                 return other.withShape(shape);
             }
@@ -229,7 +247,7 @@ public final class Delta {
         if (getBaseLength() < other.getStartIndex()) {
             return other.shiftBy(lengthChange);
         }
-        return ComponentOperations.transform(this, other, priority);
+        return ComponentOperations.transform(this, other, insertsFirst, attributesWin);
     }
 
     /**
@@ -238,6 +256,12 @@ public final class Delta {
      * @param priority whether the index stays before an insert at the same index
      */
     public int transformPosition(int index, boolean priority) {
+        if (index < getStartIndex()) {
+            return index;
+        }
+        if (index > getBaseLength()) {
+            return index + lengthChange;
+        }
         int result = index;
         int offset = 0;
         for (int componentIndex = 0; componentIndex < getComponentCount() && offset <= result; componentIndex++) {

@@ -70,12 +70,17 @@ public final class TransformBuffer {
         }
     }
 
-    /** Returns {@code edit} transformed through the entries after {@code baseSeq}, which have priority. */
-    public Delta transformAfter(long baseSeq, Delta edit) {
+    /** Returns {@code edit} transformed through the entries after {@code baseSeq}, as by {@link Delta#transformSubmitted}. */
+    public Delta transformAfter(long baseSeq, Delta edit, boolean continuation) {
         int firstIndex = findIndexAfter(baseSeq);
         return edit.getComponentCount() < MIN_LARGE_COMPONENT_COUNT
-                ? transformFrom(firstIndex, edit, false)
-                : transformLargeEdit(firstIndex, edit);
+                ? transformFrom(firstIndex, edit, continuation, false)
+                : transformLargeEdit(firstIndex, edit, continuation);
+    }
+
+    /** Transforms an edit that is not a continuation. */
+    public Delta transformAfter(long baseSeq, Delta edit) {
+        return transformAfter(baseSeq, edit, false);
     }
 
     /** Returns the work of {@link #transformAfter} on the edit's components, in transformed components. */
@@ -93,19 +98,19 @@ public final class TransformBuffer {
     }
 
     /** Like {@link #transformAfter}, and also transforms those entries in place, so that they follow {@code edit}. */
-    public Delta transformBothAfter(long baseSeq, Delta edit) {
-        return transformFrom(findIndexAfter(baseSeq), edit, true);
+    public Delta transformBothAfter(long baseSeq, Delta edit, boolean continuation) {
+        return transformFrom(findIndexAfter(baseSeq), edit, continuation, true);
     }
 
-    private Delta transformLargeEdit(int firstIndex, Delta edit) {
+    private Delta transformLargeEdit(int firstIndex, Delta edit, boolean continuation) {
         Delta currentEdit = edit;
         int index = firstIndex;
         while (index < end) {
             if (estimateWindowCost(index) >= edit.getComponentCount()) {
-                currentEdit = getEntry(index++).transform(currentEdit, true);
+                currentEdit = getEntry(index++).transformSubmitted(currentEdit, continuation);
                 continue;
             }
-            var buffer = new ComponentBuffer(currentEdit);
+            var buffer = new ComponentBuffer(currentEdit, continuation);
             while (index < end && estimateWindowCost(index) < edit.getComponentCount()) {
                 buffer.transformPast(getEntry(index++));
             }
@@ -120,7 +125,7 @@ public final class TransformBuffer {
         return entry == null ? 0 : (long) WINDOW_COST_PER_CHARACTER * (entry.getBaseLength() - entry.getStartIndex());
     }
 
-    private Delta transformFrom(int firstIndex, Delta edit, boolean updatesEntries) {
+    private Delta transformFrom(int firstIndex, Delta edit, boolean continuation, boolean updatesEntries) {
         // While editShape is simple, it supersedes the position and length in currentEdit.
         Delta currentEdit = edit;
         long editShape = edit.getShape();
@@ -128,9 +133,9 @@ public final class TransformBuffer {
             long entryShape = shapes[index];
             if (editShape != SimpleShapes.NOT_SIMPLE) {
                 if (entryShape != SimpleShapes.NOT_SIMPLE) {
-                    long newEditShape = SimpleShapes.transform(entryShape, editShape, true);
+                    long newEditShape = SimpleShapes.transform(entryShape, editShape, !continuation);
                     long newEntryShape =
-                            updatesEntries ? SimpleShapes.transform(editShape, entryShape, false) : entryShape;
+                            updatesEntries ? SimpleShapes.transform(editShape, entryShape, continuation) : entryShape;
                     if (newEditShape != SimpleShapes.NOT_SIMPLE && newEntryShape != SimpleShapes.NOT_SIMPLE) {
                         editShape = newEditShape;
                         shapes[index] = newEntryShape;
@@ -141,9 +146,9 @@ public final class TransformBuffer {
             }
             Delta entry = getEntry(index);
             if (updatesEntries) {
-                setEntry(index, currentEdit.transform(entry, false));
+                setEntry(index, currentEdit.transformLogged(entry, continuation));
             }
-            currentEdit = entry.transform(currentEdit, true);
+            currentEdit = entry.transformSubmitted(currentEdit, continuation);
             editShape = currentEdit.getShape();
         }
         return editShape == SimpleShapes.NOT_SIMPLE ? currentEdit : currentEdit.withShape(editShape);

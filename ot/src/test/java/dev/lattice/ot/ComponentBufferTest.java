@@ -13,12 +13,12 @@ class ComponentBufferTest {
         for (int seed = 0; seed < 40_000; seed++) {
             var random = new SplittableRandom(seed);
             Delta expected = createEdit(random, random.nextInt(30));
-            var buffer = new ComponentBuffer(expected);
+            var buffer = new ComponentBuffer(expected, seed % 2 == 0);
             for (int step = 0; step < 20; step++) {
                 Delta entry = random.nextBoolean()
                         ? createSimpleEntry(random, expected.getBaseLength())
                         : createGeneralEntry(random, expected.getBaseLength());
-                expected = entry.transform(expected, true);
+                expected = entry.transformSubmitted(expected, seed % 2 == 0);
                 buffer.transformPast(entry);
                 assertThat(buffer.toDelta()).as("seed=%d step=%d", seed, step).isEqualTo(expected);
             }
@@ -30,6 +30,7 @@ class ComponentBufferTest {
         for (int seed = 0; seed < 50; seed++) {
             var random = new SplittableRandom(seed);
             Delta edit = createEdit(random, 2_000);
+            boolean continuation = seed % 2 == 0;
             Delta expected = edit;
             var entries = new TransformBuffer();
             for (int seq = 1; seq <= 200; seq++) {
@@ -37,9 +38,11 @@ class ComponentBufferTest {
                         ? createEdit(random, random.nextBoolean() ? 20 : 1_000)
                         : createSimpleEntry(random, expected.getBaseLength());
                 entries.add(seq, entry);
-                expected = entry.transform(expected, true);
+                expected = entry.transformSubmitted(expected, continuation);
             }
-            assertThat(entries.transformAfter(0, edit)).as("seed=%d", seed).isEqualTo(expected);
+            assertThat(entries.transformAfter(0, edit, continuation))
+                    .as("seed=%d", seed)
+                    .isEqualTo(expected);
         }
     }
 

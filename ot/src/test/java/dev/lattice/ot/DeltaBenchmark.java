@@ -114,7 +114,7 @@ public class DeltaBenchmark {
         Delta edit = state.createKeystroke();
         int start = state.random.nextInt(LOG_LENGTH - RUN_LENGTH);
         for (int index = start; index < start + RUN_LENGTH; index++) {
-            edit = ComponentOperations.transform(state.entries[index], edit, true);
+            edit = ComponentOperations.transform(state.entries[index], edit, true, true);
         }
         return edit;
     }
@@ -142,6 +142,6 @@ public class DeltaBenchmark {
     public Delta transformBridge(LogState state) {
         state.bridge.removeThrough(LOG_LENGTH);
         state.bridge.addEntriesAfter(state.pickRun(), 0);
-        return state.bridge.transformBothAfter(0, state.createKeystroke());
+        return state.bridge.transformBothAfter(0, state.createKeystroke(), false);
     }
 }

@@ -27,6 +27,19 @@ class DeltaPropertiesTest {
     }
 
     @Test
+    void continuationConvergesWithLoggedEntry() {
+        checkCases((random, document) -> {
+            Delta entry = random.createEdit(document, 4);
+            Delta edit = random.createEdit(document, 4);
+
+            assertThat(applyEdits(document, entry, entry.transformSubmitted(edit, true))
+                            .toDelta())
+                    .isEqualTo(applyEdits(document, edit, edit.transformLogged(entry, true))
+                            .toDelta());
+        });
+    }
+
+    @Test
     void compositionEqualsItsPartsAndIsCanonical() {
         checkCases((random, document) -> {
             Delta first = random.createEdit(document, 4);
@@ -64,7 +77,7 @@ class DeltaPropertiesTest {
                 for (boolean priority : List.of(true, false)) {
                     assertThat(applied.transform(other, priority))
                             .as("applied=%s other=%s priority=%s", applied, other, priority)
-                            .isEqualTo(ComponentOperations.transform(applied, other, priority));
+                            .isEqualTo(ComponentOperations.transform(applied, other, priority, priority));
                 }
             }
         }
@@ -87,14 +100,15 @@ class DeltaPropertiesTest {
             for (int editIndex = 0; editIndex < 3; editIndex++) {
                 Delta edit = random.createEdit(document, 3);
                 document.apply(edit);
+                boolean continuation = (editIndex + entries.size()) % 2 == 0;
                 Delta expected = edit;
                 for (int index = 0; index < entries.size(); index++) {
                     Delta entry = entries.get(index);
-                    entries.set(index, ComponentOperations.transform(expected, entry, false));
-                    expected = ComponentOperations.transform(entry, expected, true);
+                    entries.set(index, ComponentOperations.transform(expected, entry, continuation, false));
+                    expected = ComponentOperations.transform(entry, expected, !continuation, true);
                 }
-                assertThat(buffer.transformAfter(1, edit)).isEqualTo(expected);
-                assertThat(buffer.transformBothAfter(1, edit)).isEqualTo(expected);
+                assertThat(buffer.transformAfter(1, edit, continuation)).isEqualTo(expected);
+                assertThat(buffer.transformBothAfter(1, edit, continuation)).isEqualTo(expected);
             }
         });
     }

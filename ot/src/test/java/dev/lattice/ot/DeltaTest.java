@@ -92,8 +92,8 @@ class DeltaTest {
         bridge.add(2, entry);
         Document document = Document.fromText("aC\n");
 
-        document.apply(bridge.transformBothAfter(1, deleteAt(0, 1)));
-        document.apply(bridge.transformBothAfter(1, insertAt(0, "Y")));
+        document.apply(bridge.transformBothAfter(1, deleteAt(0, 1), false));
+        document.apply(bridge.transformBothAfter(1, insertAt(0, "Y"), false));
 
         assertThat(document.getText()).isEqualTo("CY\n");
         assertThat(mergeEdits("a\n", deleteAt(0, 1).compose(insertAt(0, "Y")), entry)

@@ -30,7 +30,7 @@ class TransformBufferTest {
 
         bridge.addEntriesAfter(tail, 1);
 
-        assertThat(bridge.transformBothAfter(0, EDIT)).isEqualTo(Delta.insertAt(1, "e"));
+        assertThat(bridge.transformBothAfter(0, EDIT, false)).isEqualTo(Delta.insertAt(1, "e"));
         assertThat(bridge.transformAfter(2, Delta.insertAt(5, "f"))).isEqualTo(Delta.insertAt(5, "f"));
         assertThat(tail.transformAfter(2, Delta.insertAt(5, "f"))).isEqualTo(Delta.insertAt(6, "f"));
     }

@@ -102,7 +102,8 @@ final class FakeGateway {
     }
 
     void submitBytes(String clientId, long clientSeq, long baseSeq, byte[] delta) {
-        sendMessage(new GatewayMessage.Submit(nextSubscriptionId, 1, "user", clientId, clientSeq, baseSeq, 7, delta));
+        sendMessage(new GatewayMessage.Submit(
+                nextSubscriptionId, 1, "user", clientId, clientSeq, baseSeq, 7, delta, false));
     }
 
     <T extends OwnerMessage> List<T> listMessages(Class<T> type) {

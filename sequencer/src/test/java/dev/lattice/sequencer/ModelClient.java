@@ -36,6 +36,7 @@ final class ModelClient {
     private final String clientId;
     private final RandomGenerator random;
     private final List<Delta> pendingEdits = new ArrayList<>();
+    private final List<Boolean> continuationFlags = new ArrayList<>();
     private final TreeMap<Long, Entry> receivedEntries = new TreeMap<>();
     private long receivedSeq = 1;
     private long acknowledgedClientSeq;
@@ -84,6 +85,8 @@ final class ModelClient {
             lastProgressAtNanos = fixture.simulation.getNanoTime();
         }
         pendingEdits.add(edit);
+        // Copies must converge whichever edits a client flags.
+        continuationFlags.add(random.nextBoolean());
         if (resendAtSeq < 0) {
             sendEdit(pendingEdits.size() - 1);
         }
@@ -121,14 +124,15 @@ final class ModelClient {
         if (entry.clientId().equals(clientId)) {
             assertThat(entry.clientSeq()).isEqualTo(++acknowledgedClientSeq);
             assertThat(DeltaCodec.decode(entry.delta())).isEqualTo(pendingEdits.remove(0));
+            continuationFlags.remove(0);
             lastProgressAtNanos = fixture.simulation.getNanoTime();
             return;
         }
         Delta remote = DeltaCodec.decode(entry.delta());
         for (int index = 0; index < pendingEdits.size(); index++) {
             Delta pending = pendingEdits.get(index);
-            pendingEdits.set(index, remote.transform(pending, true));
-            remote = pending.transform(remote, false);
+            pendingEdits.set(index, remote.transformSubmitted(pending, continuationFlags.get(index)));
+            remote = pending.transformLogged(remote, continuationFlags.get(index));
         }
         content.apply(remote);
     }
@@ -142,7 +146,8 @@ final class ModelClient {
                 acknowledgedClientSeq + index + 1,
                 seq,
                 attempt,
-                DeltaCodec.encode(pendingEdits.get(index)));
+                DeltaCodec.encode(pendingEdits.get(index)),
+                continuationFlags.get(index));
         if (random.nextInt(30) > 0) {
             gateway.sendMessage(submit);
         }
@@ -157,7 +162,8 @@ final class ModelClient {
                             submit.clientSeq(),
                             submit.baseSeq(),
                             submit.attempt(),
-                            submit.delta())));
+                            submit.delta(),
+                            submit.continuation())));
         }
     }
 

@@ -70,7 +70,15 @@ public final class Subscription {
             return false;
         }
         link.send(new GatewayMessage.Submit(
-                id, connectionId, user, clientId, edit.clientSeq(), edit.baseSeq(), edit.attempt(), edit.delta()));
+                id,
+                connectionId,
+                user,
+                clientId,
+                edit.clientSeq(),
+                edit.baseSeq(),
+                edit.attempt(),
+                edit.delta(),
+                edit.continuation()));
         return true;
     }
 

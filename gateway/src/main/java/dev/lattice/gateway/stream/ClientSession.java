@@ -321,6 +321,10 @@ final class ClientSession extends TimerWheel.Task implements ConnectionListener 
 
     private void handleSubmit(ClientMessage.Submit submit) {
         getGrant().requireRole(documentId, Role.EDITOR);
+        if (submit.continuation() && !isEnabled(Feature.CONTINUATIONS)) {
+            // An older owner would ignore the flag, and the copies would diverge.
+            throw new MalformedDataException("a continuation is not permitted at featureLevel=" + featureLevel);
+        }
         if (editForwarder == null) {
             editForwarder = new EditForwarder(
                     context,

@@ -25,7 +25,8 @@ public sealed interface GatewayMessage extends TypedMessage {
                         fields.readVarint(),
                         fields.readVarint(),
                         fields.readVarint(),
-                        fields.readBytes());
+                        fields.readBytes(),
+                        fields.hasRemaining() && fields.readBoolean());
             case Presence.TYPE -> new Presence(fields.readVarint32(), fields.readList(ByteReader::readBytes));
             case NodeUnreachable.TYPE -> new NodeUnreachable(fields.readString());
             case Heartbeat.TYPE -> new Heartbeat();
@@ -121,7 +122,8 @@ public sealed interface GatewayMessage extends TypedMessage {
             long clientSeq,
             long baseSeq,
             long attempt,
-            byte[] delta)
+            byte[] delta,
+            boolean continuation)
             implements GatewayMessage {
         public static final int TYPE = 4;
 
@@ -139,7 +141,8 @@ public sealed interface GatewayMessage extends TypedMessage {
                     .writeVarint(clientSeq)
                     .writeVarint(baseSeq)
                     .writeVarint(attempt)
-                    .writeBytes(delta);
+                    .writeBytes(delta)
+                    .writeBoolean(continuation);
         }
     }
 

@@ -31,6 +31,8 @@ class QuillDeltaDifferentialTest {
 
         assertThat(first.transform(concurrent, true)).isEqualTo(parseOps(testCase, "transformedWithPriority"));
         assertThat(first.transform(concurrent, false)).isEqualTo(parseOps(testCase, "transformedWithoutPriority"));
+        assertThat(first.transformSubmitted(concurrent, true)).isEqualTo(parseOps(testCase, "continuationAfterFirst"));
+        assertThat(concurrent.transformLogged(first, true)).isEqualTo(parseOps(testCase, "firstAfterContinuation"));
         assertThat(first.compose(parseOps(testCase, "next"))).isEqualTo(parseOps(testCase, "composed"));
         assertThat(first.transformPosition(index, true))
                 .isEqualTo(testCase.required("indexWithPriority").intValue());

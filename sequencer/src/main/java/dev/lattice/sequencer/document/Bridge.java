@@ -15,11 +15,18 @@ import org.jspecify.annotations.Nullable;
  * @param startSeq the {@code baseSeq} of the client's last edit
  * @param entries the part that is already transformed, all before {@code deferredAfterSeq}; null if there is none
  * @param lastEdit the client's last edit, as it applies to version {@code deferredAfterSeq}
+ * @param lastEditContinuation the flag of {@code lastEdit}, which a later edit must not replace
  */
-record Bridge(long startSeq, @Nullable TransformBuffer entries, long deferredAfterSeq, Delta lastEdit, long lastSeq) {
+record Bridge(
+        long startSeq,
+        @Nullable TransformBuffer entries,
+        long deferredAfterSeq,
+        Delta lastEdit,
+        boolean lastEditContinuation,
+        long lastSeq) {
     /** Returns the bridge after an edit that followed no unacknowledged edit and that will be logged as {@code seq}. */
-    static Bridge createFirst(long baseSeq, Delta edit, long seq) {
-        return new Bridge(baseSeq, null, baseSeq, edit, seq);
+    static Bridge createFirst(long baseSeq, Delta edit, boolean continuation, long seq) {
+        return new Bridge(baseSeq, null, baseSeq, edit, continuation, seq);
     }
 
     int getEntryCount() {
@@ -38,15 +45,15 @@ record Bridge(long startSeq, @Nullable TransformBuffer entries, long deferredAft
     }
 
     /** Returns the bridge after the client's next edit, which will be logged as {@code seq}. This one is unchanged. */
-    Bridge addEdit(long baseSeq, Delta edit, long seq, RecentEntries recentEntries) {
+    Bridge addEdit(long baseSeq, Delta edit, boolean continuation, long seq, RecentEntries recentEntries) {
         var unseenEntries = new TransformBuffer();
         if (entries != null) {
             unseenEntries.addEntriesAfter(entries, baseSeq);
         }
         recentEntries.copyEntries(deferredAfterSeq, lastSeq - 1, unseenEntries);
-        unseenEntries.transformBothAfter(deferredAfterSeq, lastEdit);
+        unseenEntries.transformBothAfter(deferredAfterSeq, lastEdit, lastEditContinuation);
         unseenEntries.removeThrough(baseSeq);
-        Delta transformedEdit = unseenEntries.transformBothAfter(baseSeq, edit);
-        return new Bridge(baseSeq, unseenEntries, lastSeq, transformedEdit, seq);
+        Delta transformedEdit = unseenEntries.transformBothAfter(baseSeq, edit, continuation);
+        return new Bridge(baseSeq, unseenEntries, lastSeq, transformedEdit, continuation, seq);
     }
 }

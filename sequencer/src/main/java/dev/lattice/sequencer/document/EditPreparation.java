@@ -55,10 +55,11 @@ record EditPreparation(
 
     private Accepted transformAndApply(Delta edit, long cost) {
         long seq = recentEntries.getHeadSeq() + 1;
+        boolean continuation = submission.continuation();
         Bridge newBridge = bridge == null
-                ? Bridge.createFirst(submission.baseSeq(), edit, seq)
-                : bridge.addEdit(submission.baseSeq(), edit, seq, recentEntries);
-        Delta delta = recentEntries.transformToHead(newBridge.lastEdit(), newBridge.deferredAfterSeq());
+                ? Bridge.createFirst(submission.baseSeq(), edit, continuation, seq)
+                : bridge.addEdit(submission.baseSeq(), edit, continuation, seq, recentEntries);
+        Delta delta = recentEntries.transformToHead(newBridge.lastEdit(), continuation, newBridge.deferredAfterSeq());
         content.apply(delta);
         ClientKey client = submission.client();
         var entry = new Entry(

@@ -36,8 +36,8 @@ final class RecentEntries {
     }
 
     /** Transforms {@code edit}, which applies to version {@code seq}, past each later entry in turn. */
-    Delta transformToHead(Delta edit, long seq) {
-        return seq == headSeq ? edit : entries.transformAfter(seq, edit);
+    Delta transformToHead(Delta edit, boolean continuation, long seq) {
+        return seq == headSeq ? edit : entries.transformAfter(seq, edit, continuation);
     }
 
     /** Appends the entries in {@code (afterSeq, lastSeq]} to {@code target}. */

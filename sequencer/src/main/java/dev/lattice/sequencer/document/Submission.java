@@ -9,10 +9,23 @@ import dev.lattice.sequencer.store.ClientRecord;
  * An edit that a client sent.
  *
  * @param delta encoded and not yet validated
+ * @param continuation whether its inserts precede logged inserts at the same index
  * @param pipelined whether the delta may follow edits of its client that are logged after {@code baseSeq}
  */
 public record Submission(
-        ClientKey client, long clientSeq, long baseSeq, byte[] delta, boolean pipelined, Listener listener) {
+        ClientKey client,
+        long clientSeq,
+        long baseSeq,
+        byte[] delta,
+        boolean continuation,
+        boolean pipelined,
+        Listener listener) {
+    /** An edit over HTTP, which is never a continuation. */
+    public Submission(
+            ClientKey client, long clientSeq, long baseSeq, byte[] delta, boolean pipelined, Listener listener) {
+        this(client, clientSeq, baseSeq, delta, false, pipelined, listener);
+    }
+
     /** Returns whether this edit is the result of a request to restore a version. */
     boolean isRestore() {
         return !pipelined && RestoreClientId.isRestore(client.clientId());

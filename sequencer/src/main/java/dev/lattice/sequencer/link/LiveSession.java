@@ -190,7 +190,13 @@ final class LiveSession implements LinkListener {
                     .submitEdit(
                             document,
                             new Submission(
-                                    client, message.clientSeq(), message.baseSeq(), message.delta(), true, listener));
+                                    client,
+                                    message.clientSeq(),
+                                    message.baseSeq(),
+                                    message.delta(),
+                                    message.continuation(),
+                                    true,
+                                    listener));
         }
     }
 

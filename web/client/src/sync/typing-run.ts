@@ -1,0 +1,56 @@
+import { type Edit, getOpLength } from "../delta/edit.js";
+
+/** The range of the local copy that this client has inserted without moving elsewhere. See docs/protocol.md. */
+export class TypingRun {
+  #startIndex = 0;
+  #endIndex = 0;
+
+  /** Whether the character before `index` is in the run. */
+  precedesIndex(index: number): boolean {
+    return this.#startIndex < index && index <= this.#endIndex;
+  }
+
+  /**
+   * Extends, replaces or ends the run by a local edit, and returns whether that edit is a continuation.
+   *
+   * @param isTyped false for undo and redo, whose inserts end the run
+   */
+  recordEdit(edit: Edit, isTyped: boolean): boolean {
+    if (edit.insertedLength === 0) {
+      this.transform(edit);
+      return false;
+    }
+    const index = isTyped ? findInsertIndex(edit) : null;
+    if (index === null) {
+      this.clear();
+      return false;
+    }
+    const isContinuation = this.precedesIndex(index);
+    const insertEndIndex = edit.transformPosition(index, false);
+    this.#startIndex = isContinuation ? edit.transformPosition(this.#startIndex) : insertEndIndex - edit.insertedLength;
+    this.#endIndex = isContinuation ? edit.transformPosition(this.#endIndex, false) : insertEndIndex;
+    return isContinuation;
+  }
+
+  /** Follows a change of the local copy. An insert at either end stays outside the run. */
+  transform(change: Edit): void {
+    if (this.#startIndex >= this.#endIndex) return;
+    this.#startIndex = change.transformPosition(this.#startIndex, false);
+    this.#endIndex = change.transformPosition(this.#endIndex);
+  }
+
+  clear(): void {
+    this.#startIndex = this.#endIndex = 0;
+  }
+}
+
+/** Returns the index, before `edit`, at which all its inserts are, or null if there are several. */
+function findInsertIndex(edit: Edit): number | null {
+  let insertIndex: number | null = null;
+  let index = edit.index;
+  for (const op of edit.ops) {
+    if (op.insert === undefined) index += getOpLength(op);
+    else if ((insertIndex ??= index) !== index) return null;
+  }
+  return insertIndex;
+}
