@@ -1,7 +1,7 @@
 import { canonicalizeDelta } from "./delta/canonical-form.js";
 import type { DeltaLike } from "./delta/delta.js";
 import { LiveDocument } from "./document/live-document.js";
-import { LatticeError } from "./errors.js";
+import { LatticeError, wrapError } from "./errors.js";
 import { HttpHistory } from "./history/http-history.js";
 import type { DocumentHistory } from "./history/types.js";
 import { sendRequest } from "./http.js";
@@ -57,7 +57,9 @@ export class BaseClient implements Client {
 
   async requestJson<Body>(path: string, options?: RequestOptions): Promise<Body> {
     const response = await this.request(path, options);
-    return (await response.json()) as Body;
+    return (await response.json().catch((error: unknown) => {
+      throw wrapError(error, "http_error", `The response to ${path} is not JSON`);
+    })) as Body;
   }
 
   close(): void {

@@ -2,13 +2,23 @@ import { LatticeError } from "./errors.js";
 import { requireArgument, type Settings } from "./settings.js";
 import type { RequestOptions } from "./types.js";
 import { getBackoffMillis, shuffleItems } from "./util/random.js";
+import { Timer } from "./util/timer.js";
 
 const IDEMPOTENT_METHODS = ["GET", "HEAD", "PUT", "DELETE"];
 const RETRYABLE_STATUSES = [429, 502, 503, 504];
 /** Longer than an owner failover, so that only a frozen gateway reaches it. */
 const ATTEMPT_TIMEOUT_MILLIS = 12_000;
 
-/** Sends an authenticated request. An idempotent one is retried on the other gateways until the client's timeout. */
+/** The outcome of one attempt: a complete response or a network failure, and for how long its body made progress. */
+interface Attempt {
+  readonly result: Response | LatticeError;
+  readonly transferMillis: number;
+}
+
+/**
+ * Sends an authenticated request and receives the whole response. An idempotent one is retried on the other gateways
+ * until the client's timeout, which does not run while a body makes progress.
+ */
 export async function sendRequest(
   settings: Settings,
   path: string,
@@ -16,7 +26,7 @@ export async function sendRequest(
 ): Promise<Response> {
   requireArgument(path.startsWith("/"), `path must start with "/", got ${JSON.stringify(path)}`);
   const urls = shuffleItems(settings.urls);
-  const deadlineMillis = performance.now() + settings.timeoutMillis;
+  let deadlineMillis = performance.now() + settings.timeoutMillis;
   const isIdempotent = idempotent ?? IDEMPOTENT_METHODS.includes(method.toUpperCase());
   const json = body === undefined ? undefined : JSON.stringify(body);
   for (let failureCount = 0; ; failureCount++) {
@@ -27,10 +37,14 @@ export async function sendRequest(
       deadlineMillis - performance.now(),
       isIdempotent ? ATTEMPT_TIMEOUT_MILLIS : Infinity,
     );
-    const result = await fetchWithTimeout(url, { method, headers, body: json }, signal, timeoutMillis);
-    if (result instanceof Response && result.ok) return result;
+    const { result, transferMillis } = await fetchResponse(url, { method, headers, body: json }, signal, timeoutMillis);
+    if (result instanceof Response && result.ok) {
+      if (path.startsWith("/v1/")) requireApiResponse(url, result);
+      return result;
+    }
 
-    const error = result instanceof Response ? await readProblem(result) : result;
+    deadlineMillis += transferMillis;
+    const error = result instanceof Response ? await readProblem(url, result) : result;
     const isRetryable = !(result instanceof Response) || RETRYABLE_STATUSES.includes(result.status);
     const retryAfterSeconds = result instanceof Response ? Number(result.headers.get("retry-after")) || 0 : 0;
     const delayMillis = retryAfterSeconds * 1000 + getBackoffMillis(failureCount);
@@ -39,32 +53,53 @@ export async function sendRequest(
   }
 }
 
-/** `timeoutMillis` bounds the wait for the response headers. Returns network failures, and throws if `signal` aborts. */
-async function fetchWithTimeout(
+/** `timeoutMillis` bounds the wait for the headers, and for each part of the body. Throws if `signal` aborts. */
+async function fetchResponse(
   url: string,
   request: RequestInit,
   signal: AbortSignal,
   timeoutMillis: number,
-): Promise<Response | LatticeError> {
+): Promise<Attempt> {
   const timeout = new AbortController();
-  const timer = setTimeout(() => timeout.abort(new Error("timed out")), timeoutMillis);
+  const timer = new Timer(() => timeout.abort(new Error("timed out")));
+  timer.setDelay(timeoutMillis);
+  let transferMillis = 0;
   try {
-    return await fetch(url, { ...request, signal: AbortSignal.any([signal, timeout.signal]) });
+    const response = await fetch(url, { ...request, signal: AbortSignal.any([signal, timeout.signal]) });
+    const startMillis = performance.now();
+    const reader = (response.body as ReadableStream<Uint8Array<ArrayBuffer>> | null)?.getReader();
+    const parts: Uint8Array<ArrayBuffer>[] = [];
+    while (reader !== undefined) {
+      timer.setDelay(timeoutMillis);
+      const { done, value } = await reader.read();
+      if (done) break;
+      parts.push(value);
+      transferMillis = performance.now() - startMillis;
+    }
+    return { result: new Response(parts.length > 0 ? new Blob(parts) : null, response), transferMillis };
   } catch (cause) {
     signal.throwIfAborted();
-    // Node.js reports every network failure as "fetch failed", with the reason in `cause`.
+    // Node.js reports every network failure as "fetch failed" or "terminated", with the reason in `cause`.
     const { message } = ((cause as Error).cause ?? cause) as Error;
-    return new LatticeError("unavailable", `The request to ${url} failed: ${message}`, { cause });
+    const result = new LatticeError("unavailable", `The request to ${url} failed: ${message}`, { cause });
+    return { result, transferMillis };
   } finally {
-    clearTimeout(timer);
+    timer.cancel();
   }
 }
 
-async function readProblem(response: Response): Promise<LatticeError> {
+/** A captive portal or a proxy's sign-in page also answers 200. The API's responses are JSON or name a generation. */
+function requireApiResponse(url: string, { status, headers }: Response): void {
+  const contentType = headers.get("content-type");
+  if (contentType?.startsWith("application/json") || headers.has("lattice-generation")) return;
+  throw new LatticeError(
+    "http_error",
+    `${url} answered ${status} with Content-Type ${contentType ?? "(none)"}, which is not a Lattice gateway's response. The network may require a sign-in`,
+  );
+}
+
+async function readProblem(url: string, response: Response): Promise<LatticeError> {
   // A proxy's error page is not JSON.
   const problem = (await response.json().catch(() => null)) as { code?: string; detail?: string } | null;
-  return new LatticeError(
-    problem?.code ?? "http_error",
-    problem?.detail ?? `${response.url} answered ${response.status}`,
-  );
+  return new LatticeError(problem?.code ?? "http_error", problem?.detail ?? `${url} answered ${response.status}`);
 }

@@ -41,7 +41,7 @@ export function requireArgument(condition: boolean, message: string): void {
 export function requireDocumentId(id: string): void {
   requireArgument(
     typeof id === "string" && DOCUMENT_ID.test(id),
-    `The document ID ${JSON.stringify(id)} must match ${DOCUMENT_ID.source}`,
+    `The document ID ${JSON.stringify(id)} must be 1 to 128 letters (A to Z), digits or characters of "_.:-", and start with a letter or digit`,
   );
 }
 

@@ -1,18 +1,25 @@
 import { once } from "node:events";
-import { createServer, type IncomingMessage } from "node:http";
+import { createServer, type IncomingMessage, type ServerResponse } from "node:http";
 import type { AddressInfo } from "node:net";
 import { text as readText } from "node:stream/consumers";
+import { setTimeout as sleep } from "node:timers/promises";
 import { expect, it, onTestFinished } from "vitest";
 import { Delta, LatticeClient } from "../../src/node.js";
 
-/** Starts a server that gives `responses` in order. A null response never ends. */
-async function startServer(...responses: ([status: number, body: object] | null)[]) {
+const JSON_HEADERS = { "content-type": "application/json" };
+const EXPORT_HEADERS = { "content-type": "text/plain", "lattice-generation": "1" };
+
+type Responder = (response: ServerResponse) => void;
+
+/** Starts a server that gives `responses` in order. A null response never starts. */
+async function startServer(...responses: ([status: number, body: object] | Responder | null)[]) {
   const requests: (Pick<IncomingMessage, "method" | "url"> & { authorization?: string; body: string })[] = [];
   const server = createServer((request, response) => {
     void readText(request).then((body) => {
       requests.push({ method: request.method, url: request.url, authorization: request.headers.authorization, body });
       const next = responses.shift();
-      if (next) response.writeHead(next[0]).end(JSON.stringify(next[1]));
+      if (typeof next === "function") next(response);
+      else if (next) response.writeHead(next[0], JSON_HEADERS).end(JSON.stringify(next[1]));
     });
   });
   await once(server.listen(0, "127.0.0.1"), "listening");
@@ -65,4 +72,53 @@ it("gives up on a silent gateway after the timeout, or when the client closes", 
   const response = client.request("/v1/x");
   client.close();
   await expect(response).rejects.toMatchObject({ code: "closed" });
+});
+
+const sendHalfAndDie: Responder = (response) =>
+  response.writeHead(200, EXPORT_HEADERS).write("ha", () => response.destroy());
+
+function exportText(urls: string[], timeoutMillis?: number): Promise<string> {
+  return new LatticeClient({ urls, token: "secret", timeoutMillis }).getHistory("deal").exportDocument("text");
+}
+
+it("retries a response that ends early", async () => {
+  const { urls } = await startServer(sendHalfAndDie, (response) => response.writeHead(200, EXPORT_HEADERS).end("half"));
+  expect(await exportText(urls)).toBe("half");
+});
+
+it("reports a response to a POST that ends early as unavailable", async () => {
+  const { urls } = await startServer(sendHalfAndDie);
+  const response = new LatticeClient({ urls, token: "secret" }).requestJson("/v1/x", { method: "POST" });
+  await expect(response).rejects.toMatchObject({ name: "LatticeError", code: "unavailable" });
+});
+
+it.each([200, 500])("times out when the body of a response with status %i stalls", async (status) => {
+  const { urls } = await startServer((response) => response.writeHead(status, EXPORT_HEADERS).write("ha"));
+  await expect(exportText(urls, 200)).rejects.toMatchObject({
+    code: "unavailable",
+    message: expect.stringContaining("timed out") as string,
+  });
+});
+
+it("receives a body that makes progress for longer than the timeout", async () => {
+  const sendSlowly = async (response: ServerResponse) => {
+    response.writeHead(200, EXPORT_HEADERS);
+    for (let partIndex = 0; partIndex < 30; partIndex++) await sleep(100, response.write("x"));
+    response.end();
+  };
+  const { urls } = await startServer((response) => void sendSlowly(response));
+  expect(await exportText(urls, 2000)).toBe("x".repeat(30));
+});
+
+it("refuses a captive portal's page, and JSON that does not parse", async () => {
+  const sendPortalPage: Responder = (response) =>
+    response.writeHead(200, { "content-type": "text/html" }).end("<h1>Sign in");
+  const { urls } = await startServer(sendPortalPage, sendPortalPage, (response) =>
+    response.writeHead(200, JSON_HEADERS).end("{"),
+  );
+  const client = new LatticeClient({ urls, token: "secret" });
+  const expectedError = { name: "LatticeError", code: "http_error" };
+  await expect(client.getHistory("deal").exportDocument("html")).rejects.toMatchObject(expectedError);
+  await expect(client.deleteDocument("deal")).rejects.toMatchObject(expectedError);
+  await expect(client.createDocument("deal")).rejects.toMatchObject(expectedError);
 });
