@@ -3,7 +3,9 @@ import { encodeEdit } from "../protocol/edit-codec.js";
 import { canonicalizeDelta } from "./canonical-form.js";
 import type { Attributes, DeltaLike } from "./delta.js";
 import { Edit, getOpLength, type RangeReader } from "./edit.js";
+import { readEditedRange } from "./edited-range.js";
 import { preserveFinalNewline } from "./final-newline.js";
+import { countFormatBytes } from "./format-bytes.js";
 import { getRunText } from "./runs.js";
 import * as schema from "./schema.js";
 
@@ -24,6 +26,7 @@ export function prepareEdit(delta: DeltaLike, length: number, readBase: RangeRea
   validateComponents(requested, length, readBase);
   const edit = preserveFinalNewline(requested, length, readBase);
   validateSize(edit, length);
+  validateDocumentFormatBytes(edit, length, readBase);
   return edit;
 }
 
@@ -81,11 +84,25 @@ function validateSize(edit: Edit, length: number): void {
   requireAtMost("edit_too_large", "insertedLength", edit.insertedLength, schema.MAX_INSERTED_LENGTH);
   if (edit.ops.length > SMALL_EDIT_OP_COUNT) {
     requireAtMost("edit_too_large", "componentCount", edit.toOps().length, schema.MAX_EDIT_COMPONENT_COUNT);
+    requireAtMost("edit_too_large", "formatBytes", countFormatBytes(edit.toOps()), schema.MAX_FORMAT_BYTES);
     requireAtMost("edit_too_large", "byteCount", encodeEdit(edit).length, schema.MAX_EDIT_BYTES);
   }
   if (edit.lengthChange > 0) {
     requireAtMost("document_too_large", "documentLength", length + edit.lengthChange, schema.MAX_DOCUMENT_LENGTH);
   }
+}
+
+/** Reads the whole document only for an edit that adds formatting, which typing within a run does not. */
+function validateDocumentFormatBytes(edit: Edit, length: number, readBase: RangeReader): void {
+  // One code unit on each side shows whether the edit splits or joins runs.
+  const start = Math.max(edit.index - 1, 0);
+  const end = Math.min(edit.index + edit.baseLength + 1, length);
+  const growth =
+    countFormatBytes(readEditedRange(edit, readBase, start, end + edit.lengthChange)) -
+    countFormatBytes(readBase(start, end));
+  if (growth <= 0) return;
+  const formatBytes = countFormatBytes(readBase(0, length)) + growth;
+  requireAtMost("document_too_large", "formatBytes", formatBytes, schema.MAX_FORMAT_BYTES);
 }
 
 function requireAtMost(code: string, name: string, value: number, limit: number): void {

@@ -8,6 +8,8 @@ export const MAX_DOCUMENT_LENGTH = 16_000_000;
 export const MAX_INSERTED_LENGTH = 4_000_000;
 export const MAX_EDIT_COMPONENT_COUNT = 200_000;
 export const MAX_EDIT_BYTES = 16 << 20;
+/** The most `countFormatBytes` of a document, and of one edit. */
+export const MAX_FORMAT_BYTES = 8_000_000;
 const MAX_LINK_LENGTH = 2048;
 
 // With the "u" flag, the surrogate range matches only unpaired surrogates.

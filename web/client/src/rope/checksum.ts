@@ -1,10 +1,10 @@
 // The content checksum of docs/protocol.md. It is a polynomial, so the checksums of two parts give that of the whole.
 import type { Attributes } from "../delta/delta.js";
+import { encodeAttributes } from "../delta/format-bytes.js";
 
 const MULTIPLIER = 0x01000193;
 const FNV_OFFSET_BASIS = 0x811c9dc5;
 const FNV_PRIME = 0x01000193;
-const textEncoder = new TextEncoder();
 
 /** Returns the checksum of one run, as a signed 32-bit integer. */
 export function computeRunChecksum(text: string, attributes: Attributes | undefined): number {
@@ -26,8 +26,5 @@ export function concatenateChecksums(left: number, right: number, rightLength: n
 }
 
 function hashAttributes(attributes: Attributes): number {
-  const pairs = Object.keys(attributes)
-    .sort()
-    .map((key) => `${key}=${String(attributes[key])};`);
-  return textEncoder.encode(pairs.join("")).reduce((hash, byte) => Math.imul(hash ^ byte, FNV_PRIME), FNV_OFFSET_BASIS);
+  return encodeAttributes(attributes).reduce((hash, byte) => Math.imul(hash ^ byte, FNV_PRIME), FNV_OFFSET_BASIS);
 }

@@ -81,3 +81,25 @@ describe("prepareEdit", () => {
 it("normalizes pasted text and keeps no-break spaces", () => {
   expect(normalizeText("USD\u00a0100\r\nb\rc\vd\0\t😀\ud83d\ufeff")).toBe("USD\u00a0100\nb\nc\nd\t😀\ufffd\ufeff");
 });
+
+describe("the limit on formatting", () => {
+  /** Each link counts 2,000 bytes: 8 for its run, and `link=` and `;` around 1,986 bytes of URL. */
+  function createLinks(linkCount: number): Delta {
+    const createUrl = (index: number) => `https://é.test/${String(index).padStart(1970, "0")}`;
+    return new Delta(
+      Array.from({ length: linkCount }, (_, index) => ({ insert: "xx", attributes: { link: createUrl(index) } })),
+    );
+  }
+
+  it("refuses an edit that exceeds it", () => {
+    expect(() => prepareOn("\n", createLinks(4001).ops)).toThrow("formatBytes=8002000 exceeds");
+  });
+
+  it("refuses an edit that takes the document past it, and accepts others", () => {
+    const content = createLinks(3999).insert("\n");
+    expect(() => prepareOn(content, [{ retain: 1 }, { insert: "splits a link" }])).toThrow(
+      "formatBytes=8000016 exceeds",
+    );
+    expect(prepareOn(content, [{ retain: 2 }, { insert: "between links" }]).ops).toHaveLength(2);
+  });
+});
