@@ -10,7 +10,7 @@ export interface ClientOptions {
   token: string | (() => Promise<string>);
   /** Where unsaved edits survive a reload. Default: IndexedDB in browsers, none in Node.js. `null` selects none. */
   store?: EditStore | null;
-  /** How long `openDocument` and HTTP requests keep retrying. Default: 30,000. */
+  /** How long `openDocument` and HTTP requests keep retrying, not counting a response's transfer. Default: 30,000. */
   timeoutMillis?: number;
 }
 
@@ -84,8 +84,12 @@ export interface DocumentEvents {
   frozen: number;
   /** The document stopped for good. The local copy and `getPendingEdits` stay readable. */
   error: LatticeError;
-  /** The edit store failed. Editing continues, but unsaved edits may not survive a reload. */
+  /** The edit store failed, or has not answered for 3 s. Editing continues, but unsaved edits may not survive a reload. */
   storageError: LatticeError;
+  /** The edit store works again. */
+  storageRestored: undefined;
+  /** `isRecovering` or the result of `getRecoveredTexts` has changed. */
+  recovery: undefined;
 }
 
 /** A live copy of one document. Indexes are UTF-16 code units, and the content always ends in a newline. */
@@ -98,8 +102,14 @@ export interface LatticeDocument {
   readonly status: DocumentStatus;
   /** Why the document has stopped: the cause of the status "error", or the code `closed`. */
   readonly error: LatticeError | null;
-  /** The last failure of the edit store, which may precede the first listener. */
+  /** The current failure of the edit store, which may precede the first listener. */
   readonly storageError: LatticeError | null;
+  /** While the status is "offline", why the last connection or attempt failed, for example `token_expired`. */
+  readonly connectionError: LatticeError | null;
+  /** When the last accepted token expires, on the clock of `Date.now()`, whether or not that clock is right. */
+  readonly tokenExpiresAtMillis: number;
+  /** Whether edits that a closed tab left in the edit store are waiting to be saved. */
+  readonly isRecovering: boolean;
   readonly user: string;
   readonly role: Role;
   /** The version at which the document is frozen for signing, or null if no freeze has been announced. */
@@ -126,6 +136,8 @@ export interface LatticeDocument {
   waitUntilSaved(): Promise<void>;
   /** Returns the edits that are not known to be saved, in order. */
   getPendingEdits(): Delta[];
+  /** Returns the inserted text of each closed tab whose unsaved edits this copy has saved. */
+  getRecoveredTexts(): string[];
   /** Returns the rejections that have not been dismissed, including those from before a reload. */
   getRejections(): readonly Rejection[];
   dismissRejections(): void;
@@ -149,7 +161,7 @@ export interface LatticeDocument {
   disconnect(): void;
   /** Connects at once if there is no connection. */
   reconnect(): void;
-  /** Stops for good. Unsaved edits stay in the edit store, and the next `openDocument` saves them. */
+  /** Stops for good. Unsaved edits stay in the edit store, and another open copy, or the next, saves them. */
   close(): void;
 }
 
@@ -176,7 +188,10 @@ export interface Client {
    * rejects with `generation_mismatch` once the document has another one.
    */
   getHistory(id: string, generation?: number): DocumentHistory;
-  /** Sends an authenticated request for `path`, such as "/v1/documents/a". An error response rejects with its code. */
+  /**
+   * Sends an authenticated request for `path`, such as "/v1/documents/a", and resolves when the whole response has
+   * arrived. An error response rejects with its code.
+   */
   request(path: string, options?: RequestOptions): Promise<Response>;
   /** Like `request`, and parses the response. */
   requestJson<Body>(path: string, options?: RequestOptions): Promise<Body>;

@@ -9,6 +9,7 @@ import type { ServerMessage } from "../protocol/server-messages.js";
 import { requireArgument, type Settings } from "../settings.js";
 import { RecordWriter } from "../storage/record-writer.js";
 import { Recovery } from "../storage/recovery.js";
+import { StoreMonitor } from "../storage/store-monitor.js";
 import { Session, type SessionListener } from "../sync/session.js";
 import { SyncState } from "../sync/sync-state.js";
 import type * as Api from "../types.js";
@@ -18,7 +19,7 @@ import { Timer } from "../util/timer.js";
 import { LazyChange } from "./lazy-change.js";
 import { LocalCopy } from "./local-copy.js";
 import { ParticipantTracker } from "./participant-tracker.js";
-import { createRejection } from "./rejection.js";
+import { createRejection, getInsertedText } from "./rejection.js";
 import { SelectionPublisher } from "./selection-publisher.js";
 import { UndoHistory, type UndoDirection } from "./undo-history.js";
 
@@ -33,6 +34,8 @@ export class LiveDocument extends Emitter<Api.DocumentEvents> implements Api.Lat
   frozenSeq: number | null = null;
   error: LatticeError | null = null;
   storageError: LatticeError | null = null;
+  connectionError: LatticeError | null = null;
+  tokenExpiresAtMillis = Infinity;
   readonly #platform: Platform;
   readonly #settings: Settings;
   readonly #onClose: () => void;
@@ -43,7 +46,8 @@ export class LiveDocument extends Emitter<Api.DocumentEvents> implements Api.Lat
   readonly #selection: SelectionPublisher;
   readonly #participants: ParticipantTracker | null;
   readonly #recordWriter: RecordWriter | null;
-  #recovery: { process: Recovery; completion: Promise<void> } | null = null;
+  readonly #storeMonitor = new StoreMonitor((error) => this.#reportStorageError(error));
+  #recovery: Recovery | null = null;
   #loading: { completion: Deferred<void>; timer: Timer; lastError: LatticeError | null } | null = null;
   #rejections: readonly Api.Rejection[] = [];
   #reportedStatus: Api.DocumentStatus = "offline";
@@ -63,7 +67,7 @@ export class LiveDocument extends Emitter<Api.DocumentEvents> implements Api.Lat
     this.#history = new UndoHistory(undoDepth);
     this.#selection = new SelectionPublisher(this.#state, this.#session.stream);
     this.#participants = presence ? new ParticipantTracker(this.#state, (isNew) => this.#reportPresence(isNew)) : null;
-    this.#recordWriter = settings.store && new RecordWriter(settings.store, id, this.#state, this);
+    this.#recordWriter = settings.store && new RecordWriter(settings.store, this.#storeMonitor, this.#state, this);
   }
 
   get seq(): number {
@@ -85,7 +89,11 @@ export class LiveDocument extends Emitter<Api.DocumentEvents> implements Api.Lat
   get status(): Api.DocumentStatus {
     if (this.error !== null && this.error.code !== "closed") return "error";
     if (!this.#session.stream.isConnected) return "offline";
-    return this.#state.pendingEdits.length > 0 || this.#recovery !== null ? "saving" : "saved";
+    return this.#state.pendingEdits.length > 0 || this.isRecovering ? "saving" : "saved";
+  }
+
+  get isRecovering(): boolean {
+    return this.#recovery?.isBusy ?? false;
   }
 
   /** Connects, and resolves when the content has arrived. Closes the document if that fails. */
@@ -141,11 +149,15 @@ export class LiveDocument extends Emitter<Api.DocumentEvents> implements Api.Lat
 
   async waitUntilSaved(): Promise<void> {
     // Edits are saved in order, and a rejection covers every later edit, so the last promise stands for all.
-    await Promise.all([this.#state.pendingEdits.at(-1)?.saved.promise, this.#recovery?.completion]);
+    await Promise.all([this.#state.pendingEdits.at(-1)?.saved.promise, this.#recovery?.waitUntilDone()]);
   }
 
   getPendingEdits(): Delta[] {
     return this.#state.pendingEdits.map(({ edit }) => edit.toDelta());
+  }
+
+  getRecoveredTexts(): string[] {
+    return this.#recovery?.savedEdits.map((edits) => getInsertedText(edits.map((edit) => edit.toDelta()))) ?? [];
   }
 
   getRejections(): readonly Api.Rejection[] {
@@ -188,11 +200,13 @@ export class LiveDocument extends Emitter<Api.DocumentEvents> implements Api.Lat
 
   disconnect(): void {
     this.#session.disconnect();
+    this.#recovery?.disconnect();
     this.#reportStatus();
   }
 
   reconnect(): void {
     if (this.error === null && !this.#session.stream.isConnected) this.#session.stream.connect();
+    this.#recovery?.reconnect();
   }
 
   close(): void {
@@ -216,6 +230,10 @@ export class LiveDocument extends Emitter<Api.DocumentEvents> implements Api.Lat
     this.#reportChange("remote", local, author);
   }
 
+  prepareOwnEntry(logged: Edit): void {
+    if (this.#recordWriter !== null) this.#copy.requeueRemainder(logged);
+  }
+
   handleOwnEntry(logged: Edit, expected: Edit): void {
     this.#copy.applyOwnEntry(logged, expected);
     this.#participants?.handleEntry(null, logged);
@@ -237,11 +255,14 @@ export class LiveDocument extends Emitter<Api.DocumentEvents> implements Api.Lat
       this.#selection.handleUpdates(message.updates);
     } else if (message.type === "opened") {
       this.#participants?.handleOpened(message.headSeq);
+      if (this.#reportedStatus === "offline") this.#participants?.handleResume();
+      this.connectionError = null;
       this.#selection.requestReport();
     } else if (message.type === "frozen" && this.frozenSeq === null) {
       this.frozenSeq = message.seq;
       this.emit("frozen", message.seq);
     }
+    if ("expiresInMillis" in message) this.tokenExpiresAtMillis = Date.now() + message.expiresInMillis;
     if ("role" in message && message.role !== this.role) {
       this.role = message.role;
       this.emit("role", message.role);
@@ -254,6 +275,7 @@ export class LiveDocument extends Emitter<Api.DocumentEvents> implements Api.Lat
   }
 
   handleConnectionLoss(error: LatticeError): void {
+    if (!this.#session.stream.isConnected) this.connectionError = error;
     if (this.#loading !== null && this.seq === 0) {
       this.#loading.lastError = error;
       if (error.code === "token_unavailable") this.#stop(error);
@@ -263,6 +285,7 @@ export class LiveDocument extends Emitter<Api.DocumentEvents> implements Api.Lat
 
   handleFailure(error: LatticeError): void {
     this.#stop(error);
+    if (this.#state.pendingEdits.length > 0) void this.#recordWriter?.requestWrite();
     this.emit("error", error);
   }
 
@@ -273,13 +296,13 @@ export class LiveDocument extends Emitter<Api.DocumentEvents> implements Api.Lat
     return isStored;
   }
 
-  handleWrite(): void {
-    this.#session.sender.sendEdits();
+  handleRecoveryProgress(): void {
+    this.#reportStatus();
+    this.emit("recovery", undefined);
   }
 
-  handleStorageError(error: LatticeError): void {
-    this.storageError = error;
-    this.emit("storageError", error);
+  handleRecoveryFailure(error: LatticeError): void {
+    this.#session.handleFailure(error);
   }
 
   #readRange(start = 0, end = Infinity): Op[] {
@@ -335,23 +358,18 @@ export class LiveDocument extends Emitter<Api.DocumentEvents> implements Api.Lat
       return;
     }
     timer.setDelay(MAX_RECOVERY_WAIT_MILLIS);
-    const process = new Recovery(this.#platform, this.#settings, this.id, this);
-    const completion = process.recoverRecords(store, this.user);
-    this.#recovery = { process, completion };
-    completion.then(
-      () => {
-        this.#recovery = null;
-        this.#reportStatus();
-        loaded.resolve();
-      },
-      (error: unknown) => this.#session.handleFailure(error as LatticeError),
+    this.#recovery = new Recovery(this.#platform, this.#settings, store, this.#storeMonitor, this);
+    // A failure stops the document, which rejects `loaded`.
+    this.#recovery.waitUntilDone().then(
+      () => loaded.resolve(),
+      () => undefined,
     );
   }
 
   #stop(error: LatticeError): void {
     this.error = error;
     this.#session.stop(error);
-    this.#recovery?.process.close();
+    this.#recovery?.close();
     this.#selection.stop();
     this.#participants?.stop();
     this.#loading?.completion.reject(error);
@@ -366,6 +384,12 @@ export class LiveDocument extends Emitter<Api.DocumentEvents> implements Api.Lat
   #reportPresence(hasNewParticipant: boolean): void {
     if (hasNewParticipant) this.#selection.requestIntroduction();
     this.emit("presence", undefined);
+  }
+
+  #reportStorageError(error: LatticeError | null): void {
+    this.storageError = error;
+    if (error === null) this.emit("storageRestored", undefined);
+    else this.emit("storageError", error);
   }
 
   #reportStatus(): void {

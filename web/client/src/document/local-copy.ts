@@ -2,7 +2,7 @@ import type { Op } from "../delta/delta.js";
 import { Edit, type RangeReader } from "../delta/edit.js";
 import { readEditedRange } from "../delta/edited-range.js";
 import { preserveFinalNewline } from "../delta/final-newline.js";
-import { areAttributesEqual } from "../delta/runs.js";
+import { areEditsEqual, computeRemainder } from "../delta/remainder.js";
 import { LatticeError } from "../errors.js";
 import { Rope } from "../rope/rope.js";
 import type { SyncState } from "../sync/sync-state.js";
@@ -44,15 +44,21 @@ export class LocalCopy {
     this.#rope.applyEdit(logged);
   }
 
+  /** If `logged` is an earlier revision of the oldest pending edit, queues what it lacks as an edit of its own. */
+  requeueRemainder(logged: Edit): void {
+    const oldest = this.#state.pendingEdits[0];
+    if (!oldest?.isComposed || areEditsEqual(logged, oldest.edit)) return;
+    const remainder = computeRemainder(logged, oldest.edit, (start, end) => this.#rope.readRange(start, end));
+    this.#state.splitOldestEdit(logged, remainder);
+  }
+
   /** Applies this client's own entry, which the server must have transformed exactly as this client did. */
   applyOwnEntry(logged: Edit, expected: Edit): void {
     // Applying `expected` keeps the text that the user sees, even if the entry differs.
     this.applyEntry(expected);
-    const isEqual =
-      logged.index === expected.index &&
-      logged.ops.length === expected.ops.length &&
-      logged.ops.every((op, opIndex) => areOpsEqual(op, expected.ops[opIndex]!));
-    if (!isEqual) throw this.#createDivergenceError("the server transformed this client's edit differently");
+    if (!areEditsEqual(logged, expected)) {
+      throw this.#createDivergenceError("the server transformed this client's edit differently");
+    }
   }
 
   verifyChecksum(expected: number): void {
@@ -74,13 +80,4 @@ export class LocalCopy {
   #createDivergenceError(reason: string): LatticeError {
     return new LatticeError("diverged", `The local copy differs from the log at seq=${this.#state.seq}: ${reason}`);
   }
-}
-
-function areOpsEqual(left: Op, right: Op): boolean {
-  return (
-    left.insert === right.insert &&
-    left.retain === right.retain &&
-    left.delete === right.delete &&
-    areAttributesEqual(left.attributes, right.attributes)
-  );
 }

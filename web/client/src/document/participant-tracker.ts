@@ -7,14 +7,16 @@ import { Timer } from "../util/timer.js";
 
 /** A reported selection can be transformed if it is at most this many entries old. */
 const RETAINED_ENTRY_COUNT = 4096;
-const EXPIRY_CHECK_MILLIS = 20_000;
+/** A little over the interval at which participants repeat their selections. */
+const EXPIRY_CHECK_MILLIS = 21_000;
 /** A participant is forgotten after this many whole check intervals without news. */
 const MAX_SILENT_CHECK_COUNT = 3;
 const MAX_PARTICIPANT_COUNT = 10_000;
 
 interface TrackedParticipant {
   readonly author: Author;
-  name: string;
+  /** Null until the first presence update. */
+  name: string | null;
   /** The version that `anchor` and `head` refer to. */
   seq: number;
   anchor: number;
@@ -25,7 +27,8 @@ interface TrackedParticipant {
 }
 
 /**
- * The other clients of a document. An entry costs O(1): it moves only its author's cursor, and the other selections
+ * The other clients of a document. One is listed only after a presence update, because the author of an entry may be a script, the
+ * recovery of a closed tab, or a client whose departure has overtaken it. An entry costs O(1): it moves only its author's cursor, and the other selections
  * are transformed through the retained entries when somebody reads them.
  */
 export class ParticipantTracker {
@@ -49,6 +52,13 @@ export class ParticipantTracker {
     this.#headSeqAtOpen = headSeq;
   }
 
+  /** Departures are not repeated, so after a gap in the stream each participant has one interval to show itself. */
+  handleResume(): void {
+    if (this.#participants.size === 0) return;
+    for (const participant of this.#participants.values()) participant.silentCheckCount = MAX_SILENT_CHECK_COUNT;
+    this.#expiryTimer.setDelay(EXPIRY_CHECK_MILLIS);
+  }
+
   handleSnapshot(): void {
     this.#entries = [];
   }
@@ -65,7 +75,7 @@ export class ParticipantTracker {
     const known = this.#participants.get(author.key);
     const participant = known ?? (seq > this.#headSeqAtOpen ? this.#addParticipant(author) : undefined);
     if (participant === undefined) return;
-    participant.silentCheckCount = 0;
+    if (seq > this.#headSeqAtOpen) participant.silentCheckCount = 0;
     const changesText = logged.insertedLength + logged.deletedLength > 0;
     if (changesText && seq > participant.seq) {
       participant.seq = participant.lastEditSeq = seq;
@@ -106,9 +116,10 @@ export class ParticipantTracker {
         this.#state.pendingEdits.reduce((result, { edit }) => edit.transformPosition(result), position),
         length - 1,
       );
-    return Array.from(this.#participants.values(), (participant) => {
+    return [...this.#participants.values()].flatMap((participant) => {
       this.#advanceSelection(participant);
       const { author, name, seq, anchor, head } = participant;
+      if (name === null) return [];
       const selection =
         seq === this.#state.seq ? { anchor: toLocalPosition(anchor), head: toLocalPosition(head) } : null;
       return { user: author.user, clientId: author.clientId, name, selection };
@@ -123,7 +134,7 @@ export class ParticipantTracker {
   #addParticipant(author: Author): TrackedParticipant | undefined {
     if (this.#participants.size >= MAX_PARTICIPANT_COUNT) return undefined;
     if (this.#participants.size === 0) this.#expiryTimer.setDelay(EXPIRY_CHECK_MILLIS);
-    const participant = { author, name: author.user, seq: -1, anchor: 0, head: 0, lastEditSeq: 0, silentCheckCount: 0 };
+    const participant = { author, name: null, seq: -1, anchor: 0, head: 0, lastEditSeq: 0, silentCheckCount: 0 };
     this.#participants.set(author.key, participant);
     this.#hasChanged = this.#hasNewParticipant = true;
     return participant;

@@ -36,11 +36,20 @@ export class IndexedDbStore implements EditStore {
       const lock = await this.#tryLockRecord(key);
       if (lock === null) continue;
       // Read only under the lock: the previous holder may have changed or deleted the record since it was listed.
-      const edits = await database.get(OBJECT_STORE, key);
+      const edits = await database.get(OBJECT_STORE, key).catch((error: unknown) => {
+        for (const held of [lock, ...records.map((record) => record.lock)]) held.release();
+        throw error;
+      });
       if (edits === undefined) lock.release();
       else records.push({ lock, edits });
     }
     return records;
+  }
+
+  /** Returns whether any user has a record for `documentId`, held or not. */
+  async hasRecords(documentId: string): Promise<boolean> {
+    const keys = await (await this.#openDatabase()).getAllKeys(OBJECT_STORE);
+    return keys.some((key) => key[1] === documentId);
   }
 
   #tryLockRecord(key: RecordKey): Promise<RecordLock | null> {
@@ -69,6 +78,11 @@ export class IndexedDbStore implements EditStore {
     if (this.#database === null) {
       this.#database = openDB(this.#databaseName, 1, {
         upgrade: (database) => database.createObjectStore(OBJECT_STORE),
+        // An open connection would block a deletion or upgrade, and with it every later open in any tab.
+        blocking: (_version, _newVersion, { target }) => {
+          (target as IDBDatabase).close();
+          forgetDatabase();
+        },
         terminated: forgetDatabase,
       });
       this.#database.catch(forgetDatabase);

@@ -1,12 +1,14 @@
-import { wrapError, type LatticeError } from "../errors.js";
+import { createRejection } from "../document/rejection.js";
+import type { LatticeError } from "../errors.js";
 import type { SyncState } from "../sync/sync-state.js";
 import type { Rejection } from "../types.js";
 import type { EditStore, RecordLock, StoredEdits } from "./edit-store.js";
+import type { StoreMonitor } from "./store-monitor.js";
 
-export interface RecordWriterListener {
+export interface RecordSource {
+  readonly id: string;
+  readonly error: LatticeError | null;
   getRejections(): readonly Rejection[];
-  handleWrite(): void;
-  handleStorageError(error: LatticeError): void;
 }
 
 /**
@@ -15,20 +17,19 @@ export interface RecordWriterListener {
  */
 export class RecordWriter {
   readonly #store: EditStore;
-  readonly #documentId: string;
+  readonly #monitor: StoreMonitor;
   readonly #state: SyncState;
-  readonly #listener: RecordWriterListener;
+  readonly #source: RecordSource;
   #lock: RecordLock | null = null;
   #lastWrite: Promise<boolean> = Promise.resolve(true);
   #isWriteQueued = false;
-  #isFailing = false;
   #isClosed = false;
 
-  constructor(store: EditStore, documentId: string, state: SyncState, listener: RecordWriterListener) {
+  constructor(store: EditStore, monitor: StoreMonitor, state: SyncState, source: RecordSource) {
     this.#store = store;
-    this.#documentId = documentId;
+    this.#monitor = monitor;
     this.#state = state;
-    this.#listener = listener;
+    this.#source = source;
   }
 
   /** Writes the current or a later state, and resolves with whether that succeeded. */
@@ -50,25 +51,30 @@ export class RecordWriter {
   async #writeRecord(): Promise<boolean> {
     this.#isWriteQueued = false;
     const record = this.#createRecord();
-    const revisions = this.#state.pendingEdits.map((pendingEdit) => ({ pendingEdit, revision: pendingEdit.revision }));
-    try {
-      this.#lock ??= await this.#store.createRecord(this.#state.user, this.#documentId);
+    const outcome = await this.#monitor.runOperation("store unsaved edits", async () => {
+      this.#lock ??= await this.#store.createRecord(this.#state.user, this.#source.id);
       await this.#lock.write(record);
-    } catch (error) {
-      if (!this.#isFailing)
-        this.#listener.handleStorageError(wrapError(error, "storage_failed", "Cannot store unsaved edits"));
-      this.#isFailing = true;
-      return false;
-    }
-    this.#isFailing = false;
-    for (const { pendingEdit, revision } of revisions) pendingEdit.storedRevision = revision;
-    this.#listener.handleWrite();
-    return true;
+    });
+    return outcome !== null;
   }
 
   #createRecord(): StoredEdits | null {
-    const { user, clientId, generation, resumeToken, seq, nextClientSeq, pendingEdits } = this.#state;
-    const rejections = this.#listener.getRejections();
+    const { user, clientId, generation, resumeToken, seq, nextClientSeq } = this.#state;
+    let { pendingEdits } = this.#state;
+    const rejections = [...this.#source.getRejections()];
+    const { error } = this.#source;
+    // After an error the application offers these edits for copying. Sending them later could double their text.
+    if (error !== null && error.code !== "closed" && pendingEdits.length > 0) {
+      const caveat = pendingEdits[0]!.sendCount > 0 ? " (edits that were already sent may have been saved)" : "";
+      rejections.push(
+        createRejection(
+          error.code,
+          error.message + caveat,
+          pendingEdits.map(({ edit }) => edit),
+        ),
+      );
+      pendingEdits = [];
+    }
     if (pendingEdits.length === 0 && rejections.length === 0) return null;
     return {
       formatVersion: 1,

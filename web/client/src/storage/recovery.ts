@@ -1,97 +1,176 @@
 import type { Op } from "../delta/delta.js";
 import { Edit } from "../delta/edit.js";
+import { areEditsEqual, containsEdit } from "../delta/remainder.js";
 import { createRejection } from "../document/rejection.js";
-import { LatticeError, wrapError } from "../errors.js";
+import { LatticeError } from "../errors.js";
 import type { Platform } from "../platform/platform.js";
 import type { Settings } from "../settings.js";
 import { Session } from "../sync/session.js";
 import { SyncState } from "../sync/sync-state.js";
 import type { Rejection } from "../types.js";
 import { Deferred } from "../util/deferred.js";
-import type { AbandonedRecord, EditStore, StoredEdits } from "./edit-store.js";
+import { Timer } from "../util/timer.js";
+import type { AbandonedRecord, EditStore, RecordLock, StoredEdits } from "./edit-store.js";
+import type { StoreMonitor } from "./store-monitor.js";
 
+/** A tab that crashes announces nothing, so the store is polled. */
+const SCAN_INTERVAL_MILLIS = 1000;
 /** After these failures, a later open with another token can still save the edits, so their record stays. */
 const TOKEN_ERROR_CODES = ["invalid_token", "token_expired", "token_revoked", "user_changed"];
+const PARTLY_SAVED_MESSAGE = "A copy of this browser profile has saved another version of these edits";
 
 export interface RecoveryListener {
+  readonly id: string;
+  readonly user: string;
   /** Takes over rejections from a record, and resolves with whether they are now stored elsewhere. */
   adoptRejections(rejections: readonly Rejection[]): Promise<boolean>;
-  handleStorageError(error: LatticeError): void;
+  /** `isBusy` or `savedEdits` has changed. */
+  handleRecoveryProgress(): void;
+  /** Some edits must stay in the store. */
+  handleRecoveryFailure(error: LatticeError): void;
 }
 
 /**
- * Saves the edits that closed or crashed tabs left in the store. Each record resumes as the client that it was, on its
- * own connection, and never makes a new edit. The open document sees the result as ordinary remote entries.
+ * Saves the edits that closed or crashed tabs leave in the store, for as long as a document is open. Each record resumes
+ * as the client that it was, on its own connection, and never makes a new edit. The open document sees the result as
+ * ordinary remote entries.
  */
 export class Recovery {
+  /** For each record, the edits that were not in the log before this recovery. */
+  readonly savedEdits: (readonly Edit[])[] = [];
   readonly #platform: Platform;
   readonly #settings: Settings;
-  readonly #documentId: string;
+  readonly #store: EditStore;
+  readonly #monitor: StoreMonitor;
   readonly #listener: RecoveryListener;
+  readonly #scanTimer = new Timer(() => void this.#scanStore());
+  readonly #firstScan = new Deferred<void>();
   readonly #sessions = new Set<Session>();
+  readonly #completions = new Set<Promise<void>>();
+  /** The locks of finished records that could not be deleted, which a later scan would otherwise recover again. */
+  readonly #heldLocks: RecordLock[] = [];
+  #isDisconnected = false;
   #isClosed = false;
 
-  constructor(platform: Platform, settings: Settings, documentId: string, listener: RecoveryListener) {
+  constructor(
+    platform: Platform,
+    settings: Settings,
+    store: EditStore,
+    monitor: StoreMonitor,
+    listener: RecoveryListener,
+  ) {
     this.#platform = platform;
     this.#settings = settings;
-    this.#documentId = documentId;
+    this.#store = store;
+    this.#monitor = monitor;
     this.#listener = listener;
+    void this.#scanStore();
   }
 
-  /** Resolves when every abandoned edit of `user` is saved or rejected. Rejects if some must stay in the store. */
-  async recoverRecords(store: EditStore, user: string): Promise<void> {
-    const records = await store.claimAbandonedRecords(user, this.#documentId).catch((error: unknown) => {
-      this.#reportStorageError(error);
-      return [];
-    });
-    await Promise.all(records.map((record) => this.#recoverRecord(record).finally(() => record.lock.release())));
+  /** Whether a record has edits that are not yet saved or rejected. */
+  get isBusy(): boolean {
+    return this.#sessions.size > 0;
+  }
+
+  /** Resolves when the records found so far are saved or rejected. Rejects if some must stay in the store. */
+  async waitUntilDone(): Promise<void> {
+    await this.#firstScan.promise;
+    await Promise.all(this.#completions);
+  }
+
+  disconnect(): void {
+    this.#isDisconnected = true;
+    for (const session of this.#sessions) session.disconnect();
+  }
+
+  reconnect(): void {
+    this.#isDisconnected = false;
+    for (const { stream } of this.#sessions) if (!stream.isConnected) stream.connect();
   }
 
   close(): void {
     this.#isClosed = true;
+    this.#scanTimer.cancel();
     for (const session of this.#sessions) session.handleFailure(createClosedError());
+    for (const lock of this.#heldLocks.splice(0)) lock.release();
+  }
+
+  async #scanStore(): Promise<void> {
+    const outcome = await this.#monitor.runOperation(
+      "recover unsaved edits",
+      () => this.#store.claimAbandonedRecords(this.#listener.user, this.#listener.id),
+      () => this.#firstScan.resolve(),
+    );
+    for (const record of outcome?.result ?? []) {
+      const completion = this.#recoverRecord(record).finally(() => this.#completions.delete(completion));
+      this.#completions.add(completion);
+      completion.catch((error: unknown) => this.#listener.handleRecoveryFailure(error as LatticeError));
+    }
+    this.#firstScan.resolve();
+    if (!this.#isClosed) this.#scanTimer.setDelay(SCAN_INTERVAL_MILLIS);
   }
 
   async #recoverRecord({ lock, edits: record }: AbandonedRecord): Promise<void> {
-    if (this.#isClosed) throw createClosedError();
-    // A newer SDK in another tab may have written the record.
-    if ((record.formatVersion as number) !== 1) return;
-    const rejections = record.rejections.map(({ code, message, edits }) =>
-      createRejection(code, message, toEdits(edits)),
-    );
-    const rejection = record.edits.length > 0 ? await this.#saveEdits(record) : null;
-    if (rejection !== null) rejections.push(rejection);
-    if (rejections.length > 0 && !(await this.#listener.adoptRejections(rejections))) return;
-    await lock.write(null).catch((error: unknown) => this.#reportStorageError(error));
+    let keepsLock = false;
+    try {
+      if (this.#isClosed) throw createClosedError();
+      // A newer SDK in another tab may have written the record.
+      if ((record.formatVersion as number) !== 1) return;
+      const rejections = record.rejections.map(({ code, message, edits }) =>
+        createRejection(code, message, toEdits(edits)),
+      );
+      const rejection = record.edits.length > 0 ? await this.#saveEdits(record) : null;
+      if (rejection !== null) rejections.push(rejection);
+      const isDeletable = rejections.length === 0 || (await this.#listener.adoptRejections(rejections));
+      keepsLock = !isDeletable || !(await this.#monitor.runOperation("store unsaved edits", () => lock.write(null)));
+    } finally {
+      if (keepsLock && !this.#isClosed) this.#heldLocks.push(lock);
+      else lock.release();
+    }
   }
 
   /** Resolves with null if every edit is saved. */
   async #saveEdits(record: StoredEdits): Promise<Rejection | null> {
     const state = restoreState(record);
+    // Another copy of the record may hold other revisions, so each edit waits for its predecessor's entry.
+    for (const pendingEdit of state.pendingEdits) pendingEdit.isComposed = true;
+    const getPendingEdits = () => state.pendingEdits.map(({ edit }) => edit);
     const outcome = new Deferred<Rejection | null>();
+    const savedEdits: Edit[] = [];
+    let headSeqAtOpen: number | undefined;
     const finishSession = (rejection: Rejection | null) => {
       // Stop at once: the log may hold later edits of this client, which the record does not know.
       session.stop(createClosedError());
       outcome.resolve(rejection);
     };
-    const session = new Session(this.#platform, this.#settings, this.#documentId, state, {
-      handleOwnEntry() {
-        if (state.pendingEdits.length === 0) finishSession(null);
+    const session = new Session(this.#platform, this.#settings, this.#listener.id, state, {
+      handleMessage(message) {
+        if (message.type === "opened") headSeqAtOpen ??= message.headSeq;
+      },
+      handleOwnEntry(logged, expected) {
+        const isLast = state.pendingEdits.length === 0;
+        // Typing joins only the last edit, so only its entry can be a later revision than the record's.
+        if (!(isLast ? containsEdit(logged, expected) : areEditsEqual(logged, expected))) {
+          finishSession(createRejection("partly_saved", PARTLY_SAVED_MESSAGE, [expected, ...getPendingEdits()]));
+          return;
+        }
+        if (state.seq > headSeqAtOpen!) savedEdits.push(logged);
+        if (isLast) finishSession(null);
       },
       handleRejection: ({ code, message }, edits) => finishSession(createRejection(code, message, edits)),
       handleFailure(error) {
-        const edits = state.pendingEdits.map(({ edit }) => edit);
         if (error.code === "closed" || TOKEN_ERROR_CODES.includes(error.code)) outcome.reject(error);
-        else outcome.resolve(createRejection(error.code, error.message, edits));
+        else outcome.resolve(createRejection(error.code, error.message, getPendingEdits()));
       },
     });
     this.#sessions.add(session);
-    session.stream.connect();
-    return outcome.promise.finally(() => this.#sessions.delete(session));
-  }
-
-  #reportStorageError(error: unknown): void {
-    this.#listener.handleStorageError(wrapError(error, "storage_failed", "Cannot recover unsaved edits"));
+    this.#listener.handleRecoveryProgress();
+    if (!this.#isDisconnected) session.stream.connect();
+    return outcome.promise.finally(() => {
+      this.#sessions.delete(session);
+      if (savedEdits.length > 0) this.savedEdits.push(savedEdits);
+      this.#listener.handleRecoveryProgress();
+    });
   }
 }
 

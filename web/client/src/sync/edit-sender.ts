@@ -81,7 +81,7 @@ export class EditSender {
     this.#timer.setDeadline(this.#sentCount > 0 ? nowMillis + this.#getTimeoutMillis() : Infinity);
   }
 
-  /** Sends whatever the rules allow now. Call it after a local edit, a batch of entries or a write to the store. */
+  /** Sends whatever the rules allow now. Call it after a local edit or a batch of entries. */
   sendEdits(): void {
     if (this.#mode === "waiting") this.#continueWait();
     if (this.#mode !== "sending") return;
@@ -106,10 +106,9 @@ export class EditSender {
     const { pendingEdits } = this.#state;
     const stallAgeMillis = Math.max(MIN_STALL_AGE_MILLIS, 2 * (this.#minRoundTripMillis ?? 0));
     if (nowMillis - pendingEdits[0]!.firstSentAtMillis > stallAgeMillis) return false;
-    // After a crash, recovery would send the stored revision of the previous edit under the same clientSeq. If that
-    // overtook the revision in flight, an edit pipelined behind it would apply to text that the log does not have.
-    const previous = pendingEdits[this.#sentCount - 1]!;
-    return !this.#isStored || previous.storedRevision === previous.revision;
+    // Recovery may send a stored earlier revision of the previous edit under the same clientSeq. If that overtook the
+    // revision in flight, an edit pipelined behind it would apply to text that the log does not have.
+    return !this.#isStored || !pendingEdits[this.#sentCount - 1]!.isComposed;
   }
 
   #continueWait(): void {

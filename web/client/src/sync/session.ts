@@ -18,6 +18,8 @@ export interface SessionListener {
   handleSnapshot?(runs: readonly Op[], checksum: number): void;
   /** `logged` applies to the stored document, and `local` to the local copy. Neither may be modified. */
   handleRemoteEntry?(author: Author, logged: Edit, local: Edit): void;
+  /** Called before `logged` acknowledges the oldest pending edit, of which it may be an earlier revision. */
+  prepareOwnEntry?(logged: Edit): void;
   handleOwnEntry(logged: Edit, expected: Edit): void;
   /** `edits` will never be saved. They apply in order to the version `seq`. */
   handleRejection(error: LatticeError, edits: readonly Edit[]): void;
@@ -74,6 +76,7 @@ export class Session implements StreamListener {
       throw new LatticeError("protocol_error", `The gateway sent entry ${seq}, expected ${state.seq + 1}`);
     }
     if (author.clientId === state.clientId && author.user === state.user) {
+      this.#listener.prepareOwnEntry?.(logged);
       const pendingEdit = state.acknowledgeEdit(clientSeq);
       pendingEdit.saved.resolve(seq);
       this.sender.handleAcknowledgement(pendingEdit);

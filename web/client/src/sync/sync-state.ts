@@ -15,13 +15,14 @@ export class PendingEdit {
   sendCount = 0;
   firstSentAtMillis = 0;
   lastSentByteCount = 0;
-  /** The number of later edits that were composed into this one. */
-  revision = 0;
-  /** The revision that the edit store is known to hold, if it holds any. */
-  storedRevision = 0;
+  /**
+   * Whether later edits were composed into this one. An earlier revision may then exist under the same `clientSeq`, in
+   * the edit store or in a copy of it, and reach the log first.
+   */
+  isComposed = false;
 
   constructor(
-    readonly clientSeq: number,
+    public clientSeq: number,
     /** Applies to the version `SyncState.seq` followed by all earlier pending edits. */
     public edit: Edit,
   ) {}
@@ -52,7 +53,7 @@ export class SyncState {
     const last = this.pendingEdits.at(-1);
     if (mayCompose && last?.sendCount === 0 && isCompositionWithinLimits(last.edit, edit)) {
       last.edit = last.edit.compose(edit);
-      last.revision++;
+      last.isComposed = true;
       return last;
     }
     const pendingEdit = new PendingEdit(this.nextClientSeq++, edit.clone());
@@ -72,6 +73,16 @@ export class SyncState {
     this.seq++;
     this.pendingEdits.shift();
     return oldest;
+  }
+
+  /** Replaces the oldest pending edit by two that have its effect. No later one may have been sent. */
+  splitOldestEdit(first: Edit, second: Edit): void {
+    const oldest = this.pendingEdits[0]!;
+    const firstPart = new PendingEdit(oldest.clientSeq, first);
+    for (const pendingEdit of this.pendingEdits) pendingEdit.clientSeq++;
+    this.nextClientSeq++;
+    Object.assign(oldest, { edit: second, sendCount: 0 });
+    this.pendingEdits.unshift(firstPart);
   }
 
   /** Advances past another client's entry, and returns it transformed for the local copy. `logged` is not modified. */

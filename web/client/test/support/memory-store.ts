@@ -9,11 +9,18 @@ interface StoredRecord {
 /** One tab's view of shared records. Its writes can be stalled or failed, and the tab can crash. */
 export class MemoryStore implements EditStore {
   writeMode: "normal" | "stalled" | "failing" = "normal";
+  /** Every call waits for this, as for a blocked IndexedDB open. */
+  availability = Promise.resolve();
 
   constructor(readonly records = new Set<StoredRecord>()) {}
 
   openTab(): MemoryStore {
     return new MemoryStore(this.records);
+  }
+
+  /** Returns a store with copies of the records and none of their locks, as in a copied browser profile. */
+  copyProfile(): MemoryStore {
+    return new MemoryStore(new Set([...this.records].map((record) => ({ ...record, holder: null }))));
   }
 
   /** Releases this tab's locks, and loses every later write. */
@@ -26,19 +33,19 @@ export class MemoryStore implements EditStore {
     return [...this.records].flatMap(({ edits }) => edits ?? []);
   }
 
-  createRecord(user: string, documentId: string): Promise<RecordLock> {
+  async createRecord(user: string, documentId: string): Promise<RecordLock> {
+    await this.availability;
     const record = { owner: `${user} ${documentId}`, edits: null, holder: null };
     this.records.add(record);
-    return Promise.resolve(this.#lockRecord(record));
+    return this.#lockRecord(record);
   }
 
-  claimAbandonedRecords(user: string, documentId: string): Promise<AbandonedRecord[]> {
+  async claimAbandonedRecords(user: string, documentId: string): Promise<AbandonedRecord[]> {
+    await this.availability;
     const records = [...this.records].filter(
       ({ owner, holder }) => owner === `${user} ${documentId}` && holder === null,
     );
-    return Promise.resolve(
-      records.flatMap((record) => (record.edits ? { edits: record.edits, lock: this.#lockRecord(record) } : [])),
-    );
+    return records.flatMap((record) => (record.edits ? { edits: record.edits, lock: this.#lockRecord(record) } : []));
   }
 
   #lockRecord(record: StoredRecord): RecordLock {

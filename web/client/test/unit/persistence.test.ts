@@ -1,5 +1,14 @@
 import { expect, it } from "vitest";
-import { advanceTime, FakeCluster, insertAt, recordEvents, useFakeTimers } from "../support/fake-cluster.js";
+import { Delta } from "../../src/delta/delta.js";
+import { Deferred } from "../../src/util/deferred.js";
+import {
+  advanceTime,
+  createToken,
+  FakeCluster,
+  insertAt,
+  recordEvents,
+  useFakeTimers,
+} from "../support/fake-cluster.js";
 import { MemoryStore } from "../support/memory-store.js";
 
 useFakeTimers();
@@ -164,4 +173,142 @@ it("reports a failing store once, and keeps saving", async () => {
   await advanceTime(100);
   expect(errors).toMatchObject([{ code: "storage_failed" }]);
   expect([cluster.log.getText().length, document.status]).toEqual([21, "saved"]);
+});
+
+it("saves the edits of a tab that closes while another is open, and reports their text", async () => {
+  const cluster = new FakeCluster("\n");
+  const closing = await openTab(cluster);
+  const { document } = await openTab(cluster, closing.store);
+  cluster.setOnline(false);
+  await advanceTime(100);
+  void closing.document.submit(insertAt(0, "Indemnity"));
+  await advanceTime(100);
+  closing.crashTab();
+  await advanceTime(2000);
+  expect([document.status, document.isRecovering]).toEqual(["offline", true]);
+
+  cluster.setOnline(true);
+  await advanceTime(2000);
+  expect([document.getText(), document.status, document.getRecoveredTexts()]).toEqual([
+    "Indemnity\n",
+    "saved",
+    ["Indemnity"],
+  ]);
+  expect(closing.store.getStoredEdits()).toEqual([]);
+});
+
+it("does not report edits as recovered that the log already had", async () => {
+  const cluster = new FakeCluster("\n");
+  const { store, document, crashTab } = await openTab(cluster);
+  cluster.getConnection(document).dropsOutput = true;
+  void document.submit(insertAt(0, "A"));
+  await advanceTime(100);
+  crashTab();
+  const reloaded = (await openTab(cluster, store)).document;
+  expect([reloaded.getText(), reloaded.getRecoveredTexts()]).toEqual(["A\n", []]);
+});
+
+it("adopts a rejection once if the store cannot be written", async () => {
+  const cluster = new FakeCluster("\n");
+  const closing = await openTab(cluster);
+  const { store, document } = await openTab(cluster, closing.store);
+  store.writeMode = "failing";
+  cluster.log.shouldReject = () => true;
+  void closing.document.submit(insertAt(0, "A"));
+  await advanceTime(100);
+  closing.crashTab();
+  await advanceTime(5000);
+  expect(document.getRejections()).toMatchObject([{ text: "A" }]);
+});
+
+it("offers the edits of a stopped document again, and never sends them", async () => {
+  const cluster = new FakeCluster("\n");
+  const store = new MemoryStore();
+  const token = createToken({ user: "alice", expiresAtMillis: Date.now() + 1000 });
+  const document = await cluster.openDocument({ store: store.openTab(), token });
+  cluster.ignoresSubmissions = true;
+  void document.submit(insertAt(0, "Indemnity"));
+  await advanceTime(2000);
+  expect(document.error?.code).toBe("token_expired");
+  document.close();
+  cluster.ignoresSubmissions = false;
+
+  const reopened = (await openTab(cluster, store)).document;
+  await advanceTime(2000);
+  expect(cluster.log.getText()).toBe("\n");
+  expect(reopened.getRejections()).toMatchObject([{ code: "token_expired", text: "Indemnity" }]);
+});
+
+it("reports a blocked store, keeps saving, and stores edits once it answers", async () => {
+  const cluster = new FakeCluster("\n");
+  const store = new MemoryStore();
+  const unblocking = new Deferred<void>();
+  store.availability = unblocking.promise;
+  const document = await cluster.openDocument({ store });
+  const restorations = recordEvents(document, "storageRestored");
+  void document.submit(insertAt(0, "A"));
+  const saving = document.waitUntilSaved();
+  await advanceTime(3000);
+  await saving;
+  expect([document.status, document.storageError?.code]).toEqual(["saved", "storage_failed"]);
+
+  document.disconnect();
+  void document.submit(insertAt(1, "B"));
+  unblocking.resolve();
+  await advanceTime(1);
+  expect([document.storageError, restorations.length, store.getStoredEdits().length]).toEqual([null, 1, 1]);
+});
+
+/** Types "Pay" offline, and copies the browser profile. */
+async function copyProfileWhileTyping() {
+  const cluster = new FakeCluster("0123\n");
+  const original = await openTab(cluster);
+  original.document.disconnect();
+  void original.document.submit(insertAt(1, "Pay"));
+  await advanceTime(1);
+  return { cluster, ...original, copiedStore: original.store.copyProfile() };
+}
+
+it.each([
+  ["an insert", insertAt(4, " now"), "R0Pay now123!\n"],
+  ["a backspace", new Delta().retain(3).delete(1), "R0Pa123!\n"],
+  ["a format", new Delta().retain(2).retain(3, { bold: true }), "R0Pay123!\n"],
+  ["a deletion elsewhere", new Delta().retain(5).delete(1), "R0Pay13!\n"],
+])("saves %s that joined an edit after a copied profile saved that edit", async (_, laterEdit, expectedText) => {
+  const { cluster, document, copiedStore } = await copyProfileWhileTyping();
+  const saving = document.submit(laterEdit);
+  void document.submit(insertAt(document.getLength() - 1, "!"), { startsEntry: true });
+  cluster.appendRemoteEdit(insertAt(0, "R"));
+  await openTab(cluster, copiedStore);
+  expect(cluster.log.getText()).toBe("R0Pay123\n");
+
+  document.reconnect();
+  await advanceTime(2000);
+  expect([cluster.log.getText(), document.status, await saving]).toEqual([expectedText, "saved", 4]);
+  expect(document.getContents()).toEqual(cluster.log.getContent());
+  expect(cluster.log.entries[3]!.delta).toEqual(insertAt(0, "R").transform(laterEdit, true));
+});
+
+it("sends nothing behind a composed edit, whose earlier revision a copied profile may save first", async () => {
+  const { cluster, document, copiedStore } = await copyProfileWhileTyping();
+  void document.submit(insertAt(4, " now"));
+  void document.submit(insertAt(8, "!"), { startsEntry: true });
+  document.reconnect();
+  await advanceTime(2 * cluster.latencyMillis + 1);
+  const delayed = cluster.getConnection(document);
+  delayed.holdsInput = true;
+  await advanceTime(20);
+  await openTab(cluster, copiedStore);
+  delayed.releaseInput();
+  await advanceTime(2000);
+  expect([cluster.log.getText(), document.status]).toEqual(["0Pay now!123\n", "saved"]);
+});
+
+it("returns a closed tab's edit if a copied profile has saved only part of it", async () => {
+  const { cluster, store, document, copiedStore } = await copyProfileWhileTyping();
+  void document.submit(insertAt(4, " now"));
+  document.close();
+  await openTab(cluster, copiedStore);
+  const reloaded = (await openTab(cluster, store)).document;
+  expect(reloaded.getRejections()).toMatchObject([{ code: "partly_saved", text: "Pay now" }]);
 });

@@ -24,7 +24,32 @@ it("shows another user's name and selection, through remote and pending edits", 
     selection: { anchor: 3, head: 7 },
   });
   expect(events).not.toEqual([]);
-  expect(bob.getParticipants().map(({ user }) => user)).toEqual(["remote"]);
+});
+
+it("does not list the author of an entry who is not present", async () => {
+  const { cluster, alice, bob } = await openTwoUsers("ab\n");
+  bob.setSelection(0);
+  await advanceTime(20);
+  cluster.getConnection(alice).sendPresence(cluster.getConnection(bob), false);
+  void bob.submit(insertAt(0, "B"));
+  cluster.appendRemoteEdit(insertAt(0, "R"));
+  await advanceTime(20);
+  expect([alice.getText(), alice.getParticipants()]).toEqual(["RBab\n", []]);
+});
+
+it("forgets a participant who left while this client was offline, and keeps the others", async () => {
+  const { cluster, alice, bob } = await openTwoUsers("ab\n");
+  const carol = await cluster.openDocument({ user: "carol" });
+  bob.setSelection(0);
+  carol.setSelection(0);
+  await advanceTime(20);
+  alice.disconnect();
+  void bob.submit(insertAt(0, "B"));
+  await advanceTime(20);
+  bob.close();
+  alice.reconnect();
+  await advanceTime(22_000);
+  expect(alice.getParticipants()).toMatchObject([{ user: "carol" }]);
 });
 
 it("moves a typist's cursor without presence messages", async () => {
@@ -107,7 +132,7 @@ it("keeps an idle participant, and forgets one that left or went silent", async 
   carol.close();
   await advanceTime(20);
   expect(alice.getParticipants()).toMatchObject([{ user: "carol" }]);
-  await advanceTime(80_000);
+  await advanceTime(84_000);
   expect(alice.getParticipants()).toEqual([]);
 });
 
