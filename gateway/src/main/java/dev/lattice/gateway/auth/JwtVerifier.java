@@ -4,15 +4,12 @@ import com.nimbusds.jose.JOSEException;
 import com.nimbusds.jose.JOSEObjectType;
 import com.nimbusds.jose.JWSAlgorithm;
 import com.nimbusds.jose.KeySourceException;
-import com.nimbusds.jose.jwk.source.JWKSource;
-import com.nimbusds.jose.jwk.source.JWKSourceBuilder;
 import com.nimbusds.jose.proc.BadJOSEException;
 import com.nimbusds.jose.proc.DefaultJOSEObjectTypeVerifier;
 import com.nimbusds.jose.proc.JWSKeySelector;
 import com.nimbusds.jose.proc.JWSVerificationKeySelector;
 import com.nimbusds.jose.proc.SecurityContext;
 import com.nimbusds.jose.proc.SingleKeyJWSKeySelector;
-import com.nimbusds.jose.util.DefaultResourceRetriever;
 import com.nimbusds.jwt.JWTClaimsSet;
 import com.nimbusds.jwt.SignedJWT;
 import com.nimbusds.jwt.proc.BadJWTException;
@@ -28,6 +25,7 @@ import java.time.Instant;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import javax.crypto.spec.SecretKeySpec;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -36,25 +34,29 @@ import org.slf4j.LoggerFactory;
 /** Verifies JWTs against a shared secret or an identity provider's key set. */
 public final class JwtVerifier implements TokenVerifier {
     private static final Duration NOT_BEFORE_TOLERANCE = Duration.ofSeconds(60);
-    private static final int KEY_SET_TIMEOUT_MILLIS = 2_000;
-    private static final int MAX_KEY_SET_BYTES = 1 << 20;
-    private static final Duration KEY_SET_MIN_FETCH_INTERVAL = Duration.ofSeconds(5);
-    private static final Duration KEY_SET_OUTAGE_TOLERANCE = Duration.ofHours(1);
     private static final Logger LOGGER = LoggerFactory.getLogger(JwtVerifier.class);
 
     private final DefaultJWTProcessor<SecurityContext> processor = new DefaultJWTProcessor<>();
 
-    private JwtVerifier(JWSKeySelector<SecurityContext> keySelector, String issuer, String audience) {
+    private final BooleanSupplier hasKeys;
+
+    private JwtVerifier(
+            JWSKeySelector<SecurityContext> keySelector, BooleanSupplier hasKeys, String issuer, String audience) {
+        this.hasKeys = hasKeys;
         processor.setJWSKeySelector(keySelector);
-        processor.setJWSTypeVerifier(
-                new DefaultJOSEObjectTypeVerifier<>(JOSEObjectType.JWT, new JOSEObjectType("at+jwt"), null));
+        processor.setJWSTypeVerifier(new DefaultJOSEObjectTypeVerifier<>(
+                JOSEObjectType.JWT,
+                new JOSEObjectType("application/jwt"),
+                new JOSEObjectType("at+jwt"),
+                new JOSEObjectType("application/at+jwt"),
+                null));
         processor.setJWTClaimsSetVerifier((claims, context) -> checkRegisteredClaims(claims, issuer, audience));
     }
 
     /** Accepts HS256 only. */
     public static JwtVerifier forSecret(byte[] secret, String issuer, String audience) {
         var key = new SecretKeySpec(Secrets.requireStrongSecret("token secret", secret), "HmacSHA256");
-        return new JwtVerifier(new SingleKeyJWSKeySelector<>(JWSAlgorithm.HS256, key), issuer, audience);
+        return new JwtVerifier(new SingleKeyJWSKeySelector<>(JWSAlgorithm.HS256, key), () -> true, issuer, audience);
     }
 
     /** Accepts RSA and ECDSA signatures. The key set is cached for 5 minutes, and fetched again for an unknown key ID. */
@@ -63,19 +65,20 @@ public final class JwtVerifier implements TokenVerifier {
         if (!"https".equals(keySetUrl.getScheme()) && !("http".equals(keySetUrl.getScheme()) && isLoopback)) {
             throw new IllegalArgumentException("The key set URL must use https, or http on loopback: " + keySetUrl);
         }
-        var retriever = new DefaultResourceRetriever(KEY_SET_TIMEOUT_MILLIS, KEY_SET_TIMEOUT_MILLIS, MAX_KEY_SET_BYTES);
-        JWKSource<SecurityContext> keys;
+        ProviderKeys keys;
         try {
-            keys = JWKSourceBuilder.create(keySetUrl.toURL(), retriever)
-                    .rateLimited(KEY_SET_MIN_FETCH_INTERVAL.toMillis())
-                    .outageTolerant(KEY_SET_OUTAGE_TOLERANCE.toMillis())
-                    .build();
+            keys = new ProviderKeys(keySetUrl.toURL());
         } catch (MalformedURLException exception) {
             throw new IllegalArgumentException("Invalid key set URL: " + keySetUrl, exception);
         }
         var algorithms = new HashSet<JWSAlgorithm>(JWSAlgorithm.Family.RSA);
         algorithms.addAll(List.of(JWSAlgorithm.ES256, JWSAlgorithm.ES384, JWSAlgorithm.ES512));
-        return new JwtVerifier(new JWSVerificationKeySelector<>(algorithms, keys), issuer, audience);
+        return new JwtVerifier(new JWSVerificationKeySelector<>(algorithms, keys), keys::hasKeys, issuer, audience);
+    }
+
+    @Override
+    public boolean hasKeys() {
+        return hasKeys.getAsBoolean();
     }
 
     @Override

@@ -9,4 +9,9 @@ public interface TokenVerifier {
      * @throws RefusalException {@code INVALID_TOKEN}, or {@code UNAVAILABLE} if the keys cannot be obtained
      */
     Grant verifyToken(String token);
+
+    /** Returns whether any token can be verified now. */
+    default boolean hasKeys() {
+        return true;
+    }
 }

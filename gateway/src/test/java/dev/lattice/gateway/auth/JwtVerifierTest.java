@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.nimbusds.jose.JOSEException;
+import com.nimbusds.jose.JOSEObjectType;
 import com.nimbusds.jose.JWSAlgorithm;
 import com.nimbusds.jose.JWSHeader;
 import com.nimbusds.jose.crypto.ECDSASigner;
@@ -30,7 +31,11 @@ import java.util.Base64;
 import java.util.Date;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class JwtVerifierTest {
     private static final byte[] SECRET = "0123456789abcdef0123456789abcdef".getBytes(StandardCharsets.UTF_8);
@@ -96,16 +101,8 @@ class JwtVerifierTest {
         ECKey oldKey = createKey("old");
         ECKey newKey = createKey("new");
         var publishedKeys = new CopyOnWriteArrayList<JWK>(List.of(oldKey));
-        HttpServer provider = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
-        provider.createContext("/keys", exchange -> {
-            byte[] body = new JWKSet(publishedKeys).toString().getBytes(StandardCharsets.UTF_8);
-            exchange.sendResponseHeaders(200, body.length);
-            exchange.getResponseBody().write(body);
-            exchange.close();
-        });
-        provider.start();
-        JwtVerifier keySetVerifier = JwtVerifier.forKeySet(
-                URI.create("http://127.0.0.1:" + provider.getAddress().getPort() + "/keys"), "issuer", "audience");
+        HttpServer provider = startProvider(() -> new JWKSet(publishedKeys).toString());
+        JwtVerifier keySetVerifier = createKeySetVerifier(provider);
         try {
             assertThat(keySetVerifier.verifyToken(signWithKey(oldKey)).user()).isEqualTo("alice");
             assertRefused(keySetVerifier, signWithSecret(createClaims(), SECRET), ErrorCode.INVALID_TOKEN);
@@ -120,6 +117,50 @@ class JwtVerifierTest {
                 .isInstanceOf(RefusalException.class);
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"JWT", "at+jwt", "at+JWT", "application/at+jwt"})
+    void acceptsAccessTokenTypes(String type) throws JOSEException {
+        var token = new SignedJWT(
+                new JWSHeader.Builder(JWSAlgorithm.HS256)
+                        .type(new JOSEObjectType(type))
+                        .build(),
+                createClaims().build());
+        token.sign(new MACSigner(SECRET));
+
+        assertThat(verifier.verifyToken(token.serialize()).user()).isEqualTo("alice");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"{\"keys\": []}", "<html>Maintenance</html>", ""})
+    void keepsKeysAndDefersUnknownOnesWhileProviderHasNoUsableAnswer(String answer) throws IOException, JOSEException {
+        ECKey oldKey = createKey("old");
+        var body = new AtomicReference<>(new JWKSet(oldKey).toString());
+        HttpServer provider = startProvider(body::get);
+        try {
+            JwtVerifier runningVerifier = createKeySetVerifier(provider);
+            assertThat(runningVerifier.hasKeys()).isTrue();
+            body.set(answer);
+
+            assertRefused(runningVerifier, signWithKey(createKey("rotated")), ErrorCode.UNAVAILABLE);
+            assertThat(runningVerifier.verifyToken(signWithKey(oldKey)).user()).isEqualTo("alice");
+            assertThat(runningVerifier.hasKeys()).isTrue();
+            assertThat(createKeySetVerifier(provider).hasKeys()).isFalse();
+        } finally {
+            provider.stop(0);
+        }
+    }
+
+    @Test
+    void refusesKeyThatWorkingProviderDoesNotPublish() throws IOException, JOSEException {
+        String body = new JWKSet(createKey("published")).toString();
+        HttpServer provider = startProvider(() -> body);
+        try {
+            assertRefused(createKeySetVerifier(provider), signWithKey(createKey("other")), ErrorCode.INVALID_TOKEN);
+        } finally {
+            provider.stop(0);
+        }
+    }
+
     @Test
     void refusesShortSecretAndUnencryptedKeySetUrl() {
         assertThatThrownBy(() -> JwtVerifier.forSecret(new byte[31], "issuer", "audience"))
@@ -127,6 +168,23 @@ class JwtVerifierTest {
         assertThatThrownBy(
                         () -> JwtVerifier.forKeySet(URI.create("http://provider.invalid/keys"), "issuer", "audience"))
                 .hasMessageContaining("https");
+    }
+
+    private static HttpServer startProvider(Supplier<String> getBody) throws IOException {
+        HttpServer provider = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+        provider.createContext("/keys", exchange -> {
+            byte[] body = getBody.get().getBytes(StandardCharsets.UTF_8);
+            exchange.sendResponseHeaders(200, body.length);
+            exchange.getResponseBody().write(body);
+            exchange.close();
+        });
+        provider.start();
+        return provider;
+    }
+
+    private static JwtVerifier createKeySetVerifier(HttpServer provider) {
+        return JwtVerifier.forKeySet(
+                URI.create("http://127.0.0.1:" + provider.getAddress().getPort() + "/keys"), "issuer", "audience");
     }
 
     private static void assertRefused(JwtVerifier verifier, String token, ErrorCode expectedCode) {

@@ -1,0 +1,100 @@
+package dev.lattice.gateway.auth;
+
+import com.nimbusds.jose.KeySourceException;
+import com.nimbusds.jose.jwk.JWK;
+import com.nimbusds.jose.jwk.JWKMatcher;
+import com.nimbusds.jose.jwk.JWKSelector;
+import com.nimbusds.jose.jwk.JWKSet;
+import com.nimbusds.jose.jwk.KeyType;
+import com.nimbusds.jose.jwk.KeyUse;
+import com.nimbusds.jose.jwk.source.JWKSetCacheRefreshEvaluator;
+import com.nimbusds.jose.jwk.source.JWKSetSource;
+import com.nimbusds.jose.jwk.source.JWKSetUnavailableException;
+import com.nimbusds.jose.jwk.source.JWKSource;
+import com.nimbusds.jose.jwk.source.JWKSourceBuilder;
+import com.nimbusds.jose.jwk.source.URLBasedJWKSetSource;
+import com.nimbusds.jose.proc.SecurityContext;
+import com.nimbusds.jose.util.DefaultResourceRetriever;
+import java.io.IOException;
+import java.net.URL;
+import java.time.Duration;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * An identity provider's signing keys, cached for 5 minutes and through outages. Only a successful fetch shows that a key
+ * does not exist: during an outage an unknown key throws, so that its token gets a retryable error.
+ */
+final class ProviderKeys implements JWKSource<SecurityContext> {
+    private static final int TIMEOUT_MILLIS = 2_000;
+    private static final int MAX_BYTES = 1 << 20;
+    private static final Duration MIN_FETCH_INTERVAL = Duration.ofSeconds(5);
+    private static final Duration OUTAGE_TOLERANCE = Duration.ofHours(1);
+    private static final JWKSelector SIGNING_KEYS = new JWKSelector(new JWKMatcher.Builder()
+            .keyTypes(KeyType.RSA, KeyType.EC)
+            .keyUses(KeyUse.SIGNATURE, null)
+            .build());
+    private static final Logger LOGGER = LoggerFactory.getLogger(ProviderKeys.class);
+
+    private final JWKSource<SecurityContext> cache;
+    private volatile boolean lastFetchFailed;
+
+    ProviderKeys(URL url) {
+        cache = JWKSourceBuilder.create(new Fetcher(url))
+                .rateLimited(MIN_FETCH_INTERVAL.toMillis())
+                .outageTolerant(OUTAGE_TOLERANCE.toMillis())
+                .build();
+    }
+
+    @Override
+    public List<JWK> get(JWKSelector selector, @Nullable SecurityContext context) throws KeySourceException {
+        List<JWK> keys = cache.get(selector, context);
+        if (keys.isEmpty() && lastFetchFailed) {
+            throw new KeySourceException("The key is not cached, and the last fetch failed");
+        }
+        return keys;
+    }
+
+    /** Fetches the keys if none are cached. */
+    boolean hasKeys() {
+        try {
+            return !get(SIGNING_KEYS, null).isEmpty();
+        } catch (KeySourceException unavailable) {
+            return false;
+        }
+    }
+
+    /** Treats a set without a signing key as an outage, so that it never replaces the cached keys. */
+    private final class Fetcher implements JWKSetSource<SecurityContext> {
+        private final JWKSetSource<SecurityContext> source;
+
+        Fetcher(URL url) {
+            source = new URLBasedJWKSetSource<>(
+                    url, new DefaultResourceRetriever(TIMEOUT_MILLIS, TIMEOUT_MILLIS, MAX_BYTES));
+        }
+
+        @Override
+        public JWKSet getJWKSet(JWKSetCacheRefreshEvaluator evaluator, long nowMillis, SecurityContext context)
+                throws KeySourceException {
+            try {
+                JWKSet keys = source.getJWKSet(evaluator, nowMillis, context);
+                if (SIGNING_KEYS.select(keys).isEmpty()) {
+                    throw new JWKSetUnavailableException("The key set has no RSA or EC signing key");
+                }
+                lastFetchFailed = false;
+                return keys;
+            } catch (KeySourceException exception) {
+                LOGGER.warn("Cannot fetch the token key set: {}", exception.getMessage());
+                lastFetchFailed = true;
+                throw exception;
+            }
+        }
+
+        @Override
+        public void close() throws IOException {
+            source.close();
+        }
+    }
+}
