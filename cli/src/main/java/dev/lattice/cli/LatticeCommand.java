@@ -9,17 +9,13 @@ import dev.lattice.cli.node.SequencerCommand;
 import dev.lattice.cli.security.CredentialsCommand;
 import dev.lattice.cli.security.TokenCommand;
 import java.time.Duration;
-import java.util.Locale;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Model.ArgSpec;
-import picocli.CommandLine.Model.OptionSpec;
 import picocli.CommandLine.ScopeType;
 
-/** The entry point. Every option {@code --some-name} also reads the variable {@code LATTICE_SOME_NAME}. */
+/** The entry point. */
 @Command(
         name = "lattice",
         description = "A real-time collaborative document service.",
@@ -55,7 +51,7 @@ public final class LatticeCommand {
                 .setCaseInsensitiveEnumValuesAllowed(true)
                 .setExpandAtFiles(false)
                 .registerConverter(Duration.class, DurationParser::parseDuration)
-                .setDefaultValueProvider(LatticeCommand::readEnvironmentDefault)
+                .setDefaultValueProvider(new EnvironmentDefaults(System.getenv()))
                 .setExecutionExceptionHandler((exception, command, parseResult) -> {
                     LOGGER.debug("Command failed", exception);
                     boolean selfExplanatory =
@@ -63,12 +59,5 @@ public final class LatticeCommand {
                     command.getErr().println("lattice: " + (selfExplanatory ? exception.getMessage() : exception));
                     return 1;
                 });
-    }
-
-    private static @Nullable String readEnvironmentDefault(ArgSpec argument) {
-        return argument instanceof OptionSpec option && !option.usageHelp() && !option.versionHelp()
-                ? System.getenv("LATTICE_"
-                        + option.longestName().substring(2).replace('-', '_').toUpperCase(Locale.ROOT))
-                : null;
     }
 }

@@ -1,16 +1,22 @@
 package dev.lattice.cli.admin;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
+import dev.lattice.cli.EnvironmentDefaults;
 import dev.lattice.coordination.zookeeper.Ensemble;
 import dev.lattice.runtime.netty.ClusterCredentials;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
 
 /** Selects the cluster of an admin command. */
 public final class ClusterOptions {
+    @Spec(Spec.Target.MIXEE)
+    private CommandSpec command;
+
     @Option(names = "--coordinators", paramLabel = "HOST:PORT,...", description = "Every coordinator of the cluster.")
     private @Nullable String coordinators;
 
@@ -32,7 +38,8 @@ public final class ClusterOptions {
         Path manifestFile = (dataDirectory == null ? Path.of(".lattice") : dataDirectory).resolve("cluster.json");
         if (coordinators != null) {
             // On a production node LATTICE_DATA_DIR names that node's directory, which selects no cluster.
-            if (dataDirectory != null && Files.exists(manifestFile)) {
+            if (EnvironmentDefaults.isGiven(command, "--data-dir")
+                    || (dataDirectory != null && Files.exists(manifestFile))) {
                 throw new IllegalArgumentException(
                         "--coordinators and --data-dir each select a cluster; give only one");
             }

@@ -1,5 +1,6 @@
 package dev.lattice.cli.local;
 
+import dev.lattice.cli.EnvironmentDefaults;
 import dev.lattice.cli.JavaLauncher;
 import dev.lattice.cli.local.LocalClusterSpec.NodeSpec;
 import dev.lattice.runtime.netty.PortRange;
@@ -62,8 +63,9 @@ final class NodeProcesses {
         command.add(1, LocalNode.createProcessLabel(node.dataDir()));
         try {
             Files.createDirectories(Path.of(node.dataDir()));
-            return new ProcessBuilder(command)
-                    .redirectErrorStream(true)
+            var builder = new ProcessBuilder(command);
+            builder.environment().keySet().removeAll(EnvironmentDefaults.DEPLOYMENT_VARIABLES);
+            return builder.redirectErrorStream(true)
                     .redirectOutput(Redirect.appendTo(getLogFile(node).toFile()))
                     .start()
                     .pid();
