@@ -11,6 +11,7 @@ paths:
   /v1/documents/{id}:
     parameters:
       - $ref: "#/components/parameters/DocumentId"
+      - $ref: "#/components/parameters/Generation"
     put:
       operationId: createDocument
       summary: Creates a document as log entry 1.
@@ -23,8 +24,13 @@ paths:
               maxProperties: 1
               additionalProperties: false
               properties:
-                content: { $ref: "#/components/schemas/Delta" }
-                text: { type: string, description: Gets a final newline if it has none. }
+                content:
+                  description: Inserts that end in a newline. Adjacent inserts, empty inserts and empty attributes are allowed.
+                  type: object
+                  required: [ops]
+                  properties:
+                    ops: { type: array, items: { type: object, required: [insert] } }
+                text: { type: string, description: Cleaned as a paste is. Gets a final newline if it has none. }
       responses:
         "201":
           description: The document is saved.
@@ -82,7 +88,7 @@ paths:
       - $ref: "#/components/parameters/Generation"
     post:
       operationId: submitEdit
-      summary: Saves an edit. A repeated request returns the original seq.
+      summary: Saves an edit. A repeated request returns the original seq; another delta under its IDs gets client_seq_reused.
       x-required-role: editor
       requestBody:
         required: true
@@ -255,10 +261,10 @@ paths:
       - $ref: "#/components/parameters/Generation"
     get:
       operationId: exportDocument
-      summary: Renders the current or a past version with clause numbers.
+      summary: Renders the current or a past version with clause numbers, or as the canonical JSON that a freeze hashes.
       x-required-role: viewer
       parameters:
-        - { name: format, in: query, schema: { type: string, enum: [text, html], default: text } }
+        - { name: format, in: query, schema: { type: string, enum: [text, html, json], default: text } }
         - $ref: "#/components/parameters/VersionSeq"
         - $ref: "#/components/parameters/VersionTime"
       responses:
@@ -267,6 +273,7 @@ paths:
           content:
             text/plain: { schema: { type: string } }
             text/html: { schema: { type: string } }
+            application/json: { schema: { $ref: "#/components/schemas/Delta" } }
         default: { $ref: "#/components/responses/Problem" }
   /v1/documents/{id}/freeze:
     parameters:
@@ -282,10 +289,12 @@ paths:
           application/json:
             schema:
               type: object
-              required: [seq]
+              minProperties: 1
+              maxProperties: 1
               additionalProperties: false
               properties:
                 seq: { $ref: "#/components/schemas/Seq" }
+                latest: { const: true, description: Freezes whichever version is current. }
       responses:
         "200":
           $ref: "#/components/responses/Freeze"
@@ -301,6 +310,7 @@ paths:
   /v1/documents/{id}/placement:
     parameters:
       - $ref: "#/components/parameters/DocumentId"
+      - $ref: "#/components/parameters/Generation"
     get:
       operationId: readPlacement
       summary: Names the sequencers that store the document.
@@ -322,6 +332,7 @@ paths:
   /v1/documents/{id}/revocations:
     parameters:
       - $ref: "#/components/parameters/DocumentId"
+      - $ref: "#/components/parameters/Generation"
     post:
       operationId: revokeDocumentTokens
       summary: Refuses, for this document, every token that a user has been issued so far.
@@ -348,6 +359,8 @@ paths:
                   issuedBefore: { type: integer, format: int64, description: Milliseconds since the Unix epoch. }
         default: { $ref: "#/components/responses/Problem" }
   /v1/revocations:
+    parameters:
+      - $ref: "#/components/parameters/Generation"
     post:
       operationId: revokeTokens
       summary: Refuses every token that a user has been issued so far. Needs a token for all documents.
@@ -413,7 +426,7 @@ components:
             required: [seq, sha256, user, time]
             properties:
               seq: { $ref: "#/components/schemas/Seq" }
-              sha256: { type: string, description: Of the canonical form in history.md. }
+              sha256: { type: string, description: Of the export with format=json. }
               user: { type: string }
               time: { type: integer, format: int64, description: Unix milliseconds. }
     Problem:
@@ -465,6 +478,9 @@ components:
         type: { type: string, enum: [unchanged, inserted, deleted, formatted] }
         user: { type: string }
         content: { $ref: "#/components/schemas/Delta" }
+        previousContent:
+          description: Only for a formatted passage. The same text with the formats of the earlier version.
+          $ref: "#/components/schemas/Delta"
     Problem:
       type: object
       required: [title, status, code, detail]

@@ -63,6 +63,50 @@ class HistoryClusterTest {
     }
 
     @Test
+    void createsDocumentFromTextAndContentAsProgramsProduceThem() throws Exception {
+        cluster.createDocument("text", """
+                {"text":"\\ufeffa\\r\\nb\\rc\\u000bd\\f\\u0000\\te\\ud83d\\u00a0😀\\r\\n"}""");
+        cluster.createDocument("content", """
+                {"content":{"ops":[{"insert":"a","attributes":{}},{"insert":""},{"insert":"b","attributes":null},{"insert":"\\n"}]}}""");
+
+        assertThat(cluster.readText("text")).isEqualTo("a\nb\nc\nd\n\te\uFFFD\u00A0😀\n");
+        assertThat(call("GET", "content", "").path("content")).hasToString("{\"ops\":[{\"insert\":\"ab\\n\"}]}");
+        assertThat(getCode(cluster.submitEdit("content", "a", 1, 1, "[{\"insert\":\"x\"},{\"insert\":\"y\"}]")))
+                .isEqualTo("invalid_delta");
+    }
+
+    @Test
+    void explainsRepeatedEditThatCannotBeApplied() throws Exception {
+        createEditedDocument("repeated");
+        assertThat(getCode(cluster.submitEdit("repeated", "a", 1, 1, "[{\"insert\":\"other\"}]")))
+                .isEqualTo("client_seq_reused");
+        String invalidOps = "[{\"insert\":\"a\\r\"}]";
+        assertThat(getCode(cluster.submitEdit("repeated", "a", 2, 2, invalidOps)))
+                .isEqualTo("schema_violation");
+
+        assertThat(cluster.submitEdit("repeated", "a", 2, 2, invalidOps)
+                        .body()
+                        .path("detail")
+                        .asText())
+                .contains("clientSeq=2 was rejected", "new clientId", "control character U+000D")
+                .doesNotContain("Truncated");
+        assertThat(cluster.readText("repeated")).isEqualTo("Pay <200\n");
+    }
+
+    @Test
+    void freezesLatestVersionAndExportsFileWithItsDigest() throws Exception {
+        createEditedDocument("latest");
+
+        JsonNode freeze = call("POST", "latest/freeze", "{\"latest\":true}");
+
+        assertThat(freeze.path("seq").asLong()).isEqualTo(2);
+        assertThat(call("POST", "latest/freeze", "{\"latest\":true}")).isEqualTo(freeze);
+        String file = cluster.sendRequestAs(createToken(Role.VIEWER, false), "GET", "latest/export?format=json", "")
+                .body();
+        assertThat(computeSha256(file)).isEqualTo(freeze.path("sha256").asText());
+    }
+
+    @Test
     void restoresOnceAndKeepsConcurrentEdit() throws Exception {
         createEditedDocument("restored");
         cluster.submitEdit("restored", "b", 1, 2, "[{\"insert\":\"Buyer: \"}]");
@@ -82,10 +126,7 @@ class HistoryClusterTest {
         assertThat(getCode(cluster.sendRequest("POST", "signed/freeze", "{\"seq\":1}")))
                 .isEqualTo("seq_mismatch");
         JsonNode freeze = call("POST", "signed/freeze", "{\"seq\":2}");
-        byte[] canonicalForm = "{\"ops\":[{\"insert\":\"Pay <200\\n\"}]}".getBytes(StandardCharsets.UTF_8);
-        assertThat(freeze.path("sha256").asText())
-                .isEqualTo(HexFormat.of()
-                        .formatHex(MessageDigest.getInstance("SHA-256").digest(canonicalForm)));
+        assertThat(freeze.path("sha256").asText()).isEqualTo(computeSha256("{\"ops\":[{\"insert\":\"Pay <200\\n\"}]}"));
 
         String formerOwner = call("GET", "deleted/placement", "").path("owner").asText();
         cluster.getCluster().killNode(formerOwner);
@@ -117,6 +158,11 @@ class HistoryClusterTest {
             VIEWER | true | POST | /restore | {"seq":1,"baseSeq":2} | forbidden
             EDITOR | true | POST | /freeze | {"seq":2} | forbidden
             EDITOR | true | DELETE | '' | '' | forbidden
+            ADMIN | true | GET | ?version=1 | '' | malformed_request
+            ADMIN | true | GET | /export?version=1 | '' | malformed_request
+            ADMIN | true | POST | /freeze | {} | malformed_request
+            ADMIN | true | POST | /freeze | {"latest":false} | malformed_request
+            ADMIN | true | POST | /freeze | {"seq":2,"latest":true} | malformed_request
             ADMIN | true | GET | ?time=yesterday | '' | malformed_request
             ADMIN | true | GET | ?time=1&seq=1 | '' | malformed_request
             ADMIN | true | GET | ?time=1 | '' | document_not_found
@@ -150,6 +196,11 @@ class HistoryClusterTest {
         Response response = cluster.sendRequest(method, path, body);
         assertThat(response.status()).as("%s", response.body()).isEqualTo(200);
         return response.body();
+    }
+
+    private static String computeSha256(String file) throws Exception {
+        return HexFormat.of()
+                .formatHex(MessageDigest.getInstance("SHA-256").digest(file.getBytes(StandardCharsets.UTF_8)));
     }
 
     private static String getCode(Response response) {

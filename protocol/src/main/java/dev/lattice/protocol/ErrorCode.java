@@ -23,6 +23,7 @@ public enum ErrorCode {
     DOCUMENT_EXISTS(409, false),
     CLIENT_CLOSED(409, false),
     CLIENT_SEQ_GAP(409, false),
+    CLIENT_SEQ_REUSED(409, false),
     STALE_BASE_SEQ(409, false),
     GENERATION_MISMATCH(409, false),
     DOCUMENT_FROZEN(409, false),

@@ -56,6 +56,21 @@ class FreezeTest {
     }
 
     @Test
+    void freezesLatestVersionBehindUncommittedEdit() {
+        fixture.log.commitsEntries = false;
+        gateway.sendRequest(DOCUMENT_ID, createEdit("a", 1, 1, EDIT));
+        fixture.runForMillis(50);
+        long requestId = gateway.sendRequest(DOCUMENT_ID, new Freeze("alice", 0));
+        fixture.runForMillis(50);
+        fixture.log.commitsEntries = true;
+
+        assertThat(((DocumentResponse.Frozen) gateway.awaitResponse(requestId)).seq())
+                .isEqualTo(2);
+        assertThat(getErrorCode(call(createEdit("a", 2, 2, EDIT)))).isEqualTo(ErrorCode.DOCUMENT_FROZEN);
+        assertThat(gateway.readText(DOCUMENT_ID)).isEqualTo("xab\n");
+    }
+
+    @Test
     void refusesFreezeBehindUncommittedEditOnceThatCommits() {
         fixture.log.commitsEntries = false;
         gateway.sendRequest(DOCUMENT_ID, createEdit("a", 1, 1, EDIT));

@@ -159,12 +159,33 @@ class RequestTest {
                 .isEqualTo(ErrorCode.INVALID_DELTA);
         fixture.log.failOver(0);
 
-        assertThat(gateway.call(DOCUMENT_ID, createEdit("typist", 7, 7, Delta.EMPTY)))
+        assertThat(gateway.call(DOCUMENT_ID, createEdit("typist", 7, 7, Delta.insertAt(0, "x"))))
                 .isEqualTo(new Committed(8));
-        assertThat(gateway.call(DOCUMENT_ID, createEdit("typist", 7, 30, Delta.EMPTY)))
+        assertThat(gateway.call(DOCUMENT_ID, createEdit("typist", 7, 30, Delta.insertAt(0, "x"))))
                 .isEqualTo(new Committed(8));
         assertThat(getErrorCode(gateway.call(DOCUMENT_ID, createEdit("typist", 41, 41, Delta.insertAt(0, "X")))))
                 .isEqualTo(ErrorCode.CLIENT_CLOSED);
+    }
+
+    @Test
+    void refusesOtherDeltaUnderSavedClientSeqButAnswersTransformedResend() {
+        appendEdits(3);
+        DocumentRequest edit = createEdit("importer", 1, 1, Delta.insertAt(1, "L"));
+        assertThat(gateway.call(DOCUMENT_ID, edit)).isEqualTo(new Committed(5));
+
+        assertThat(List.of(
+                        createEdit("importer", 1, 1, Delta.insertAt(1, "M")),
+                        createEdit("importer", 1, 1, Delta.insertAt(2, "L")),
+                        createEdit("importer", 1, 5, Delta.deleteAt(0, 1)),
+                        createEdit("typist", 2, 2, Delta.insertAt(0, "y"))))
+                .extracting(other -> getErrorCode(gateway.call(DOCUMENT_ID, other)))
+                .containsOnly(ErrorCode.CLIENT_SEQ_REUSED);
+        assertThat(List.of(edit, createEdit("importer", 1, 3, Delta.insertAt(3, "L"))))
+                .extracting(resend -> gateway.call(DOCUMENT_ID, resend))
+                .containsOnly(new Committed(5));
+        assertThat(gateway.call(DOCUMENT_ID, createEdit("importer", 2, 5, Delta.insertAt(0, "M"))))
+                .isEqualTo(new Committed(6));
+        assertThat(gateway.readText(DOCUMENT_ID)).isEqualTo("MxxxaLb\n");
     }
 
     @Test

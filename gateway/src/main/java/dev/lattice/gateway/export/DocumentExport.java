@@ -22,7 +22,7 @@ public final class DocumentExport {
             <title>%s</title>
             <style>
             body { max-width: 46em; margin: 2em auto; font-family: Georgia, serif; line-height: 1.5; }
-            body > * { white-space: pre-wrap; overflow-wrap: break-word; }
+            body > * { white-space: pre-wrap; overflow-wrap: break-word; unicode-bidi: plaintext; }
             .marker { display: inline-block; min-width: 2em; }
             </style>
             </head>
@@ -38,7 +38,7 @@ public final class DocumentExport {
             if (!line.marker().isEmpty()) {
                 text.append(line.marker()).append(' ');
             }
-            line.runs().forEach(run -> text.append(run.text()));
+            TextNotation.appendRuns(text, line.runs());
             finishLine(text);
         });
         return text.toString();
@@ -59,9 +59,16 @@ public final class DocumentExport {
         };
         String style = (line.indent() == 0 ? "" : "margin-inline-start:" + 2 * line.indent() + "em;")
                 + (line.align().isEmpty() ? "" : "text-align:" + line.align() + ";");
-        html.append('<').append(tag).append(style.isEmpty() ? ">" : " style=\"" + style + "\">");
+        // The editor reads the data attributes of pasted HTML, and drops the marker's text.
+        html.append('<')
+                .append(tag)
+                .append(line.marker().isEmpty() ? "" : " data-block=\"" + line.block() + "\"")
+                .append(line.indent() == 0 ? "" : " data-indent=\"" + line.indent() + "\"")
+                .append(style.isEmpty() ? ">" : " style=\"" + style + "\">");
         if (!line.marker().isEmpty()) {
-            html.append("<span class=\"marker\">").append(line.marker()).append("</span> ");
+            html.append("<span class=\"marker\" data-clause-number>")
+                    .append(line.marker())
+                    .append(" </span>");
         }
         line.runs().forEach(run -> appendRun(html, run));
         html.append(line.runs().isEmpty() ? "<br></" : "</").append(tag).append('>');

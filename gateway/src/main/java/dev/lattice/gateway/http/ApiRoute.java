@@ -2,21 +2,52 @@ package dev.lattice.gateway.http;
 
 import dev.lattice.gateway.auth.Role;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 
 /**
  * One operation on a document, or on all documents if its path names none.
  *
  * @param path as in docs/openapi.yaml: {@code {id}} is the document, and any other {@code {name}} is a path parameter
  * @param requiredRole checked, with the token's document, before the body is read
+ * @param queryParameters the names that the route accepts
  */
-public record ApiRoute(String method, String path, Role requiredRole, int maxBodyBytes, Handler handler) {
+public record ApiRoute(
+        String method,
+        String path,
+        Role requiredRole,
+        int maxBodyBytes,
+        Handler handler,
+        List<String> queryParameters) {
+    /** Creates a route whose only query parameter is {@code generation}. */
+    ApiRoute(String method, String path, Role requiredRole, int maxBodyBytes, Handler handler) {
+        this(method, path, requiredRole, maxBodyBytes, handler, List.of("generation"));
+    }
+
     /** Runs on the event loop. It refuses by throwing, or failing the future with, a {@link RefusalException}. */
     @FunctionalInterface
     public interface Handler {
         CompletableFuture<ApiResponse> handleCall(ApiCall call);
+    }
+
+    ApiRoute withQueryParameters(String... names) {
+        List<String> allNames =
+                Stream.concat(Stream.of(names), queryParameters.stream()).toList();
+        return new ApiRoute(method, path, requiredRole, maxBodyBytes, handler, allNames);
+    }
+
+    /** Ignoring a misspelled parameter would answer another question than the caller asked. */
+    void requireKnownParameters(Set<String> names) {
+        for (String name : names) {
+            if (!queryParameters.contains(name)) {
+                throw Json.createMalformed(
+                        "Unknown parameter " + name + ": this request accepts " + String.join(", ", queryParameters));
+            }
+        }
     }
 
     /** Returns the path parameters, or nothing if {@code requestPath} is not this route's. */

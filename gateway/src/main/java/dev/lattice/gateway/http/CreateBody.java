@@ -4,6 +4,7 @@ import com.fasterxml.jackson.core.JsonParser;
 import dev.lattice.gateway.common.RefusalException;
 import dev.lattice.ot.Delta;
 import dev.lattice.ot.InvalidDeltaException;
+import dev.lattice.ot.PlainText;
 import dev.lattice.ot.Schema;
 import dev.lattice.protocol.codec.DeltaCodec;
 import dev.lattice.protocol.codec.DeltaJson;
@@ -12,6 +13,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The body of a request that creates a document. */
 final class CreateBody {
+    private static final String BYTE_ORDER_MARK = "\uFEFF";
+
     private @Nullable Delta content;
 
     private CreateBody() {}
@@ -34,9 +37,10 @@ final class CreateBody {
 
     private void readField(String name, JsonParser parser) throws IOException {
         if (content == null && name.equals("content")) {
-            content = DeltaJson.readDelta(parser);
+            content = DeltaJson.readContent(parser);
         } else if (content == null && name.equals("text")) {
-            String text = Json.readString(name, parser);
+            String rawText = Json.readString(name, parser);
+            String text = PlainText.normalizeText(rawText.startsWith(BYTE_ORDER_MARK) ? rawText.substring(1) : rawText);
             content = Delta.insertAt(0, text.endsWith("\n") ? text : text + "\n");
         } else {
             throw Json.createMalformed("Unexpected field " + name + ": the body may have one field, content or text");

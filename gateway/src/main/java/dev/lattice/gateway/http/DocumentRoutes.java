@@ -22,10 +22,12 @@ final class DocumentRoutes {
     static final List<ApiRoute> ROUTES = List.of(
             new ApiRoute(
                     "PUT", "/v1/documents/{id}", Role.EDITOR, MAX_CREATE_BODY_BYTES, DocumentRoutes::createDocument),
-            new ApiRoute("GET", "/v1/documents/{id}", Role.VIEWER, 0, DocumentRoutes::readDocument),
+            new ApiRoute("GET", "/v1/documents/{id}", Role.VIEWER, 0, DocumentRoutes::readDocument)
+                    .withQueryParameters("seq", "time"),
             new ApiRoute(
                     "POST", "/v1/documents/{id}/edits", Role.EDITOR, MAX_EDIT_BODY_BYTES, DocumentRoutes::submitEdit),
-            new ApiRoute("GET", "/v1/documents/{id}/edits", Role.VIEWER, 0, DocumentRoutes::readEdits),
+            new ApiRoute("GET", "/v1/documents/{id}/edits", Role.VIEWER, 0, DocumentRoutes::readEdits)
+                    .withQueryParameters("after", "limit"),
             new ApiRoute("GET", "/v1/documents/{id}/placement", Role.ADMIN, 0, DocumentRoutes::readPlacement));
 
     private DocumentRoutes() {}

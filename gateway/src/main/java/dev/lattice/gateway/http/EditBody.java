@@ -50,7 +50,17 @@ final class EditBody {
 
     /** Replaces the owner's rejection of the placeholder with the real cause. */
     RefusalException explainRefusal(RefusalException refusal) {
-        return deltaRefusal != null && refusal.getCode() == ErrorCode.INVALID_DELTA ? deltaRefusal : refusal;
+        if (deltaRefusal == null) {
+            return refusal;
+        }
+        return switch (refusal.getCode()) {
+            case INVALID_DELTA -> deltaRefusal;
+            case CLIENT_CLOSED ->
+                new RefusalException(
+                        ErrorCode.CLIENT_CLOSED,
+                        refusal.getMessage() + ". The delta of this request is invalid: " + deltaRefusal.getMessage());
+            default -> refusal;
+        };
     }
 
     private void readField(String name, JsonParser parser) throws IOException {

@@ -26,7 +26,8 @@ final class HistoryRoutes {
     private static final int MAX_VERSION_COUNT = 500;
 
     static final List<ApiRoute> ROUTES = List.of(
-            createRoute("GET", "/versions", Role.VIEWER, 0, HistoryRoutes::listVersions),
+            createRoute("GET", "/versions", Role.VIEWER, 0, HistoryRoutes::listVersions)
+                    .withQueryParameters("before", "limit", "named"),
             createRoute(
                     "PUT",
                     "/versions/{seq}/name",
@@ -34,7 +35,8 @@ final class HistoryRoutes {
                     MAX_BODY_BYTES,
                     call -> call.parseBody(HistoryRoutes::parseName).thenCompose(name -> setName(call, name))),
             createRoute("DELETE", "/versions/{seq}/name", Role.EDITOR, 0, call -> setName(call, "")),
-            createRoute("GET", "/redline", Role.VIEWER, 0, HistoryRoutes::readRedline),
+            createRoute("GET", "/redline", Role.VIEWER, 0, HistoryRoutes::readRedline)
+                    .withQueryParameters("from", "to"),
             createRoute("POST", "/restore", Role.EDITOR, MAX_BODY_BYTES, HistoryRoutes::restoreVersion));
 
     private HistoryRoutes() {}

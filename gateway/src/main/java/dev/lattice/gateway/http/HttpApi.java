@@ -132,6 +132,7 @@ public final class HttpApi {
         if (parameters.containsKey("id")) {
             requireValidDocumentId(documentId);
         }
+        route.requireKnownParameters(request.query().keySet());
         core.getAuthenticator()
                 .authenticate(
                         readBearerToken(request.authorization()),

@@ -1,13 +1,14 @@
 package dev.lattice.gateway.http;
 
+import com.fasterxml.jackson.core.JsonToken;
 import dev.lattice.gateway.auth.Role;
 import dev.lattice.gateway.export.ContentDigest;
-import dev.lattice.gateway.export.DocumentExport;
-import dev.lattice.ot.Delta;
+import dev.lattice.gateway.export.ExportFormat;
 import dev.lattice.protocol.codec.DeltaCodec;
 import dev.lattice.protocol.link.DocumentRequest;
 import dev.lattice.protocol.link.DocumentResponse;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -17,7 +18,8 @@ final class LifecycleRoutes {
     private static final String EXPORT_SECURITY_POLICY = "sandbox; default-src 'none'; style-src 'unsafe-inline'";
 
     static final List<ApiRoute> ROUTES = List.of(
-            new ApiRoute("GET", "/v1/documents/{id}/export", Role.VIEWER, 0, LifecycleRoutes::exportDocument),
+            new ApiRoute("GET", "/v1/documents/{id}/export", Role.VIEWER, 0, LifecycleRoutes::exportDocument)
+                    .withQueryParameters("format", "seq", "time"),
             new ApiRoute(
                     "POST",
                     "/v1/documents/{id}/freeze",
@@ -35,36 +37,49 @@ final class LifecycleRoutes {
     private LifecycleRoutes() {}
 
     private static CompletableFuture<ApiResponse> exportDocument(ApiCall call) {
-        String format = call.findQueryParameter("format").orElse("text");
-        if (!format.matches("text|html")) {
-            throw Json.createMalformed("Parameter format must be text or html");
-        }
+        ExportFormat format = ExportFormat.findFormat(
+                        call.findQueryParameter("format").orElse("text"))
+                .orElseThrow(() -> Json.createMalformed("Parameter format must be text, html or json"));
         return HistoryRoutes.readSelectedVersion(call)
                 .thenCompose(version -> call.convert(
-                        version.chunks().size(),
-                        () -> createExport(call.getDocumentId(), version, format.equals("html"))));
+                        version.chunks().size(), () -> createExport(call.getDocumentId(), version, format)));
     }
 
-    private static ApiResponse createExport(String documentId, DocumentResponse.Content version, boolean isHtml) {
-        Delta content = DeltaCodec.decode(version.content());
-        ApiResponse response = isHtml
-                ? new ApiResponse(
-                        200,
-                        "text/html; charset=utf-8",
-                        DocumentExport.renderHtml(documentId, content).getBytes(StandardCharsets.UTF_8))
-                : ApiResponse.createText(200, DocumentExport.renderText(content));
-        return response.withHeader("Content-Security-Policy", EXPORT_SECURITY_POLICY)
+    private static ApiResponse createExport(String documentId, DocumentResponse.Content version, ExportFormat format) {
+        String file = format.renderFile(documentId, DeltaCodec.decode(version.content()));
+        return new ApiResponse(200, format.getContentType(), file.getBytes(StandardCharsets.UTF_8))
+                .withHeader("Content-Security-Policy", EXPORT_SECURITY_POLICY)
                 .withHeader(
                         "Content-Disposition",
                         "attachment; filename=\"%s-v%d.%s\""
-                                .formatted(documentId, version.seq(), isHtml ? "html" : "txt"));
+                                .formatted(documentId, version.seq(), format.getExtension()));
     }
 
     private static CompletableFuture<ApiResponse> freezeDocument(ApiCall call) {
-        return call.parseBody(
-                        body -> Json.readPositiveLongs(body, List.of("seq")).get(0))
+        return call.parseBody(LifecycleRoutes::parseFreezeSeq)
                 .thenCompose(seq -> requestFreeze(
                         call, new DocumentRequest.Freeze(call.getGrant().user(), seq)));
+    }
+
+    /** Returns 0 for the latest version. */
+    private static long parseFreezeSeq(byte[] body) {
+        List<Long> seqs = new ArrayList<>();
+        Json.readObject(body, (name, parser) -> {
+            switch (name) {
+                case "seq" -> seqs.add(Json.readPositiveLong(name, parser));
+                case "latest" -> {
+                    if (!parser.hasToken(JsonToken.VALUE_TRUE)) {
+                        throw Json.createMalformed("Field latest must be true");
+                    }
+                    seqs.add(0L);
+                }
+                default -> throw Json.createMalformed("Unknown field " + name);
+            }
+        });
+        if (seqs.size() != 1) {
+            throw Json.createMalformed("The body needs exactly one of the fields seq and latest");
+        }
+        return seqs.get(0);
     }
 
     private static CompletableFuture<ApiResponse> requestFreeze(ApiCall call, DocumentRequest request) {

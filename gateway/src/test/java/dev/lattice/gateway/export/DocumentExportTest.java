@@ -56,7 +56,8 @@ class DocumentExportTest {
 
         assertThat(DocumentExport.renderHtml("deal", content)).endsWith("""
                 <body>
-                <p style="margin-inline-start:2em;text-align:right;"><span class="marker">1.1</span> \
+                <p data-block="ordered" data-indent="1" style="margin-inline-start:2em;text-align:right;">\
+                <span class="marker" data-clause-number>1.1 </span>\
                 <strong>&lt;script&gt;&amp;amp;\u00A0$1</strong>\
                 <a href="https://example.com/?a=&quot;&gt;&lt;b&gt;&amp;">link</a></p>
                 <p><br></p>
@@ -64,6 +65,31 @@ class DocumentExportTest {
                 </html>
                 """);
         assertThat(DocumentExport.renderText(content)).isEqualTo("    1.1 <script>&amp;\u00A0$1link\n\n");
+    }
+
+    @Test
+    void textKeepsMeaningOfStrikethroughAndScripts() {
+        Attributes struck = Attributes.of("strike", true);
+        Attributes superscript = Attributes.of("script", "super");
+        Delta content = Delta.builder()
+                .insert("shall ")
+                .insert("not ", struck)
+                .insert("10", struck.with("bold", true))
+                .insert("3", struck.with("script", "super"))
+                .insert(" pay 10")
+                .insert("-", superscript)
+                .insert("6", superscript.with("italic", true))
+                .insert(" for CO")
+                .insert("2", Attributes.of("script", "sub"))
+                .insert(" on the 1")
+                .insert("st", superscript)
+                .insert(" at P")
+                .insert("max", Attributes.of("script", "sub"))
+                .insert("\n")
+                .build();
+
+        assertThat(DocumentExport.renderText(content))
+                .isEqualTo("shall [struck: not 10³] pay 10⁻⁶ for CO₂ on the 1^(st) at P_(max)\n");
     }
 
     @Test

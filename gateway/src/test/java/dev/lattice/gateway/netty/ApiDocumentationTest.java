@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.dataformat.yaml.YAMLMapper;
 import dev.lattice.gateway.auth.Role;
+import dev.lattice.gateway.http.ApiRoute;
 import dev.lattice.gateway.http.HttpApi;
 import dev.lattice.protocol.ErrorCode;
 import java.io.IOException;
@@ -20,6 +21,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** Keeps docs/openapi.yaml and docs/http-api.md equal to the server. */
@@ -55,6 +57,26 @@ class ApiDocumentationTest {
                                 route.path(),
                                 route.requiredRole().getWireName()))
                         .toList());
+    }
+
+    @Test
+    void specificationListsExactlyTheQueryParametersOfEachRoute() {
+        for (ApiRoute route : HttpApi.ROUTES) {
+            JsonNode path = specification.path("paths").path(route.path());
+            List<String> documentedNames = Stream.of(
+                            path, path.path(route.method().toLowerCase(Locale.ROOT)))
+                    .flatMap(parent -> parent.path("parameters").valueStream())
+                    .map(parameter -> parameter.has("$ref")
+                            ? specification.at(parameter.path("$ref").asText().substring(1))
+                            : parameter)
+                    .filter(parameter -> parameter.path("in").asText().equals("query"))
+                    .map(parameter -> parameter.path("name").asText())
+                    .toList();
+
+            assertThat(documentedNames)
+                    .as("%s %s", route.method(), route.path())
+                    .containsExactlyInAnyOrderElementsOf(route.queryParameters());
+        }
     }
 
     @Test

@@ -126,8 +126,11 @@ class HttpServerTest {
         assertProblem(
                 send("PUT", "/v1/documents/new", ADMIN, "{'text':'a','content':{'ops':[]}}"),
                 ErrorCode.MALFORMED_REQUEST);
-        assertProblem(send("PUT", "/v1/documents/new", ADMIN, "{'text':'a\\r\\n'}"), ErrorCode.SCHEMA_VIOLATION);
-        assertThat(send("PUT", "/v1/documents/new", ADMIN, "{'text':'\\ud83d'}").statusCode())
+        assertProblem(
+                send("PUT", "/v1/documents/new", ADMIN, "{'content':{'ops':[{'insert':'a\\r\\n'}]}}"),
+                ErrorCode.SCHEMA_VIOLATION);
+        assertThat(send("PUT", "/v1/documents/new", ADMIN, "{'content':{'ops':[{'insert':'\\ud83d\\n'}]}}")
+                        .statusCode())
                 .isEqualTo(400);
         assertProblem(send("GET", "/v1/documents/new", ADMIN, ""), ErrorCode.DOCUMENT_NOT_FOUND);
         assertProblem(send("GET", "/v1/unknown", ADMIN, ""), ErrorCode.NOT_FOUND);

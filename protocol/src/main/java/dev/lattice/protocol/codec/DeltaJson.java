@@ -13,12 +13,15 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.lattice.ot.Attributes;
 import dev.lattice.ot.Component;
 import dev.lattice.ot.Delta;
+import dev.lattice.ot.DeltaBuilder;
 import dev.lattice.ot.InvalidDeltaException;
 import dev.lattice.ot.Schema;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -59,47 +62,69 @@ public final class DeltaJson {
 
     /** Reads the delta that starts at the current token, and leaves {@code parser} at its last token. */
     public static Delta readDelta(JsonParser parser) throws IOException {
+        return Delta.fromCanonical(readComponents(parser, true));
+    }
+
+    /** Like {@link #readDelta}, but merges adjacent inserts, and drops empty ones and empty attributes. */
+    public static Delta readContent(JsonParser parser) throws IOException {
+        DeltaBuilder content = Delta.builder();
+        for (Component component : readComponents(parser, false)) {
+            if (!component.isInsert()) {
+                throw createInvalidDelta(
+                        "Content must have only inserts, but has a component of kind=" + component.kind());
+            }
+            content.append(component);
+        }
+        return content.build();
+    }
+
+    private static List<Component> readComponents(JsonParser parser, boolean isStrict) throws IOException {
         if (!parser.isExpectedStartObjectToken()
                 || !"ops".equals(parser.nextFieldName())
                 || parser.nextToken() != JsonToken.START_ARRAY) {
             throw createInvalidDelta("A delta must be an object whose only field is the array \"ops\"");
         }
         var components = new ArrayList<Component>();
-        while (parser.nextToken() != JsonToken.END_ARRAY) {
-            DeltaCodec.requireComponentCount(components.size() + 1L);
+        for (int index = 0; parser.nextToken() != JsonToken.END_ARRAY; index++) {
+            DeltaCodec.requireComponentCount(index + 1L);
             try {
-                components.add(readComponent(parser));
+                readComponent(parser, isStrict).ifPresent(components::add);
             } catch (InvalidDeltaException exception) {
-                throw new InvalidDeltaException(
-                        exception.getReason(), "ops[" + components.size() + "]: " + exception.getMessage());
+                throw new InvalidDeltaException(exception.getReason(), "ops[" + index + "]: " + exception.getMessage());
             }
         }
         if (parser.nextToken() != JsonToken.END_OBJECT) {
             throw createInvalidDelta("A delta must have no field other than \"ops\"");
         }
-        return Delta.fromCanonical(components);
+        return components;
     }
 
-    private static Component readComponent(JsonParser parser) throws IOException {
+    /** Returns nothing for an empty insert, which only {@code isStrict} false admits. */
+    private static Optional<Component> readComponent(JsonParser parser, boolean isStrict) throws IOException {
         if (!parser.isExpectedStartObjectToken()) {
             throw createInvalidDelta("A component must be an object");
         }
         Component component = null;
+        boolean hasOperation = false;
         Attributes attributes = Attributes.NONE;
         for (String field = parser.nextFieldName(); field != null; field = parser.nextFieldName()) {
             parser.nextToken();
             if (field.equals("attributes") && attributes.isEmpty()) {
-                attributes = readAttributes(parser);
-            } else if (component == null) {
-                component = readOperation(field, parser);
+                attributes = readAttributes(parser, isStrict);
+            } else if (!hasOperation) {
+                hasOperation = true;
+                boolean isEmptyInsert = field.equals("insert") && parser.getTextLength() == 0;
+                component = isEmptyInsert && !isStrict ? null : readOperation(field, parser);
             } else {
                 throw createFieldException();
             }
         }
-        if (component == null) {
+        if (!hasOperation) {
             throw createFieldException();
         }
-        return new Component(component.kind(), component.length(), component.text(), attributes);
+        return component == null
+                ? Optional.empty()
+                : Optional.of(new Component(component.kind(), component.length(), component.text(), attributes));
     }
 
     private static Component readOperation(String field, JsonParser parser) throws IOException {
@@ -128,7 +153,7 @@ public final class DeltaJson {
         return parser.getText();
     }
 
-    private static Attributes readAttributes(JsonParser parser) throws IOException {
+    private static Attributes readAttributes(JsonParser parser, boolean isStrict) throws IOException {
         Attributes attributes = Attributes.NONE;
         if (parser.isExpectedStartObjectToken()) {
             var keys = new HashSet<String>();
@@ -139,7 +164,8 @@ public final class DeltaJson {
                 }
             }
         }
-        if (attributes.isEmpty()) {
+        boolean isObjectOrNull = parser.hasToken(JsonToken.END_OBJECT) || parser.hasToken(JsonToken.VALUE_NULL);
+        if (attributes.isEmpty() && (isStrict || !isObjectOrNull)) {
             throw createInvalidDelta("Field \"attributes\" must be a non-empty object");
         }
         return attributes;

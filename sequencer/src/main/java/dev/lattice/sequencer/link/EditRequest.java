@@ -15,6 +15,7 @@ import dev.lattice.sequencer.store.ClientKey;
 import dev.lattice.sequencer.store.ClientRecord;
 import dev.lattice.sequencer.store.DocumentReader;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -81,11 +82,13 @@ final class EditRequest implements Submission.Listener {
 
     @Override
     public void onDuplicate(ClientRecord record) {
-        if (clientSeq == record.lastClientSeq()) {
-            onAppended(record.lastSeq());
-        } else {
-            document.awaitCommit(() -> findOriginal(record.lastSeq()), respond::accept);
-        }
+        document.awaitCommit(
+                () -> document.readCommitted(
+                        isRecent(baseSeq, record.lastSeq()) ? TaskClass.CONTENT : TaskClass.HISTORY,
+                        reader -> answerDuplicate(reader, record),
+                        respond,
+                        respond::accept),
+                respond::accept);
     }
 
     @Override
@@ -114,11 +117,14 @@ final class EditRequest implements Submission.Listener {
         onFailure(
                 isCause || rejection.code() == ErrorCode.DOCUMENT_FROZEN
                         ? Failures.createPermanent(rejection.code(), rejection.message())
-                        : Failures.createPermanent(
-                                ErrorCode.CLIENT_CLOSED,
-                                "clientId=%s was closed after lastClientSeq=%d: %s"
-                                        .formatted(
-                                                client.clientId(), finalRecord.lastClientSeq(), rejection.message())));
+                        : Failures.createPermanent(ErrorCode.CLIENT_CLOSED, describeClosure(finalRecord, rejection)));
+    }
+
+    private String describeClosure(ClientRecord finalRecord, ClientRecord.Rejection rejection) {
+        // For a delta that the gateway found invalid, the stored message describes only the placeholder that it sent.
+        String cause = rejection.code() == ErrorCode.INVALID_DELTA ? "an invalid delta" : rejection.message();
+        return "clientId=%s is closed because its edit clientSeq=%d was rejected (%s). Continue with a new clientId"
+                .formatted(client.clientId(), finalRecord.lastClientSeq() + 1, cause);
     }
 
     @Override
@@ -138,22 +144,44 @@ final class EditRequest implements Submission.Listener {
                 this::onFailure);
     }
 
-    private void findOriginal(long lastSeq) {
+    private DocumentResponse answerDuplicate(DocumentReader reader, ClientRecord record) {
+        long seq = clientSeq == record.lastClientSeq() ? record.lastSeq() : findOriginal(reader, record.lastSeq());
+        // The clientId of a restore names the whole request.
+        if (RestoreClientId.isRestore(client.clientId()) || !differsFromEntry(reader, seq)) {
+            return new DocumentResponse.Committed(seq);
+        }
+        return Failures.createPermanent(
+                ErrorCode.CLIENT_SEQ_REUSED,
+                "clientId=%s already saved another delta with clientSeq=%d, as seq=%d. This one was not applied; send it with clientSeq=%d or a new clientId"
+                        .formatted(client.clientId(), clientSeq, seq, record.lastClientSeq() + 1));
+    }
+
+    private long findOriginal(DocumentReader reader, long lastSeq) {
         // An unchanged resend was logged after its baseSeq, usually just after.
         long splitSeq = Math.max(1, Math.min(baseSeq, lastSeq));
-        document.readCommitted(
-                TaskClass.HISTORY,
-                reader -> {
-                    long seq = reader.findEdit(client, clientSeq, splitSeq, lastSeq);
-                    seq = seq != 0 ? seq : reader.findEdit(client, clientSeq, 1, splitSeq);
-                    if (seq == 0) {
-                        throw new IllegalStateException(
-                                "No entry through lastSeq=" + lastSeq + " has clientSeq=" + clientSeq);
-                    }
-                    return new DocumentResponse.Committed(seq);
-                },
-                respond,
-                respond::accept);
+        long seq = reader.findEdit(client, clientSeq, splitSeq, lastSeq);
+        seq = seq != 0 ? seq : reader.findEdit(client, clientSeq, 1, splitSeq);
+        if (seq == 0) {
+            throw new IllegalStateException("No entry through lastSeq=" + lastSeq + " has clientSeq=" + clientSeq);
+        }
+        return seq;
+    }
+
+    /** The log holds only transformed deltas, so this one is transformed as far. Returns false if that is too costly. */
+    private boolean differsFromEntry(DocumentReader reader, long seq) {
+        Optional<byte[]> transformed = baseSeq >= 1 && baseSeq < seq - 1
+                ? Edits.rebaseEdit(reader, delta, baseSeq, seq - 1)
+                : Optional.of(delta);
+        boolean[] differs = {false};
+        transformed.ifPresent(expected -> reader.visitEntries(seq - 1, seq, (entrySeq, entry) -> {
+            differs[0] = !Arrays.equals(entry.delta(), expected);
+            return false;
+        }));
+        return differs[0];
+    }
+
+    private boolean isRecent(long afterSeq, long lastSeq) {
+        return afterSeq <= lastSeq && lastSeq - afterSeq <= context.settings().maxTransformEntries();
     }
 
     private void refuseConcurrentRestore() {
@@ -196,9 +224,7 @@ final class EditRequest implements Submission.Listener {
             return;
         }
         document.readCommitted(
-                newBaseSeq - baseSeq <= context.settings().maxTransformEntries()
-                        ? TaskClass.CONTENT
-                        : TaskClass.HISTORY,
+                isRecent(baseSeq, newBaseSeq) ? TaskClass.CONTENT : TaskClass.HISTORY,
                 reader -> Edits.rebaseEdit(reader, delta, baseSeq, newBaseSeq),
                 rebased -> {
                     if (rebased.isEmpty()) {

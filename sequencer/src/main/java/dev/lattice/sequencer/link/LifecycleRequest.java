@@ -53,7 +53,7 @@ record LifecycleRequest(ServiceContext context, DocumentLog document, Consumer<D
         long assignedSeq = document.getAssignedSeq();
         if (request.seq() > document.getCommittedSeq()) {
             refuseFreeze(request.seq(), document.getCommittedSeq());
-        } else if (request.seq() < assignedSeq) {
+        } else if (request.seq() != 0 && request.seq() < assignedSeq) {
             // The later edits may yet be lost in a failover, and their numbers must not be revealed before they commit.
             awaitCommit(() -> refuseFreeze(request.seq(), assignedSeq));
         } else if (document.isFreezeAppended()) {

@@ -1,0 +1,44 @@
+package dev.lattice.gateway.export;
+
+import dev.lattice.ot.Delta;
+import java.util.Arrays;
+import java.util.Locale;
+import java.util.Optional;
+
+/** The file formats of an export. */
+public enum ExportFormat {
+    TEXT("text/plain; charset=utf-8", "txt"),
+    HTML("text/html; charset=utf-8", "html"),
+    /** The input of {@link ContentDigest}, so this file has the SHA-256 of a freeze. */
+    JSON("application/json", "json");
+
+    private final String contentType;
+    private final String extension;
+
+    ExportFormat(String contentType, String extension) {
+        this.contentType = contentType;
+        this.extension = extension;
+    }
+
+    public static Optional<ExportFormat> findFormat(String wireName) {
+        return Arrays.stream(values())
+                .filter(format -> format.name().toLowerCase(Locale.ROOT).equals(wireName))
+                .findFirst();
+    }
+
+    public String getContentType() {
+        return contentType;
+    }
+
+    public String getExtension() {
+        return extension;
+    }
+
+    public String renderFile(String title, Delta content) {
+        return switch (this) {
+            case TEXT -> DocumentExport.renderText(content);
+            case HTML -> DocumentExport.renderHtml(title, content);
+            case JSON -> ContentDigest.createCanonicalForm(content);
+        };
+    }
+}
