@@ -45,7 +45,7 @@ export function encodeSubmit(
   baseSeq: number,
   attempt: number,
   edit: Edit,
-  isContinuation = false,
+  isContinuation: boolean,
 ): EncodedMessage {
   const fields = new ByteWriter().writeVarint(clientSeq).writeVarint(baseSeq).writeVarint(attempt);
   return encodeMessage(SUBMIT, fields.writeBytes(encodeEdit(edit)).writeBoolean(isContinuation));

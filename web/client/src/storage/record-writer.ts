@@ -77,7 +77,7 @@ export class RecordWriter {
     }
     if (pendingEdits.length === 0 && rejections.length === 0) return null;
     return {
-      formatVersion: 1,
+      formatVersion: 2,
       user,
       clientId,
       generation,
@@ -85,6 +85,7 @@ export class RecordWriter {
       baseSeq: seq,
       firstClientSeq: nextClientSeq - pendingEdits.length,
       edits: pendingEdits.map(({ edit }) => edit.toOps()),
+      continuationFlags: pendingEdits.map(({ isContinuation }) => isContinuation),
       rejections: rejections.map(({ code, message, deltas }) => ({
         code,
         message,

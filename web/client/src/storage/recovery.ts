@@ -115,7 +115,7 @@ export class Recovery {
     try {
       if (this.#isClosed) throw createClosedError();
       // A newer SDK in another tab may have written the record.
-      if ((record.formatVersion as number) !== 1) return;
+      if (record.formatVersion > 2) return;
       const rejections = record.rejections.map(({ code, message, edits }) =>
         createRejection(code, message, toEdits(edits)),
       );
@@ -182,10 +182,11 @@ function restoreState({
   baseSeq,
   firstClientSeq,
   edits,
+  continuationFlags,
 }: StoredEdits): SyncState {
   const state = new SyncState();
   Object.assign(state, { user, clientId, generation, resumeToken, seq: baseSeq, nextClientSeq: firstClientSeq });
-  for (const edit of toEdits(edits)) state.addLocalEdit(edit, false);
+  toEdits(edits).forEach((edit, index) => state.appendPendingEdit(edit, continuationFlags?.[index] ?? false));
   return state;
 }
 

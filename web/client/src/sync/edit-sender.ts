@@ -96,7 +96,13 @@ export class EditSender {
       if (this.#sentCount === 0) this.#timer.setDeadline(nowMillis + this.#getAcknowledgementTimeoutMillis());
       pendingEdit.sendCount++;
       this.#sentCount++;
-      const message = encodeSubmit(pendingEdit.clientSeq, seq, this.attempt, pendingEdit.edit);
+      const message = encodeSubmit(
+        pendingEdit.clientSeq,
+        seq,
+        this.attempt,
+        pendingEdit.edit,
+        pendingEdit.isContinuation,
+      );
       pendingEdit.lastSentByteCount = message.length;
       this.#stream.send(message);
     }

@@ -9,6 +9,7 @@ import type { OpenRequest } from "../protocol/client-messages.js";
 import { readEdit } from "../protocol/edit-codec.js";
 import type { MessageOf, ServerMessage } from "../protocol/server-messages.js";
 import type { Settings } from "../settings.js";
+import { FEATURE_LEVELS } from "../protocol/feature-level.js";
 import { EditSender } from "./edit-sender.js";
 import { Stream, type StreamListener } from "./stream.js";
 import type { SyncState } from "./sync-state.js";
@@ -135,6 +136,15 @@ export class Session implements StreamListener {
     if (state.seq > 0 && opened.user !== state.user) {
       throw new LatticeError("user_changed", `The token is for user "${opened.user}", expected "${state.user}"`);
     }
+    if (
+      opened.featureLevel < FEATURE_LEVELS.continuations &&
+      state.pendingEdits.some(({ isContinuation }) => isContinuation)
+    ) {
+      // This gateway has not learned of the cluster's level yet, and a flag cannot be withdrawn.
+      const message = `Pending edits need more than featureLevel=${opened.featureLevel}`;
+      this.stream.abandonConnection(new LatticeError("unavailable", message));
+      return;
+    }
     state.user = opened.user;
     state.featureLevel = opened.featureLevel;
     this.sender.stop();
@@ -158,6 +168,7 @@ export class Session implements StreamListener {
     }
     const { ops } = readEdit(new ByteReader(snapshot.parts.toBytes()));
     this.#state.seq = seq;
+    this.#state.typingRun.clear();
     this.#startStreaming(snapshot.opened);
     this.#listener.handleSnapshot?.(ops, checksum);
   }

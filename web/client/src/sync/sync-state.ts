@@ -2,9 +2,10 @@ import { Edit } from "../delta/edit.js";
 import { SMALL_EDIT_OP_COUNT } from "../delta/prepare-edit.js";
 import { MAX_INSERTED_LENGTH } from "../delta/schema.js";
 import { LatticeError } from "../errors.js";
-import { INITIAL_FEATURE_LEVEL } from "../protocol/feature-level.js";
+import { FEATURE_LEVELS, INITIAL_FEATURE_LEVEL } from "../protocol/feature-level.js";
 import { Deferred } from "../util/deferred.js";
 import { createRandomId } from "../util/random.js";
+import { TypingRun } from "./typing-run.js";
 
 /** Typing is composed while it waits, so only very large edits and `startsEntry` can reach this. */
 const MAX_PENDING_EDIT_COUNT = 1000;
@@ -25,6 +26,8 @@ export class PendingEdit {
     public clientSeq: number,
     /** Applies to the version `SyncState.seq` followed by all earlier pending edits. */
     public edit: Edit,
+    /** Whether its insert precedes a logged one at the same index. It never changes once the edit was sent. */
+    public isContinuation: boolean,
   ) {}
 }
 
@@ -40,6 +43,7 @@ export class SyncState {
   seq = 0;
   nextClientSeq = 1;
   pendingEdits: PendingEdit[] = [];
+  readonly typingRun = new TypingRun();
 
   /** Throws unless another local edit fits in the queue. */
   requireCapacity(): void {
@@ -48,15 +52,27 @@ export class SyncState {
     }
   }
 
-  /** Queues `edit`. With `mayCompose`, it joins the last pending edit if that was never sent. */
-  addLocalEdit(edit: Edit, mayCompose: boolean): PendingEdit {
+  /**
+   * Queues `edit`. With `mayCompose`, it joins the last pending edit if that was never sent.
+   *
+   * @param isTyped false for undo and redo, which are never continuations
+   */
+  addLocalEdit(edit: Edit, mayCompose: boolean, isTyped = true): PendingEdit {
+    const isContinuation =
+      this.typingRun.recordEdit(edit, isTyped) && this.featureLevel >= FEATURE_LEVELS.continuations;
     const last = this.pendingEdits.at(-1);
-    if (mayCompose && last?.sendCount === 0 && isCompositionWithinLimits(last.edit, edit)) {
+    if (mayCompose && last?.sendCount === 0 && canCompose(last, edit, isContinuation)) {
+      if (last.edit.insertedLength === 0) last.isContinuation = isContinuation;
       last.edit = last.edit.compose(edit);
       last.isComposed = true;
       return last;
     }
-    const pendingEdit = new PendingEdit(this.nextClientSeq++, edit.clone());
+    return this.appendPendingEdit(edit, isContinuation);
+  }
+
+  /** Queues `edit` under the next `clientSeq`, with a flag that is already decided. */
+  appendPendingEdit(edit: Edit, isContinuation: boolean): PendingEdit {
+    const pendingEdit = new PendingEdit(this.nextClientSeq++, edit.clone(), isContinuation);
     this.pendingEdits.push(pendingEdit);
     return pendingEdit;
   }
@@ -78,7 +94,7 @@ export class SyncState {
   /** Replaces the oldest pending edit by two that have its effect. No later one may have been sent. */
   splitOldestEdit(first: Edit, second: Edit): void {
     const oldest = this.pendingEdits[0]!;
-    const firstPart = new PendingEdit(oldest.clientSeq, first);
+    const firstPart = new PendingEdit(oldest.clientSeq, first, false);
     for (const pendingEdit of this.pendingEdits) pendingEdit.clientSeq++;
     this.nextClientSeq++;
     Object.assign(oldest, { edit: second, sendCount: 0 });
@@ -88,9 +104,9 @@ export class SyncState {
   /** Advances past another client's entry, and returns it transformed for the local copy. `logged` is not modified. */
   transformRemoteEdit(logged: Edit): Edit {
     this.seq++;
-    if (this.pendingEdits.length === 0) return logged;
-    const local = logged.clone();
-    for (const pendingEdit of this.pendingEdits) Edit.transformPair(local, pendingEdit.edit);
+    const local = this.pendingEdits.length === 0 ? logged : logged.clone();
+    for (const { edit, isContinuation } of this.pendingEdits) Edit.transformPair(local, edit, isContinuation);
+    this.typingRun.transform(local);
     return local;
   }
 
@@ -98,10 +114,19 @@ export class SyncState {
   replaceClientId(): PendingEdit[] {
     const abandonedEdits = this.pendingEdits;
     this.pendingEdits = [];
+    this.typingRun.clear();
     this.clientId = createRandomId();
     this.nextClientSeq = 1;
     return abandonedEdits;
   }
+}
+
+/** A composed edit has the flag of its first insert, so a continuation takes no insert that starts another run. */
+function canCompose(last: PendingEdit, edit: Edit, isContinuation: boolean): boolean {
+  const startsRun = !isContinuation && edit.insertedLength > 0;
+  return (
+    !(startsRun && last.isContinuation && last.edit.insertedLength > 0) && isCompositionWithinLimits(last.edit, edit)
+  );
 }
 
 function isCompositionWithinLimits(first: Edit, second: Edit): boolean {

@@ -18,7 +18,7 @@ interface Step {
   checksum?: number;
   advanceMillis?: number;
   disconnect?: true;
-  resume?: { seq: number; headSeq: number };
+  resume?: { seq: number; headSeq: number; featureLevel?: number };
   expect?: { submits: unknown[] };
 }
 
@@ -66,23 +66,33 @@ class ScenarioRunner {
     }
   }
 
-  async #resumeConnection({ seq, headSeq }: { seq: number; headSeq: number }): Promise<void> {
+  async #resumeConnection({ seq, headSeq, featureLevel }: NonNullable<Step["resume"]>): Promise<void> {
     const findConnection = () =>
       [...this.cluster.connections].find(({ unansweredOpenSeq }) => unansweredOpenSeq !== null);
     for (let millis = 0; millis < 2000 && !findConnection(); millis++) await advanceTime(1);
     const connection = findConnection()!;
     expect(connection.unansweredOpenSeq).toBe(seq);
     connection.unansweredOpenSeq = null;
+    this.cluster.featureLevel = featureLevel ?? this.cluster.featureLevel;
     const fields = new ByteWriter().writeString("alice").writeString("editor").writeVarint(3_600_000).writeVarint(1);
-    connection.sendMessage(16, fields.writeVarint(headSeq).writeString("").writeBoolean(false));
+    connection.sendMessage(
+      16,
+      fields.writeVarint(headSeq).writeString("").writeBoolean(false).writeVarint(this.cluster.featureLevel),
+    );
   }
 
   #checkState({ submits, ...expectedState }: { submits: unknown[] }): void {
     const { document, cluster } = this;
     const actualSubmits = cluster.submissions
       .slice(this.#checkedSubmitCount)
-      .map(({ clientSeq, baseSeq, attempt, delta }) => {
-        return { clientSeq, baseSeq, attempt: attempt - this.#getFirstAttempt(), ops: delta.ops };
+      .map(({ clientSeq, baseSeq, attempt, delta, isContinuation }) => {
+        return {
+          clientSeq,
+          baseSeq,
+          attempt: attempt - this.#getFirstAttempt(),
+          ops: delta.ops,
+          continuation: isContinuation || undefined,
+        };
       });
     this.#checkedSubmitCount = cluster.submissions.length;
     expect(actualSubmits).toEqual(submits);
@@ -97,11 +107,12 @@ class ScenarioRunner {
   }
 }
 
-it.each(readVectors<{ name: string; text: string; steps: Step[] }>("client-scenarios"))(
+it.each(readVectors<{ name: string; text: string; featureLevel?: number; steps: Step[] }>("client-scenarios"))(
   "$name",
-  async ({ text, steps }) => {
+  async ({ text, featureLevel = 1, steps }) => {
     const cluster = new FakeCluster(text);
     cluster.latencyMillis = 0;
+    cluster.featureLevel = featureLevel;
     const runner = new ScenarioRunner(cluster, await cluster.openDocument());
     cluster.isScripted = cluster.ignoresSubmissions = true;
     for (const step of steps) await runner.runStep(step);

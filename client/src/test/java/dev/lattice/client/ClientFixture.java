@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.lattice.client.FakeTransport.FakeSocket;
 import dev.lattice.ot.Delta;
 import dev.lattice.ot.Document;
+import dev.lattice.ot.Schema;
 import dev.lattice.protocol.Entry;
+import dev.lattice.protocol.FeatureLevel;
 import dev.lattice.protocol.client.ServerMessage;
 import dev.lattice.protocol.codec.DeltaCodec;
 import dev.lattice.testkit.SimulatedProcess;
@@ -33,6 +35,7 @@ final class ClientFixture implements DocumentListener {
     final List<Rejection> rejections = new ArrayList<>();
     final List<String> errorCodes = new ArrayList<>();
     String role = "editor";
+    int featureLevel = FeatureLevel.HIGHEST;
     long tokenLifetimeMillis = 3_600_000;
     boolean tokenAvailable = true;
 
@@ -71,7 +74,15 @@ final class ClientFixture implements DocumentListener {
     ServerMessage.Opened createOpened(long headSeq, boolean sendsSnapshot) {
         byte[] resumeToken = {(byte) answeredSocketCount};
         return new ServerMessage.Opened(
-                USER, role, tokenLifetimeMillis, GENERATION, headSeq, resumeToken, sendsSnapshot);
+                USER,
+                role,
+                tokenLifetimeMillis,
+                GENERATION,
+                headSeq,
+                resumeToken,
+                sendsSnapshot,
+                featureLevel,
+                Schema.VERSION);
     }
 
     FakeSocket openDocument(String text) {

@@ -22,7 +22,7 @@ import org.junit.jupiter.api.TestFactory;
 class ClientScenarioTest {
     private static final ObjectMapper MAPPER = new ObjectMapper();
 
-    private record Submission(long clientSeq, long baseSeq, long attempt, Delta delta) {}
+    private record Submission(long clientSeq, long baseSeq, long attempt, Delta delta, boolean continuation) {}
 
     @TestFactory
     Stream<DynamicTest> runScenarios() throws IOException {
@@ -48,6 +48,7 @@ class ClientScenarioTest {
         private int checkedSubmitCount;
 
         void runScenario(JsonNode scenario) {
+            fixture.featureLevel = scenario.path("featureLevel").asInt(1);
             fixture.openDocument(scenario.required("text").textValue());
             for (JsonNode step : scenario.required("steps")) {
                 try {
@@ -84,6 +85,7 @@ class ClientScenarioTest {
                 case "resume" -> {
                     assertThat(fixture.waitForOpenMessage().getOpenMessage().seq())
                             .isEqualTo(getLong(value, "seq"));
+                    fixture.featureLevel = value.path("featureLevel").asInt(fixture.featureLevel);
                     deliverMessage(fixture.createOpened(getLong(value, "headSeq"), false));
                 }
                 case "expect" -> value.forEachEntry(this::checkExpectation);
@@ -115,13 +117,15 @@ class ClientScenarioTest {
                             submit.clientSeq(),
                             submit.baseSeq(),
                             submit.attempt() - submits.get(0).attempt(),
-                            DeltaCodec.decode(submit.delta())))
+                            DeltaCodec.decode(submit.delta()),
+                            submit.continuation()))
                     .isEqualTo(expected.valueStream()
                             .map(submit -> new Submission(
                                     getLong(submit, "clientSeq"),
                                     getLong(submit, "baseSeq"),
                                     getLong(submit, "attempt"),
-                                    parseOps(submit.required("ops"))))
+                                    parseOps(submit.required("ops")),
+                                    submit.path("continuation").asBoolean()))
                             .toList());
             checkedSubmitCount = submits.size();
         }
