@@ -1,5 +1,6 @@
 package dev.lattice.protocol.link;
 
+import dev.lattice.protocol.Conflict;
 import dev.lattice.protocol.StagedContent;
 import dev.lattice.protocol.cluster.Revocation;
 import dev.lattice.protocol.cluster.StoredRevocation;
@@ -37,6 +38,9 @@ public sealed interface DocumentRequest extends TypedMessage {
             case ReadRestoringEdit.TYPE -> new ReadRestoringEdit(fields.readVarint(), fields.readVarint());
             case Freeze.TYPE -> new Freeze(fields.readString(), fields.readVarint());
             case ReadFreeze.TYPE -> new ReadFreeze();
+            case StoreConflict.TYPE -> new StoreConflict(Conflict.readFrom(fields));
+            case ResolveConflict.TYPE -> new ResolveConflict(fields.readVarint());
+            case ListConflicts.TYPE -> new ListConflicts(fields.readString());
             case Delete.TYPE -> new Delete();
             case Revoke.TYPE ->
                 new Revoke(
@@ -315,6 +319,51 @@ public sealed interface DocumentRequest extends TypedMessage {
         @Override
         public void writeFields(ByteWriter writer) {
             writer.writeVarint(generation).writeBytes(request);
+        }
+    }
+
+    /** Creates or replaces a conflict, unless it was resolved. Answered by {@code Committed} with {@code seq} 0. */
+    record StoreConflict(Conflict conflict) implements DocumentRequest {
+        public static final int TYPE = 48;
+
+        @Override
+        public int getType() {
+            return TYPE;
+        }
+
+        @Override
+        public void writeFields(ByteWriter writer) {
+            conflict.writeTo(writer);
+        }
+    }
+
+    /** Resolves a conflict permanently. Answered by {@code Committed} with {@code seq} 0. */
+    record ResolveConflict(long conflictId) implements DocumentRequest {
+        public static final int TYPE = 49;
+
+        @Override
+        public int getType() {
+            return TYPE;
+        }
+
+        @Override
+        public void writeFields(ByteWriter writer) {
+            writer.writeVarint(conflictId);
+        }
+    }
+
+    /** Lists the open conflicts that have a wording by {@code user}. Answered by {@code Conflicts}. */
+    record ListConflicts(String user) implements DocumentRequest {
+        public static final int TYPE = 50;
+
+        @Override
+        public int getType() {
+            return TYPE;
+        }
+
+        @Override
+        public void writeFields(ByteWriter writer) {
+            writer.writeString(user);
         }
     }
 }

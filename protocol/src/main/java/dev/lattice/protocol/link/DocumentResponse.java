@@ -1,5 +1,6 @@
 package dev.lattice.protocol.link;
 
+import dev.lattice.protocol.Conflict;
 import dev.lattice.protocol.ErrorCode;
 import dev.lattice.protocol.codec.ByteChunks;
 import dev.lattice.protocol.codec.ByteReader;
@@ -34,6 +35,7 @@ public sealed interface DocumentResponse extends TypedMessage {
             case Versions.TYPE -> new Versions(fields.readList(Version::readFrom));
             case Redline.TYPE -> new Redline(fields.readVarint(), fields.readBytes());
             case Edit.TYPE -> new Edit(fields.readBytes());
+            case Conflicts.TYPE -> new Conflicts(fields.readVarint(), fields.readList(Conflict::readFrom));
             case Frozen.TYPE -> new Frozen(fields.readVarint(), fields.readString(), fields.readVarint());
             default -> throw new MalformedDataException("Unknown message type=" + type);
         };
@@ -205,6 +207,21 @@ public sealed interface DocumentResponse extends TypedMessage {
         @Override
         public void writeFields(ByteWriter writer) {
             writer.writeVarint(seq).writeString(user).writeVarint(timeMillis);
+        }
+    }
+
+    /** Open conflicts, with their passages in version {@code seq}. */
+    record Conflicts(long seq, List<Conflict> conflicts) implements DocumentResponse {
+        public static final int TYPE = 48;
+
+        @Override
+        public int getType() {
+            return TYPE;
+        }
+
+        @Override
+        public void writeFields(ByteWriter writer) {
+            writer.writeVarint(seq).writeList(conflicts, (output, element) -> element.writeTo(output));
         }
     }
 }

@@ -51,6 +51,8 @@ public sealed interface OwnerMessage extends TypedMessage {
                         fields.readVarint());
             case Presence.TYPE -> new Presence(fields.readVarint32(), fields.readList(ByteReader::readBytes));
             case DocumentChanged.TYPE -> new DocumentChanged(fields.readString());
+            case ConflictsChanged.TYPE ->
+                new ConflictsChanged(fields.readVarint32(), fields.readList(ByteReader::readString));
             case Frozen.TYPE -> new Frozen(fields.readVarint32());
             case Revocations.TYPE -> new Revocations(fields.readList(Revocation::readFrom));
             default -> null;
@@ -277,6 +279,21 @@ public sealed interface OwnerMessage extends TypedMessage {
         @Override
         public void writeFields(ByteWriter writer) {
             writer.writeList(revocations, (output, revocation) -> revocation.writeTo(output));
+        }
+    }
+
+    /** The conflicts of {@code users}, or of any user if that is empty, may differ from those that were last announced. */
+    record ConflictsChanged(int subscriptionId, List<String> users) implements SubscriptionMessage {
+        public static final int TYPE = 48;
+
+        @Override
+        public int getType() {
+            return TYPE;
+        }
+
+        @Override
+        public void writeFields(ByteWriter writer) {
+            writer.writeVarint(subscriptionId).writeList(users, ByteWriter::writeString);
         }
     }
 }

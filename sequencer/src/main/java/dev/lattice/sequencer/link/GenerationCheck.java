@@ -21,6 +21,7 @@ record GenerationCheck(long generation, boolean isRequired) {
                 generation,
                 request instanceof DocumentRequest.SubmitEdit
                         || request instanceof DocumentRequest.NameVersion
+                        || request instanceof DocumentRequest.StoreConflict
                         || request instanceof DocumentRequest.Freeze);
     }
 

@@ -99,6 +99,18 @@ public final class RequestSession implements LinkListener {
             LifecycleRequest.handleRequest(context, documentId, respond, lifecycle -> lifecycle.freezeDocument(freeze));
         } else if (request instanceof DocumentRequest.ReadFreeze) {
             LifecycleRequest.handleRequest(context, documentId, respond, LifecycleRequest::readFreeze);
+        } else if (request instanceof DocumentRequest.StoreConflict store) {
+            ConflictRequest.handleRequest(
+                    context, documentId, respond, conflicts -> conflicts.storeConflict(store.conflict()));
+        } else if (request instanceof DocumentRequest.ResolveConflict resolve) {
+            ConflictRequest.handleRequest(
+                    context, documentId, respond, conflicts -> conflicts.resolveConflict(resolve.conflictId()));
+        } else if (request instanceof DocumentRequest.ListConflicts list) {
+            entryReads.addRead(
+                    documentId,
+                    respond,
+                    reads -> ConflictRequest.handleRequest(
+                            context, documentId, reads.respond(), conflicts -> conflicts.listConflicts(list.user())));
         } else if (request instanceof DocumentRequest.Delete) {
             LifecycleRequest.handleDeletion(context, documentId, respond);
         } else if (request instanceof DocumentRequest.Revoke revoke) {

@@ -1,5 +1,6 @@
 package dev.lattice.sequencer.link;
 
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** One gateway link's cursor into a document's log. */
@@ -16,6 +17,10 @@ final class Subscription {
 
     long checksumSeq;
     boolean freezeSent;
+
+    /** The users to name in the next {@code ConflictsChanged}, or null if none is due. */
+    @Nullable
+    List<String> conflictUsers;
 
     Subscription(LiveSession session, int id) {
         this.session = session;

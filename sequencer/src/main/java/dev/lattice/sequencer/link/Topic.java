@@ -44,6 +44,13 @@ final class Topic implements DocumentLog.Listener {
     }
 
     @Override
+    public void onConflictCommitted(List<String> users) {
+        for (Subscription subscription : subscriptions) {
+            subscription.conflictUsers = subscription.conflictUsers == null ? users : List.of();
+        }
+    }
+
+    @Override
     public void onClosed(Failure failure) {
         List.copyOf(subscriptions).forEach(subscription -> subscription.session.endSubscription(subscription, failure));
     }
@@ -52,6 +59,7 @@ final class Topic implements DocumentLog.Listener {
     void addSubscription(Subscription subscription, long afterSeq) {
         subscription.topic = this;
         subscription.sentSeq = afterSeq;
+        subscription.conflictUsers = document.getCommittedHead().hasHadConflicts() ? List.of() : null;
         subscriptions.add(subscription);
         if (subscription.session.isWritable()) {
             sendEntries(subscription);
@@ -79,6 +87,10 @@ final class Topic implements DocumentLog.Listener {
         if (!subscription.freezeSent && document.getCommittedFreeze() != null) {
             session.sendMessage(new OwnerMessage.Frozen(subscription.id));
             subscription.freezeSent = true;
+        }
+        if (subscription.conflictUsers != null) {
+            session.sendMessage(new OwnerMessage.ConflictsChanged(subscription.id, subscription.conflictUsers));
+            subscription.conflictUsers = null;
         }
         if (checksumSeq == document.getCommittedSeq() && subscription.checksumSeq < checksumSeq) {
             session.sendMessage(new OwnerMessage.Checksum(subscription.id, checksumSeq, checksum));

@@ -41,6 +41,9 @@ public final class DocumentLog {
         /** The content at {@link #getCommittedSeq} has {@code checksum}. */
         default void onChecksum(int checksum) {}
 
+        /** A conflict of {@code users}, or of unknown users if that is empty, has changed. {@link #onCommitted} follows. */
+        default void onConflictCommitted(List<String> users) {}
+
         /** This node no longer serves the document, or the document was deleted. */
         void onClosed(Failure failure);
     }
@@ -321,6 +324,11 @@ public final class DocumentLog {
         uncommittedCount--;
         if (record instanceof LogRecord.Numbered numbered) {
             uncommittedBytes -= numbered.entry().length;
+        } else if (record instanceof LogRecord.ConflictReport report) {
+            listeners.forEach(
+                    listener -> listener.onConflictCommitted(report.conflict().listUsers()));
+        } else if (record instanceof LogRecord.ConflictResolution) {
+            listeners.forEach(listener -> listener.onConflictCommitted(List.of()));
         }
         boolean isFirst = !hasUnannouncedCommit;
         hasUnannouncedCommit = true;

@@ -126,6 +126,15 @@ public final class DocumentApplier implements EntryApplier {
                     clientChanges.addClosure(closure);
                 } else if (record instanceof LogRecord.VersionName versionName) {
                     writeName(versionName);
+                } else if (record instanceof LogRecord.ConflictReport report) {
+                    head = head.applyRecord(record);
+                    batch.put(
+                            keys.createConflictKey(report.conflict().id()),
+                            StoredFormat.encodeValue(report.conflict()));
+                } else if (record instanceof LogRecord.ConflictResolution resolution) {
+                    batch.delete(keys.createConflictKey(resolution.conflictId()));
+                    batch.put(
+                            keys.createResolutionKey(resolution.conflictId()), StoredFormat.encodeValue(writer -> {}));
                 } else {
                     head = head.applyRecord(record);
                 }

@@ -11,19 +11,23 @@ import org.jspecify.annotations.Nullable;
  *
  * @param freeze null unless the document is frozen at {@code seq}
  * @param deleted whether this head is a tombstone, which is kept forever so that the ID cannot be created again
+ * @param hasHadConflicts whether a conflict was ever reported. Clients of other documents need not ask for conflicts
  */
-public record DocumentHead(long nonce, long seq, @Nullable FreezeStamp freeze, boolean deleted) implements Encodable {
+public record DocumentHead(long nonce, long seq, @Nullable FreezeStamp freeze, boolean deleted, boolean hasHadConflicts)
+        implements Encodable {
     /** The head of a document that was never created. */
-    public static final DocumentHead ABSENT = new DocumentHead(0, 0, null, false);
+    public static final DocumentHead ABSENT = new DocumentHead(0, 0, null, false, false);
 
     private static final long MAX_GENERATION = (1L << 53) - 1;
+    private static final int DELETED_FLAG = 1;
+    private static final int CONFLICTS_FLAG = 2;
 
     static DocumentHead readFrom(ByteReader reader) {
-        return new DocumentHead(
-                reader.readInt64(),
-                reader.readVarint(),
-                reader.readBoolean() ? FreezeStamp.readFrom(reader) : null,
-                reader.readBoolean());
+        long nonce = reader.readInt64();
+        long seq = reader.readVarint();
+        FreezeStamp freeze = reader.readBoolean() ? FreezeStamp.readFrom(reader) : null;
+        int flags = reader.readByte();
+        return new DocumentHead(nonce, seq, freeze, (flags & DELETED_FLAG) != 0, (flags & CONFLICTS_FLAG) != 0);
     }
 
     public boolean exists() {
@@ -39,10 +43,13 @@ public record DocumentHead(long nonce, long seq, @Nullable FreezeStamp freeze, b
     /** Returns the head after {@code record}. A record that this head already reflects changes nothing. */
     public DocumentHead applyRecord(LogRecord record) {
         if (record instanceof LogRecord.Deletion) {
-            return new DocumentHead(nonce, seq, null, true);
+            return new DocumentHead(nonce, seq, null, true, false);
         }
         if (record instanceof LogRecord.Freeze freezeRecord && !deleted) {
-            return new DocumentHead(nonce, seq, freezeRecord.stamp(), false);
+            return new DocumentHead(nonce, seq, freezeRecord.stamp(), false, hasHadConflicts);
+        }
+        if (record instanceof LogRecord.ConflictReport && !deleted) {
+            return new DocumentHead(nonce, seq, freeze, false, true);
         }
         if (!(record instanceof LogRecord.Numbered numbered) || numbered.seq() <= seq) {
             return this;
@@ -55,7 +62,8 @@ public record DocumentHead(long nonce, long seq, @Nullable FreezeStamp freeze, b
                 record instanceof LogRecord.Creation creation ? creation.nonce() : nonce,
                 numbered.seq(),
                 freeze,
-                deleted);
+                deleted,
+                hasHadConflicts);
     }
 
     @Override
@@ -64,6 +72,6 @@ public record DocumentHead(long nonce, long seq, @Nullable FreezeStamp freeze, b
         if (freeze != null) {
             freeze.writeTo(writer);
         }
-        writer.writeBoolean(deleted);
+        writer.writeByte((deleted ? DELETED_FLAG : 0) | (hasHadConflicts ? CONFLICTS_FLAG : 0));
     }
 }

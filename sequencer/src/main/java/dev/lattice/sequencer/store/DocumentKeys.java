@@ -14,6 +14,8 @@ import org.jspecify.annotations.Nullable;
 final class DocumentKeys {
     private static final int CLIENT = 'c';
     private static final int HISTORY = 'h';
+    private static final int CONFLICT = 'k';
+    private static final int RESOLUTION = 'l';
     private static final int METADATA = 'm';
     private static final int NAME = 'n';
     private static final int PART = 'p';
@@ -100,6 +102,14 @@ final class DocumentKeys {
 
     byte[] createNameKey(long seq) {
         return startKey(NAME).writeInt64(seq).toByteArray();
+    }
+
+    byte[] createConflictKey(long conflictId) {
+        return startKey(CONFLICT).writeInt64(conflictId).toByteArray();
+    }
+
+    byte[] createResolutionKey(long conflictId) {
+        return startKey(RESOLUTION).writeInt64(conflictId).toByteArray();
     }
 
     byte[] createPartKey(long uploadId, int index) {

@@ -3,6 +3,7 @@ package dev.lattice.sequencer.store;
 import dev.lattice.ot.Delta;
 import dev.lattice.ot.Document;
 import dev.lattice.ot.InvalidDeltaException;
+import dev.lattice.protocol.Conflict;
 import dev.lattice.protocol.Entry;
 import dev.lattice.protocol.StagedContent;
 import dev.lattice.protocol.codec.ByteReader;
@@ -264,6 +265,11 @@ public final class DocumentReader {
             names.pollFirstEntry();
         }
         return names;
+    }
+
+    /** Returns open conflicts that have a wording by {@code user}, each in the version at which it was last reported. */
+    public List<Conflict> readOpenConflicts(String user) {
+        return OpenConflicts.readConflicts(store, keys, overlay, user);
     }
 
     public int getSnapshotReadCount() {

@@ -1,5 +1,6 @@
 package dev.lattice.sequencer.store;
 
+import dev.lattice.protocol.Conflict;
 import dev.lattice.protocol.codec.ByteReader;
 import dev.lattice.protocol.codec.ByteWriter;
 import dev.lattice.protocol.codec.MalformedDataException;
@@ -25,6 +26,8 @@ public sealed interface LogRecord {
                         new ClientKey(reader.readString(), reader.readString()),
                         ClientRecord.readFrom(reader));
             case VersionName.KIND -> new VersionName(documentId, reader.readVarint(), reader.readString());
+            case ConflictReport.KIND -> new ConflictReport(documentId, Conflict.readFrom(reader));
+            case ConflictResolution.KIND -> new ConflictResolution(documentId, reader.readVarint());
             case Freeze.KIND -> new Freeze(documentId, FreezeStamp.readFrom(reader));
             case Deletion.KIND -> new Deletion(documentId);
             case Restoration.KIND ->
@@ -129,6 +132,28 @@ public sealed interface LogRecord {
                     .writeVarint(seq)
                     .writeString(name)
                     .toByteArray();
+        }
+    }
+
+    /** Creates or replaces a conflict. It has no effect on one that a {@link ConflictResolution} names. */
+    record ConflictReport(String documentId, Conflict conflict) implements LogRecord {
+        private static final int KIND = 16;
+
+        @Override
+        public byte[] encode() {
+            ByteWriter writer = startRecord(KIND, documentId, 256);
+            conflict.writeTo(writer);
+            return writer.toByteArray();
+        }
+    }
+
+    /** Ends a conflict permanently, so that a report that is still in flight does not open it again. */
+    record ConflictResolution(String documentId, long conflictId) implements LogRecord {
+        private static final int KIND = 17;
+
+        @Override
+        public byte[] encode() {
+            return startRecord(KIND, documentId, 0).writeVarint(conflictId).toByteArray();
         }
     }
 
