@@ -15,7 +15,7 @@ export interface ClientOptions {
 }
 
 export interface OpenOptions {
-  /** The number of undo steps to keep. Default: 100. */
+  /** The number of undo steps to keep. Default: 1,000. */
   undoDepth?: number;
   /** Whether to track the other participants. Default: true. */
   presence?: boolean;
@@ -23,10 +23,11 @@ export interface OpenOptions {
 
 export interface SubmitOptions {
   /**
-   * "merge" (default) joins the current undo step if that began under a second ago, "step" starts a new step, and
-   * "none" excludes the edit from undo.
+   * "merge" (default) joins the current undo step if the edit continues its run of typing: it is at the same index,
+   * within 2 s, and neither inserts a newline nor is the first insert after deletions. "extend" always joins that step,
+   * "step" starts a new one, and "none" excludes the edit from undo.
    */
-  undo?: "merge" | "step" | "none";
+  undo?: "merge" | "extend" | "step" | "none";
   /** Starts a new log entry, even if earlier edits are still waiting to be sent. */
   startsEntry?: boolean;
 }

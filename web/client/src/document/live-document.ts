@@ -1,4 +1,4 @@
-import { Delta, type DeltaLike, type Op } from "../delta/delta.js";
+import type { Delta, DeltaLike, Op } from "../delta/delta.js";
 import { Edit } from "../delta/edit.js";
 import { prepareEdit } from "../delta/prepare-edit.js";
 import { getRunText } from "../delta/runs.js";
@@ -13,19 +13,14 @@ import { StoreMonitor } from "../storage/store-monitor.js";
 import { Session, type SessionListener } from "../sync/session.js";
 import { SyncState } from "../sync/sync-state.js";
 import type * as Api from "../types.js";
-import { Deferred } from "../util/deferred.js";
 import { Emitter } from "../util/emitter.js";
-import { Timer } from "../util/timer.js";
+import { InitialLoad } from "./initial-load.js";
 import { LazyChange } from "./lazy-change.js";
 import { LocalCopy } from "./local-copy.js";
+import { LocalEditor } from "./local-editor.js";
 import { ParticipantTracker } from "./participant-tracker.js";
 import { createRejection, getInsertedText } from "./rejection.js";
 import { SelectionPublisher } from "./selection-publisher.js";
-import { UndoHistory, type UndoDirection } from "./undo-history.js";
-
-const DEFAULT_UNDO_DEPTH = 100;
-/** Opening waits this long for recovered edits, so that the first status is usually "saved". */
-const MAX_RECOVERY_WAIT_MILLIS = 1000;
 
 /** Connects a `Session` to the local copy, undo, presence and the edit store, and reports to the application. */
 export class LiveDocument extends Emitter<Api.DocumentEvents> implements Api.LatticeDocument, SessionListener {
@@ -42,29 +37,25 @@ export class LiveDocument extends Emitter<Api.DocumentEvents> implements Api.Lat
   readonly #state = new SyncState();
   readonly #copy = new LocalCopy(this.#state);
   readonly #session: Session;
-  readonly #history: UndoHistory;
+  readonly #editor: LocalEditor;
   readonly #selection: SelectionPublisher;
   readonly #participants: ParticipantTracker | null;
   readonly #recordWriter: RecordWriter | null;
   readonly #storeMonitor = new StoreMonitor((error) => this.#reportStorageError(error));
   #recovery: Recovery | null = null;
-  #loading: { completion: Deferred<void>; timer: Timer; lastError: LatticeError | null } | null = null;
+  #loading: InitialLoad | null = null;
   #rejections: readonly Api.Rejection[] = [];
   #reportedStatus: Api.DocumentStatus = "offline";
 
   constructor(platform: Platform, settings: Settings, id: string, options: Api.OpenOptions, onClose: () => void) {
     super();
-    const { undoDepth = DEFAULT_UNDO_DEPTH, presence = true } = options;
-    requireArgument(
-      Number.isInteger(undoDepth) && undoDepth >= 0,
-      `undoDepth must be a non-negative integer, got ${undoDepth}`,
-    );
+    const { presence = true } = options;
+    this.#editor = new LocalEditor(this.#state, this.#copy, options, this);
     this.id = id;
     this.#platform = platform;
     this.#settings = settings;
     this.#onClose = onClose;
     this.#session = new Session(platform, settings, id, this.#state, this);
-    this.#history = new UndoHistory(undoDepth);
     this.#selection = new SelectionPublisher(this.#state, this.#session.stream);
     this.#participants = presence ? new ParticipantTracker(this.#state, (isNew) => this.#reportPresence(isNew)) : null;
     this.#recordWriter = settings.store && new RecordWriter(settings.store, this.#storeMonitor, this.#state, this);
@@ -98,21 +89,15 @@ export class LiveDocument extends Emitter<Api.DocumentEvents> implements Api.Lat
 
   /** Connects, and resolves when the content has arrived. Closes the document if that fails. */
   async load(): Promise<void> {
-    const loading = {
-      completion: new Deferred<void>(),
-      timer: new Timer(() => this.#handleLoadTimeout()),
-      lastError: null,
-    };
-    this.#loading = loading;
-    loading.timer.setDelay(this.#settings.timeoutMillis);
+    const loading = (this.#loading = new InitialLoad(this.id, this.#settings.timeoutMillis));
     try {
       this.#session.stream.connect();
-      await loading.completion.promise;
+      await loading.waitUntilLoaded();
     } catch (error) {
       this.close();
       throw error;
     } finally {
-      loading.timer.cancel();
+      loading.cancelTimer();
       this.#loading = null;
     }
   }
@@ -130,18 +115,12 @@ export class LiveDocument extends Emitter<Api.DocumentEvents> implements Api.Lat
   }
 
   prepareEdit(delta: DeltaLike): Delta {
-    return this.#prepareEdit(delta).toDelta();
+    return this.validateEdit(delta).toDelta();
   }
 
-  submit(delta: DeltaLike, { undo = "merge", startsEntry = false }: Api.SubmitOptions = {}): Promise<number> {
+  submit(delta: DeltaLike, options: Api.SubmitOptions = {}): Promise<number> {
     try {
-      const edit = this.#prepareEdit(delta);
-      const inverse = undo !== "none" && this.#history.isEnabled ? edit.invert(this.#copy.readRange) : null;
-      const { saved } = this.#state.addLocalEdit(edit, !startsEntry);
-      if (inverse === null) this.#history.transformSteps(edit);
-      else this.#history.recordEdit(inverse, undo === "merge");
-      this.#publishLocalEdit(edit);
-      return saved.promise;
+      return this.#editor.submitEdit(delta, options);
     } catch (error) {
       return Promise.reject(error as LatticeError);
     }
@@ -170,19 +149,19 @@ export class LiveDocument extends Emitter<Api.DocumentEvents> implements Api.Lat
   }
 
   undo(): Delta | null {
-    return this.#applyHistoryStep("undo");
+    return this.#editor.applyHistoryStep("undo");
   }
 
   redo(): Delta | null {
-    return this.#applyHistoryStep("redo");
+    return this.#editor.applyHistoryStep("redo");
   }
 
   canUndo(): boolean {
-    return this.#history.peekStep("undo") !== undefined;
+    return this.#editor.history.peekStep("undo") !== undefined;
   }
 
   canRedo(): boolean {
-    return this.#history.peekStep("redo") !== undefined;
+    return this.#editor.history.peekStep("redo") !== undefined;
   }
 
   setSelection(anchor: number, head = anchor): void {
@@ -215,17 +194,33 @@ export class LiveDocument extends Emitter<Api.DocumentEvents> implements Api.Lat
     this.#onClose();
   }
 
+  validateEdit(delta: DeltaLike): Edit {
+    if (this.error !== null) throw this.error;
+    if (this.role === "viewer") throw new LatticeError("forbidden", `The role "viewer" cannot edit ${this.id}`);
+    if (this.frozenSeq !== null) throw new LatticeError("document_frozen", `${this.id} is frozen for signing`);
+    this.#state.requireCapacity();
+    return prepareEdit(delta, this.getLength(), this.#copy.readRange);
+  }
+
+  handleLocalEdit(edit: Edit): void {
+    this.#selection.transformSelection(edit, true);
+    this.#session.sender.sendEdits();
+    void this.#recordWriter?.requestWrite();
+    this.#reportStatus();
+  }
+
   handleSnapshot(runs: readonly Op[], checksum: number): void {
     const replacement = this.#copy.loadSnapshot(runs, checksum);
     this.#participants?.handleSnapshot();
-    this.#history.clear();
+    this.#editor.history.clear();
     this.#reportChange("snapshot", replacement, this.#state);
-    if (this.#loading !== null) this.#finishLoading(this.#loading.completion, this.#loading.timer);
+    this.#startRecovery();
+    this.#loading?.handleContent(this.#recovery?.waitUntilDone());
   }
 
   handleRemoteEntry(author: Author, logged: Edit, local: Edit): void {
     this.#copy.applyEntry(logged);
-    this.#history.transformSteps(local);
+    this.#editor.history.transformSteps(local, author.user);
     this.#participants?.handleEntry(author, logged);
     this.#reportChange("remote", local, author);
   }
@@ -242,7 +237,7 @@ export class LiveDocument extends Emitter<Api.DocumentEvents> implements Api.Lat
   }
 
   handleRejection({ code, message }: LatticeError, edits: readonly Edit[]): void {
-    this.#history.clear();
+    this.#editor.history.clear();
     this.#reportChange("revert", this.#copy.invertEdits(edits), this.#state);
     void this.adoptRejections([createRejection(code, message, edits)]);
   }
@@ -315,55 +310,10 @@ export class LiveDocument extends Emitter<Api.DocumentEvents> implements Api.Lat
     return this.#copy.readRange(start, clampedEnd);
   }
 
-  #prepareEdit(delta: DeltaLike): Edit {
-    if (this.error !== null) throw this.error;
-    if (this.role === "viewer") throw new LatticeError("forbidden", `The role "viewer" cannot edit ${this.id}`);
-    if (this.frozenSeq !== null) throw new LatticeError("document_frozen", `${this.id} is frozen for signing`);
-    this.#state.requireCapacity();
-    return prepareEdit(delta, this.getLength(), this.#copy.readRange);
-  }
-
-  #publishLocalEdit(edit: Edit): void {
-    this.#selection.transformSelection(edit, true);
-    this.#session.sender.sendEdits();
-    void this.#recordWriter?.requestWrite();
-    this.#reportStatus();
-  }
-
-  #applyHistoryStep(direction: UndoDirection): Delta | null {
-    const step = this.#history.peekStep(direction);
-    if (step === undefined) return null;
-    const edit = this.#prepareEdit({ ops: step.toOps() });
-    const inverse = edit.invert(this.#copy.readRange);
-    this.#state.addLocalEdit(edit, true);
-    this.#history.completeStep(direction, inverse);
-    this.#publishLocalEdit(edit);
-    return edit.toDelta();
-  }
-
-  #handleLoadTimeout(): void {
-    if (this.seq > 0) {
-      this.#loading?.completion.resolve();
-      return;
-    }
-    const cause = this.#loading?.lastError;
-    const message = `Cannot open ${this.id} within timeoutMillis=${this.#settings.timeoutMillis}`;
-    this.#stop(new LatticeError(cause?.code ?? "unavailable", cause ? `${message}: ${cause.message}` : message));
-  }
-
-  #finishLoading(loaded: Deferred<void>, timer: Timer): void {
+  #startRecovery(): void {
     const { store } = this.#settings;
-    if (store === null || this.#recovery !== null) {
-      loaded.resolve();
-      return;
-    }
-    timer.setDelay(MAX_RECOVERY_WAIT_MILLIS);
-    this.#recovery = new Recovery(this.#platform, this.#settings, store, this.#storeMonitor, this);
-    // A failure stops the document, which rejects `loaded`.
-    this.#recovery.waitUntilDone().then(
-      () => loaded.resolve(),
-      () => undefined,
-    );
+    if (store !== null)
+      this.#recovery ??= new Recovery(this.#platform, this.#settings, store, this.#storeMonitor, this);
   }
 
   #stop(error: LatticeError): void {
@@ -372,7 +322,7 @@ export class LiveDocument extends Emitter<Api.DocumentEvents> implements Api.Lat
     this.#recovery?.close();
     this.#selection.stop();
     this.#participants?.stop();
-    this.#loading?.completion.reject(error);
+    this.#loading?.fail(error);
     this.#reportStatus();
   }
 

@@ -4,6 +4,10 @@ import { advanceTime, FakeCluster, insertAt, useFakeTimers } from "../support/fa
 
 useFakeTimers();
 
+function deleteAt(index: number, length: number): Delta {
+  return new Delta().retain(index).delete(length);
+}
+
 it("does not undo a remote edit", async () => {
   const cluster = new FakeCluster("ab\n");
   const document = await cluster.openDocument();
@@ -50,16 +54,69 @@ it("restores another user's formatted text under the user who undoes", async () 
   expect([cluster.log.getContent(), cluster.log.entries.at(-1)?.user]).toEqual([content, "alice"]);
 });
 
-it("groups a second of typing, and a new edit discards the redo steps", async () => {
+it("groups a run of typing until a pause, and a new edit discards the redo steps", async () => {
   const document = await new FakeCluster("\n").openDocument();
-  for (const [index, key] of ["a", "b", "c", "d"].entries()) {
+  for (const [index, key] of ["a", "b", "c", "d", "e", "f"].entries()) {
     void document.submit(insertAt(index, key));
-    await advanceTime(600);
+    await advanceTime(key === "d" ? 2000 : 600);
   }
   document.undo();
-  expect([document.getText(), document.canRedo()]).toEqual(["ab\n", true]);
-  void document.submit(insertAt(2, "x"));
+  expect([document.getText(), document.canRedo()]).toEqual(["abcd\n", true]);
+  document.undo();
+  expect(document.getText()).toBe("\n");
+  void document.submit(insertAt(0, "x"));
   expect(document.canRedo()).toBe(false);
+});
+
+it("starts a step at another index, at a newline and at the first insert after a deletion", async () => {
+  const document = await new FakeCluster("ab cd\n").openDocument();
+  const edits = [
+    deleteAt(1, 1),
+    deleteAt(0, 1),
+    insertAt(0, "xz"),
+    deleteAt(1, 1),
+    insertAt(1, "\n"),
+    insertAt(5, "!"),
+  ];
+  for (const edit of edits) void document.submit(edit);
+  const texts = [];
+  while (document.undo() !== null) texts.push(document.getText());
+  expect(texts).toEqual(["x\n cd\n", "x cd\n", " cd\n", "ab cd\n"]);
+});
+
+it("extends a step after any pause", async () => {
+  const document = await new FakeCluster("\n").openDocument();
+  void document.submit(insertAt(0, "ni"));
+  await advanceTime(60_000);
+  void document.submit(new Delta().insert("你").delete(2), { undo: "extend" });
+  document.undo();
+  expect([document.getText(), document.canUndo()]).toEqual(["\n", false]);
+});
+
+it("keeps 1,000 steps by default", async () => {
+  const document = await new FakeCluster("\n").openDocument();
+  for (let count = 0; count < 1001; count++) void document.submit(insertAt(0, "a"), { undo: "step" });
+  while (document.canUndo()) document.undo();
+  expect(document.getText()).toBe("a\n");
+});
+
+it.for([
+  { name: "the same text", restored: "24 months", expected: "for 24 months.\n" },
+  { name: "more text", restored: "at most 24 months", expected: "for at most 24 months.\n" },
+  { name: "its first word", restored: "24", expected: "for 24 months.\n" },
+  { name: "its last word", restored: "months", expected: "for 24 months.\n" },
+])("does not double deleted text after another user has restored $name", async ({ restored, expected }) => {
+  const cluster = new FakeCluster("or 24 months.\n");
+  const document = await cluster.openDocument();
+  void document.submit(insertAt(0, "f"));
+  void document.submit(deleteAt(4, 9), { undo: "step" });
+  await advanceTime(20);
+  cluster.appendRemoteEdit(insertAt(4, restored));
+  await advanceTime(20);
+  document.undo();
+  expect(document.getText()).toBe(expected);
+  document.undo();
+  expect(document.getText()).toBe(expected.slice(1));
 });
 
 it("skips an excluded edit and a step that a remote edit has made empty", async () => {

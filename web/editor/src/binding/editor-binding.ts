@@ -1,7 +1,6 @@
 import { type Change, type Delta, type LatticeDocument, LatticeError } from "@lattice-docs/client";
 import { keymap } from "prosemirror-keymap";
 import { AllSelection, EditorState, Plugin, TextSelection, type Transaction } from "prosemirror-state";
-import { ReplaceStep } from "prosemirror-transform";
 import { EditorView } from "prosemirror-view";
 import { composeDeltas, convertDeltaToNode, convertIndexToPosition, convertPositionToIndex } from "./conversion.js";
 import { applyDelta } from "./delta-to-transaction.js";
@@ -9,6 +8,8 @@ import { createLineViewPlugin } from "./line-view-plugin.js";
 import { OverlapDetector } from "./overlap-detector.js";
 import { RenderBuffer } from "./render-buffer.js";
 import { convertTransformToDelta } from "./transaction-to-delta.js";
+import { findCaretAfterUndo } from "./undo-caret.js";
+import { isTyping, UndoGrouping } from "./undo-grouping.js";
 
 /** A hidden tab gets no animation frames, so a buffer of this many edits is rendered without one. */
 const MAX_BUFFERED_EDITS = 500;
@@ -37,6 +38,7 @@ export class EditorBinding {
   readonly #options: BindingOptions;
   readonly #buffer = new RenderBuffer();
   readonly #overlapDetector = new OverlapDetector();
+  readonly #undoGrouping = new UndoGrouping();
   readonly #updateListeners = new Set<() => void>();
   readonly #unsubscribers: (() => void)[];
   #frameRequestId: number | null = null;
@@ -126,8 +128,9 @@ export class EditorBinding {
     this.#buffer.rebase(screenEdit, (rebasedEdit) => {
       if (rebasedEdit.ops.length === 0) return;
       const edit = this.#liveDocument.prepareEdit(rebasedEdit);
+      const undo = this.#undoGrouping.classifyEdit(transaction, !this.view.state.selection.empty);
       // The document's "rejected" and "error" events report an edit that is not saved.
-      this.#liveDocument.submit(edit, { undo: isTyping(transaction) ? "merge" : "step" }).catch(() => {});
+      this.#liveDocument.submit(edit, { undo }).catch(() => {});
     });
     // An input method replaces its own text with each key.
     if (this.view.composing) this.#overlapDetector.reset();
@@ -151,11 +154,11 @@ export class EditorBinding {
     this.#render();
     this.#runEditOperation(() => {
       const edit = takeStep();
-      if (edit === null) return;
+      if (edit === null || edit.ops.length === 0) return;
       this.#overlapDetector.reset();
       const transaction = this.view.state.tr;
       applyDelta(transaction, edit);
-      const changeEnd = edit.transformPosition(getBaseLength(edit));
+      const changeEnd = findCaretAfterUndo(edit, (index) => this.#liveDocument.getText(index, index + 1));
       transaction.setSelection(
         TextSelection.create(transaction.doc, convertIndexToPosition(transaction.doc, changeEnd)),
       );
@@ -220,16 +223,6 @@ export class EditorBinding {
       Math.min(this.#buffer.transformIndex(convertPositionToIndex(doc, position)), lastIndex);
     this.#liveDocument.setSelection(convert(selection.anchor), convert(selection.head));
   }
-}
-
-/** Whether `transaction` types or deletes at the caret, rather than pastes or formats. */
-function isTyping(transaction: Transaction): boolean {
-  return transaction.getMeta("uiEvent") === undefined && transaction.steps.every((step) => step instanceof ReplaceStep);
-}
-
-/** Returns the index after the last character that `edit` retains or deletes. */
-function getBaseLength(edit: Delta): number {
-  return edit.ops.reduce((length, operation) => length + Number(operation.retain ?? operation.delete ?? 0), 0);
 }
 
 function createRemoteTransaction(state: EditorState, delta: Delta): Transaction {

@@ -1,0 +1,40 @@
+import { Delta } from "./delta.js";
+import { Edit, getOpLength } from "./edit.js";
+
+/** A maximal part of an edit without a retain: it replaces `[from, to)` of the base by `text`. */
+export interface Hunk {
+  from: number;
+  to: number;
+  text: string;
+  /** The index of `text` after the edit. */
+  resultIndex: number;
+}
+
+export function getHunks(edit: Edit): Hunk[] {
+  const hunks: Hunk[] = [];
+  let current: Hunk | null = null;
+  let index = edit.index;
+  let resultIndex = edit.index;
+  for (const op of edit.ops) {
+    const length = getOpLength(op);
+    if (op.retain !== undefined) {
+      current = null;
+    } else {
+      if (current === null) hunks.push((current = { from: index, to: index, text: "", resultIndex }));
+      if (op.insert === undefined) current.to += length;
+      else current.text += op.insert as string;
+    }
+    if (op.insert === undefined) index += length;
+    if (op.delete === undefined) resultIndex += length;
+  }
+  return hunks;
+}
+
+/** Returns whether the spans of two edits to one base overlap or are adjacent. */
+export function areEditsTouching(left: Edit, right: Edit): boolean {
+  return left.index <= right.index + right.baseLength && right.index <= left.index + left.baseLength;
+}
+
+export function createDeletion(index: number, length: number): Edit {
+  return Edit.fromOps(new Delta().retain(index).delete(length).chop().ops);
+}

@@ -1,0 +1,53 @@
+import { LatticeError } from "../errors.js";
+import { Deferred } from "../util/deferred.js";
+import { Timer } from "../util/timer.js";
+
+/** Opening waits this long for recovered edits, so that the first status is usually "saved". */
+const MAX_RECOVERY_WAIT_MILLIS = 1000;
+
+/** The wait of `openDocument`: first for the content, and then briefly for recovered edits. */
+export class InitialLoad {
+  /** Why the last connection attempt failed. */
+  lastError: LatticeError | null = null;
+  readonly #documentId: string;
+  readonly #timeoutMillis: number;
+  readonly #completion = new Deferred<void>();
+  readonly #timer = new Timer(() => this.#handleTimeout());
+  #hasContent = false;
+
+  constructor(documentId: string, timeoutMillis: number) {
+    this.#documentId = documentId;
+    this.#timeoutMillis = timeoutMillis;
+    this.#timer.setDelay(timeoutMillis);
+  }
+
+  waitUntilLoaded(): Promise<void> {
+    return this.#completion.promise;
+  }
+
+  /** If `recovery` fails, the document stops and calls `fail`. */
+  handleContent(recovery: Promise<void> | undefined): void {
+    this.#hasContent = true;
+    this.#timer.setDelay(MAX_RECOVERY_WAIT_MILLIS);
+    if (recovery === undefined) this.#completion.resolve();
+    else recovery.then(() => this.#completion.resolve()).catch(() => undefined);
+  }
+
+  fail(error: LatticeError): void {
+    this.#completion.reject(error);
+  }
+
+  cancelTimer(): void {
+    this.#timer.cancel();
+  }
+
+  #handleTimeout(): void {
+    if (this.#hasContent) {
+      this.#completion.resolve();
+      return;
+    }
+    const cause = this.lastError;
+    const message = `Cannot open ${this.#documentId} within timeoutMillis=${this.#timeoutMillis}`;
+    this.fail(new LatticeError(cause?.code ?? "unavailable", cause ? `${message}: ${cause.message}` : message));
+  }
+}

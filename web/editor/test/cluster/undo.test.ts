@@ -1,0 +1,65 @@
+import { Delta } from "@lattice-docs/client";
+import { expect } from "vitest";
+import { FaultyNetwork } from "../support/faulty-network.js";
+import { test } from "../support/scenario.js";
+
+const createDelayedLink = () => ({ network: new FaultyNetwork({ roundTripMillis: 150 }) });
+
+test("two undos recover a deleted clause after a long sentence, while another user types", async ({ scenario }) => {
+  const { editor, remote } = await scenario.start("Title\nThe buyer pays.\nEnd\n", createDelayedLink());
+  await editor.select(6);
+  await editor.press("Shift+End", "Backspace");
+  const sentence = "The seller delivers the goods within thirty days. ".repeat(3).trim();
+  await Promise.all([editor.type(sentence), remote.submit(new Delta().insert("A "))]);
+  await scenario.expectConvergence(editor, `A Title\n${sentence}\nEnd\n`);
+
+  await editor.press("Mod+z");
+  await editor.waitForText("A Title\n\nEnd\n");
+  await editor.press("Mod+z", "X");
+
+  await scenario.expectConvergence(editor, "A Title\nThe buyer pays.X\nEnd\n");
+});
+
+test("typing after a paste is a step of its own", async ({ scenario }) => {
+  const { editor } = await scenario.start("\n", createDelayedLink());
+  await editor.type("ab");
+  await editor.paste({ "text/plain": "PASTED" });
+  await editor.type("cd");
+
+  await editor.press("Mod+z");
+  await editor.waitForText("abPASTED\n");
+  await editor.press("Mod+z");
+  await scenario.expectConvergence(editor, "ab\n");
+});
+
+test("a composition is undone as a whole", async ({ scenario }) => {
+  const { editor } = await scenario.start("\n", createDelayedLink());
+  await editor.type("ab");
+  for (const text of ["n", "ni", "nih"]) await editor.compose(text);
+  await editor.commitComposition("你好");
+  await scenario.expectConvergence(editor, "ab你好\n");
+
+  await editor.press("Mod+z");
+
+  await scenario.expectConvergence(editor, "ab\n");
+});
+
+test("the caret stays in the paragraph whose text and line end return", async ({ scenario }) => {
+  const { editor } = await scenario.start("one\ntwo\nthree\n", createDelayedLink());
+  await editor.select(4, 8);
+
+  await editor.press("Backspace", "Mod+z", "X");
+
+  await scenario.expectConvergence(editor, "one\ntwoX\nthree\n");
+});
+
+test("the caret stays in the paragraph whose format is undone", async ({ scenario }) => {
+  const { editor } = await scenario.start("one\ntwo\n", createDelayedLink());
+  await editor.select(3);
+  await editor.press("Mod+Alt+1");
+  await scenario.expectConvergence(editor, new Delta().insert("one").insert("\n", { block: "h1" }).insert("two\n"));
+
+  await editor.press("Mod+z", "X");
+
+  await scenario.expectConvergence(editor, new Delta().insert("oneX\ntwo\n"));
+});
