@@ -12,6 +12,7 @@ import dev.lattice.gateway.stream.ClientConnection;
 import dev.lattice.gateway.stream.ConnectionListener;
 import dev.lattice.gateway.stream.StreamContext;
 import dev.lattice.gateway.stream.StreamHub;
+import dev.lattice.gateway.stream.UploadStore;
 import dev.lattice.runtime.EventLoop;
 import java.util.random.RandomGenerator;
 
@@ -24,6 +25,7 @@ public final class GatewayCore {
     private final Authenticator authenticator;
     private final UserQuotas quotas;
     private final RevocationList revocations = new RevocationList();
+    private final UploadStore uploads;
     private final StreamHub hub;
 
     public GatewayCore(GatewayEnvironment environment, GatewaySettings settings) {
@@ -33,6 +35,7 @@ public final class GatewayCore {
         requests = new RequestClient(loop, environment.network(), router);
         authenticator = new Authenticator(loop, environment.tokenExecutor(), settings.tokenVerifier());
         quotas = new UserQuotas(loop, wheel, settings.userLimits());
+        uploads = environment.uploads();
         hub = new StreamHub(new StreamContext(
                 loop,
                 wheel,
@@ -43,7 +46,8 @@ public final class GatewayCore {
                 quotas,
                 new ResumeTokens(settings.resumeSecret()),
                 environment.metrics(),
-                environment.network().getClusterLevel()));
+                environment.network().getClusterLevel(),
+                uploads));
     }
 
     public void start() {
@@ -54,6 +58,7 @@ public final class GatewayCore {
             }
         });
         router.start();
+        removeExpiredUploads();
     }
 
     /** Serves a connection whose WebSocket handshake has completed. {@code documentId} must be valid. */
@@ -101,5 +106,10 @@ public final class GatewayCore {
 
     public UserQuotas getQuotas() {
         return quotas;
+    }
+
+    private void removeExpiredUploads() {
+        uploads.removeExpiredUploads(loop.getNanoTime());
+        loop.schedule(UploadStore.LIFETIME_NANOS / 4, this::removeExpiredUploads);
     }
 }

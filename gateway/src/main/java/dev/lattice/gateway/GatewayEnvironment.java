@@ -1,6 +1,7 @@
 package dev.lattice.gateway;
 
 import dev.lattice.gateway.common.GatewayMetrics;
+import dev.lattice.gateway.stream.UploadStore;
 import dev.lattice.runtime.BackgroundExecutor;
 import dev.lattice.runtime.EventLoop;
 import dev.lattice.runtime.Network;
@@ -11,4 +12,8 @@ import dev.lattice.runtime.Network;
  * @param tokenExecutor runs the {@link TokenVerifier}
  */
 public record GatewayEnvironment(
-        EventLoop loop, Network network, BackgroundExecutor tokenExecutor, GatewayMetrics metrics) {}
+        EventLoop loop,
+        Network network,
+        BackgroundExecutor tokenExecutor,
+        GatewayMetrics metrics,
+        UploadStore uploads) {}

@@ -6,6 +6,7 @@ import dev.lattice.gateway.auth.TokenVerifier;
 import dev.lattice.gateway.auth.UserLimits;
 import dev.lattice.gateway.common.GatewayMetrics;
 import dev.lattice.gateway.common.RefusalException;
+import dev.lattice.gateway.stream.UploadStore;
 import dev.lattice.ot.Delta;
 import dev.lattice.protocol.ErrorCode;
 import dev.lattice.protocol.client.ClientMessage;
@@ -61,7 +62,8 @@ final class GatewayFixture {
                         gatewayProcess,
                         network.attachProcess(gatewayProcess),
                         gatewayProcess.createExecutor(),
-                        new GatewayMetrics(registry)),
+                        new GatewayMetrics(registry),
+                        new UploadStore(0)),
                 // The owner is not a seed: the gateway must learn its address.
                 new GatewaySettings("gateway", List.of("s2"), verifier, new byte[32], limits));
         core.start();

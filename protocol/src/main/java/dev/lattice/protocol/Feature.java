@@ -3,7 +3,11 @@ package dev.lattice.protocol;
 /** A message, field or record that older nodes or clients would misread, and the {@link FeatureLevel} that enables it. */
 public enum Feature {
     /** The continuation flag of a submitted edit. */
-    CONTINUATIONS(2);
+    CONTINUATIONS(2),
+    /** Stored conflict records. */
+    CONFLICTS(2),
+    /** SUBMIT_PART, EDITS_PART and PONG. */
+    TRANSFER_PARTS(3);
 
     private final int level;
 

@@ -10,6 +10,12 @@ public final class Limits {
     /** The largest encoded content of a new document. */
     public static final int MAX_CONTENT_BYTES = 56 << 20;
 
+    /**
+     * The size of the parts in which edits and snapshots travel between a client and its gateway. It is the size of a TLS
+     * record, of which a receiver sees nothing until it is complete.
+     */
+    public static final int PART_BYTES = 16 << 10;
+
     public static final int MAX_USER_LENGTH = 256;
 
     private static final Pattern DOCUMENT_ID = Pattern.compile("[A-Za-z0-9][A-Za-z0-9_.:-]{0,127}");

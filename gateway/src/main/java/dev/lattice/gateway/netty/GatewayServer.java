@@ -4,6 +4,7 @@ import dev.lattice.gateway.GatewayCore;
 import dev.lattice.gateway.GatewayEnvironment;
 import dev.lattice.gateway.common.GatewayMetrics;
 import dev.lattice.gateway.http.HttpApi;
+import dev.lattice.gateway.stream.UploadStore;
 import dev.lattice.runtime.BackgroundExecutor;
 import dev.lattice.runtime.netty.NettyEventLoop;
 import dev.lattice.runtime.netty.NettyNetwork;
@@ -95,6 +96,7 @@ public final class GatewayServer implements AutoCloseable {
         // A large body exists in up to four forms while it is parsed and forwarded.
         var memory = new MemoryBudget(
                 Math.max(MIN_MEMORY_BUDGET_BYTES, Runtime.getRuntime().maxMemory() / 8));
+        var uploads = new UploadStore(Runtime.getRuntime().maxMemory() / 8);
         var resources =
                 new PublicResources(this::isReady, config.metricsSupplier(), origins.getContentSecurityPolicy());
         for (int index = 0; index < config.eventLoopCount(); index++) {
@@ -105,7 +107,7 @@ public final class GatewayServer implements AutoCloseable {
                     loop.createExecutor("gateway-json-" + index, BACKGROUND_THREAD_COUNT);
             var core = new GatewayCore(
                     new GatewayEnvironment(
-                            loop, new NettyNetwork(loop, config.clusterCredentials()), tokenExecutor, metrics),
+                            loop, new NettyNetwork(loop, config.clusterCredentials()), tokenExecutor, metrics, uploads),
                     config.settings());
             var worker = new Worker(
                     loop,

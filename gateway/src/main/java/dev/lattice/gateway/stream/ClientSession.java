@@ -38,6 +38,7 @@ final class ClientSession extends TimerWheel.Task implements ConnectionListener 
     private static final long MAX_TOKEN_LIFETIME_MILLIS = TimeUnit.DAYS.toMillis(3_650);
     private static final int MAX_QUEUED_CONTROL_MESSAGES = 256;
     private static final int MAX_PENDING_REFRESHES = 4;
+    private static final int MAX_UNAUTHENTICATED_PINGS = 2_048;
 
     /** One WebSocket message is handled without yielding, and could otherwise hold millions of protocol messages. */
     private static final int MAX_BATCHED_MESSAGES = 1_024;
@@ -70,6 +71,7 @@ final class ClientSession extends TimerWheel.Task implements ConnectionListener 
     private int featureLevel = FeatureLevel.INITIAL;
     private int queuedControlCount;
     private int pendingRefreshCount;
+    private int unauthenticatedPingCount;
     private boolean hasPresence;
     private boolean moving;
 
@@ -216,10 +218,11 @@ final class ClientSession extends TimerWheel.Task implements ConnectionListener 
                 resumeToken,
                 snapshot != null,
                 featureLevel,
-                Math.min(request.maxSchemaVersion(), Schema.VERSION));
+                Math.min(request.maxSchemaVersion(), Schema.VERSION),
+                snapshot == null ? 0 : snapshot.getResumeOffset(request.partialDownload()));
         reader = new StreamReader(context, liveStream, this, connection);
         liveStream.addReader(reader);
-        reader.start(opened, seq, snapshot);
+        reader.start(request, opened, seq, snapshot);
         liveStream.announceFreeze(this);
     }
 
@@ -268,7 +271,9 @@ final class ClientSession extends TimerWheel.Task implements ConnectionListener 
         if (state == State.CONNECTED && message instanceof ClientMessage.Open open) {
             handleOpen(open);
         } else if (state == State.OPEN && message instanceof ClientMessage.Submit submit) {
-            handleSubmit(submit);
+            prepareForwarder(submit).forwardEdit(submit, lastReceiveNanos);
+        } else if (state == State.OPEN && message instanceof ClientMessage.SubmitPart part) {
+            prepareForwarder(part.submit()).addPart(documentId, part, lastReceiveNanos);
         } else if (state == State.OPEN && message instanceof ClientMessage.SetPresence selection) {
             if (Objects.requireNonNull(quota).tryChargePresence()) {
                 hasPresence = true;
@@ -276,11 +281,24 @@ final class ClientSession extends TimerWheel.Task implements ConnectionListener 
             }
         } else if (state == State.OPEN && message instanceof ClientMessage.RefreshToken refresh) {
             handleRefresh(refresh.token());
-        } else if (!(message instanceof ClientMessage.Ping)) {
+        } else if (message instanceof ClientMessage.Ping ping) {
+            handlePing(ping);
+        } else {
             throw new MalformedDataException("type=" + message.getType()
                     + " is out of order: send OPEN first and once, and anything else but PING after OPENED");
-        } else if (quota != null) {
+        }
+    }
+
+    private void handlePing(ClientMessage.Ping ping) {
+        if (quota != null) {
             quota.chargePing();
+        } else if (++unauthenticatedPingCount > MAX_UNAUTHENTICATED_PINGS) {
+            throw new RefusalException(
+                    ErrorCode.RATE_LIMITED,
+                    "More than " + MAX_UNAUTHENTICATED_PINGS + " PING messages precede authentication");
+        }
+        if (ping.id() != 0 && connection.isWritable()) {
+            connection.send(new ServerMessage.Pong(ping.id()).toBytes());
         }
     }
 
@@ -314,12 +332,14 @@ final class ClientSession extends TimerWheel.Task implements ConnectionListener 
         quota = userQuota;
         stream = hub.getOrOpenStream(documentId);
         stream.addSession(this);
-        if (state == State.OPENING && Objects.requireNonNull(openRequest).generation() == 0) {
+        if (state == State.OPENING
+                && Objects.requireNonNull(openRequest).generation() == 0
+                && !openRequest.partialDownload().isSnapshot()) {
             stream.getSnapshots().prefetchSnapshot(this);
         }
     }
 
-    private void handleSubmit(ClientMessage.Submit submit) {
+    private EditForwarder prepareForwarder(ClientMessage.Submit submit) {
         getGrant().requireRole(documentId, Role.EDITOR);
         if (submit.continuation() && !isEnabled(Feature.CONTINUATIONS)) {
             // An older owner would ignore the flag, and the copies would diverge.
@@ -334,7 +354,7 @@ final class ClientSession extends TimerWheel.Task implements ConnectionListener 
                     getGrant().user(),
                     clientId);
         }
-        editForwarder.forwardEdit(submit, lastReceiveNanos);
+        return editForwarder;
     }
 
     private void handleRefresh(String token) {

@@ -4,6 +4,7 @@ import dev.lattice.gateway.auth.Grant;
 import dev.lattice.gateway.common.RefusalException;
 import dev.lattice.protocol.ErrorCode;
 import dev.lattice.protocol.client.ClientMessage;
+import dev.lattice.protocol.client.PartialDownload;
 import dev.lattice.protocol.link.DocumentRequest;
 import dev.lattice.protocol.link.DocumentResponse;
 
@@ -40,7 +41,10 @@ final class DocumentOpening {
 
     /** Ends in {@link ClientSession#startReading} or {@link ClientSession#fail}. */
     void start() {
-        if (request.generation() == 0) {
+        if (canResumeSnapshot()) {
+            stream.getSnapshots()
+                    .requestVersion(session, request.partialDownload().seq(), this::openWithSnapshot);
+        } else if (request.generation() == 0) {
             stream.getSnapshots().requestSnapshot(session, this::openWithSnapshot);
         } else if (request.generation() != stream.getGeneration()) {
             session.fail(createGenerationMismatch(stream.getDocumentId()));
@@ -49,6 +53,25 @@ final class DocumentOpening {
         } else {
             resume();
         }
+    }
+
+    /** The token proves that a gateway has already offered this version to the user. */
+    private boolean canResumeSnapshot() {
+        PartialDownload partial = request.partialDownload();
+        boolean expectsSnapshot = request.generation() == 0
+                || (request.generation() == stream.getGeneration()
+                        && request.acceptsSnapshot()
+                        && partial.seq() > request.seq());
+        return expectsSnapshot
+                && partial.snapshotGeneration() == stream.getGeneration()
+                && partial.seq() <= stream.getHeadSeq()
+                && context.resumeTokens()
+                        .permitsResume(
+                                partial.snapshotToken(),
+                                grant.user(),
+                                stream.getDocumentId(),
+                                stream.getGeneration(),
+                                partial.seq());
     }
 
     /** The client's previous gateway may have received entries that are still on their way to this one. */

@@ -37,13 +37,25 @@ final class EditForwarder {
         this.clientId = clientId;
     }
 
+    /** Stores {@code part}, reports the progress, and forwards the edit if {@code part} ends it. */
+    void addPart(String documentId, ClientMessage.SubmitPart part, long nowNanos) {
+        requireValidSize(part.totalBytes());
+        UploadStore.Progress progress =
+                context.uploads().addPart(new UploadStore.Key(documentId, user, clientId), part, nowNanos);
+        byte[] delta = progress.delta();
+        if (!progress.hasAdvanced() || part.submit().delta().length < Limits.PART_BYTES) {
+            // Bandwidth limits the rate of full parts only.
+            quota.chargePing();
+        }
+        session.sendControl(new ServerMessage.Uploaded(part.uploadId(), progress.byteCount()).toBytes());
+        if (delta != null) {
+            forwardEdit(part.submit().withDelta(delta), nowNanos);
+        }
+    }
+
     /** Throws a {@link RefusalException} if {@code submit} is too large. */
     void forwardEdit(ClientMessage.Submit submit, long nowNanos) {
-        if (submit.delta().length > Limits.MAX_EDIT_BYTES) {
-            throw new RefusalException(
-                    ErrorCode.EDIT_TOO_LARGE,
-                    "The delta has " + submit.delta().length + " bytes; the limit is " + Limits.MAX_EDIT_BYTES);
-        }
+        requireValidSize(submit.delta().length);
         if (submit.attempt() == refusedAttempt && nowNanos < refusedUntilNanos) {
             // These edits follow a refused one, so the owner could not accept them either.
             return;
@@ -56,6 +68,14 @@ final class EditForwarder {
         } else {
             int jitterMillis = context.loop().getRandom().nextInt(OVERLOAD_RETRY_MILLIS);
             requestResend(submit, ErrorCode.OVERLOADED, OVERLOAD_RETRY_MILLIS + jitterMillis, nowNanos);
+        }
+    }
+
+    private static void requireValidSize(int deltaBytes) {
+        if (deltaBytes > Limits.MAX_EDIT_BYTES) {
+            throw new RefusalException(
+                    ErrorCode.EDIT_TOO_LARGE,
+                    "The delta has " + deltaBytes + " bytes; the limit is " + Limits.MAX_EDIT_BYTES);
         }
     }
 

@@ -1,5 +1,6 @@
 package dev.lattice.gateway.stream;
 
+import dev.lattice.protocol.Limits;
 import dev.lattice.protocol.client.ServerMessage;
 import dev.lattice.protocol.codec.ByteReader;
 import dev.lattice.protocol.codec.ByteWriter;
@@ -16,7 +17,7 @@ final class EntrySegment {
     final long firstSeq;
     private final ByteWriter entries = new ByteWriter();
     private int entryCount;
-    /** The complete EDITS message of an entry that exceeds {@link #MAX_BYTES}. All of its readers share the array. */
+    /** The complete EDITS message of an entry that exceeds {@link Limits#PART_BYTES}. All of its readers share the array. */
     private byte @Nullable [] largeMessage;
     /** The end of the previous read, where the next one usually starts. */
     private int hintIndex;
@@ -42,6 +43,7 @@ final class EntrySegment {
 
     boolean hasRoomFor(byte[] entry) {
         return largeMessage == null
+                && entry.length <= Limits.PART_BYTES
                 && entries.size() + ByteWriter.getVarintSize(entry.length) + entry.length <= MAX_BYTES;
     }
 

@@ -1,12 +1,12 @@
 package dev.lattice.gateway.stream;
 
+import dev.lattice.protocol.Limits;
+import dev.lattice.protocol.client.PartialDownload;
 import dev.lattice.protocol.client.ServerMessage;
 import dev.lattice.protocol.link.DocumentResponse;
 
 /** A snapshot that readers send from. It counts against the budget while it is retained. */
 final class SharedSnapshot {
-    private static final int PART_BYTES = 60 << 10;
-
     private final DocumentResponse.Content content;
     private final SnapshotBudget budget;
     private int referenceCount;
@@ -28,8 +28,15 @@ final class SharedSnapshot {
         return content.chunks().size();
     }
 
+    /** Returns how many bytes of this snapshot are in {@code partial}. */
+    int getResumeOffset(PartialDownload partial) {
+        return partial.snapshotGeneration() == getGeneration()
+                ? partial.getResumeOffset(true, getSeq(), getByteCount())
+                : 0;
+    }
+
     ServerMessage.Snapshot readPart(int offset) {
-        byte[] part = content.chunks().copyRange(offset, PART_BYTES);
+        byte[] part = content.chunks().copyRange(offset, Limits.PART_BYTES);
         return new ServerMessage.Snapshot(content.seq(), content.checksum(), getByteCount(), part);
     }
 

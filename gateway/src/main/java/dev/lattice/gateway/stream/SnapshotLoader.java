@@ -15,13 +15,17 @@ import org.jspecify.annotations.Nullable;
 /**
  * Loads one document's snapshot for the sessions that open it, with one request at a time.
  *
- * <p>A session never gets a snapshot from before the head at its arrival: the entries in between could reveal text that
+ * <p>A session never gets a new snapshot from before the head at its arrival: the entries in between could reveal text that
  * was deleted before the user had access.
  */
 final class SnapshotLoader extends TimerWheel.Task {
     private static final long CACHE_LIFETIME_NANOS = TimeUnit.SECONDS.toNanos(2);
 
-    private record Waiter(long minSeq, Consumer<SharedSnapshot> callback) {}
+    private record Waiter(long minSeq, long maxSeq, Consumer<SharedSnapshot> callback) {
+        boolean acceptsSeq(long seq) {
+            return minSeq <= seq && seq <= maxSeq;
+        }
+    }
 
     private final StreamContext context;
     private final DocumentStream stream;
@@ -51,16 +55,12 @@ final class SnapshotLoader extends TimerWheel.Task {
 
     /** Calls {@code callback}, possibly before returning, or fails {@code session}. */
     void requestSnapshot(ClientSession session, Consumer<SharedSnapshot> callback) {
-        if (cached != null
-                && cached.getGeneration() == stream.getGeneration()
-                && cached.getSeq() >= stream.getHeadSeq()) {
-            callback.accept(cached);
-            return;
-        }
-        waiters.put(session, new Waiter(stream.getHeadSeq(), callback));
-        if (!loading) {
-            budget.requestLoad(this, lastByteCount);
-        }
+        addWaiter(session, new Waiter(stream.getHeadSeq(), Long.MAX_VALUE, callback));
+    }
+
+    /** Like {@link #requestSnapshot}, for the committed version {@code seq}, which the session's user may read. */
+    void requestVersion(ClientSession session, long seq, Consumer<SharedSnapshot> callback) {
+        addWaiter(session, new Waiter(seq, seq, callback));
     }
 
     void removeSession(ClientSession session) {
@@ -77,13 +77,17 @@ final class SnapshotLoader extends TimerWheel.Task {
     void startLoad() {
         loading = true;
         context.metrics().snapshotLoads.increment();
-        long minSeq = stream.getHeadSeq();
+        // The current version is cheaper to read than a past one, and serves every waiter for a new snapshot.
+        long maxSeq =
+                waiters.values().stream().mapToLong(Waiter::maxSeq).findFirst().orElse(Long.MAX_VALUE);
+        long pastSeq = maxSeq < stream.getHeadSeq() ? maxSeq : 0;
+        long minSeq = pastSeq == 0 ? stream.getHeadSeq() : pastSeq;
         int expectedBytes = lastByteCount;
         boolean isPrefetch = stream.getGeneration() == 0;
         context.requests()
                 .sendWhileNeeded(
                         stream.getDocumentId(),
-                        new DocumentRequest.ReadContent(0),
+                        new DocumentRequest.ReadContent(pastSeq),
                         () -> !waiters.isEmpty(),
                         response -> {
                             if (isPrefetch && isOutdated(response)) {
@@ -111,6 +115,17 @@ final class SnapshotLoader extends TimerWheel.Task {
                 : ((DocumentResponse.Failure) response).code() == ErrorCode.DOCUMENT_NOT_FOUND;
     }
 
+    private void addWaiter(ClientSession session, Waiter waiter) {
+        if (cached != null && cached.getGeneration() == stream.getGeneration() && waiter.acceptsSeq(cached.getSeq())) {
+            waiter.callback().accept(cached);
+            return;
+        }
+        waiters.put(session, waiter);
+        if (!loading) {
+            budget.requestLoad(this, lastByteCount);
+        }
+    }
+
     private boolean hasOtherGeneration(DocumentResponse.Content content) {
         return stream.getGeneration() != 0 && content.generation() != stream.getGeneration();
     }
@@ -133,7 +148,7 @@ final class SnapshotLoader extends TimerWheel.Task {
         var snapshot = new SharedSnapshot(content, budget);
         for (ClientSession session : List.copyOf(waiters.keySet())) {
             Waiter waiter = waiters.get(session);
-            if (waiter != null && waiter.minSeq() <= content.seq()) {
+            if (waiter != null && waiter.acceptsSeq(content.seq())) {
                 waiters.remove(session);
                 waiter.callback().accept(snapshot);
             }

@@ -22,4 +22,5 @@ public record StreamContext(
         UserQuotas quotas,
         ResumeTokens resumeTokens,
         GatewayMetrics metrics,
-        ClusterLevel clusterLevel) {}
+        ClusterLevel clusterLevel,
+        UploadStore uploads) {}

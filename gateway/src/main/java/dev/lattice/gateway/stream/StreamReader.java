@@ -1,5 +1,9 @@
 package dev.lattice.gateway.stream;
 
+import dev.lattice.protocol.Feature;
+import dev.lattice.protocol.Limits;
+import dev.lattice.protocol.client.ClientMessage;
+import dev.lattice.protocol.client.PartialDownload;
 import dev.lattice.protocol.client.ServerMessage;
 import dev.lattice.protocol.codec.ByteWriter;
 import dev.lattice.runtime.EventLoop;
@@ -13,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 final class StreamReader {
     private static final byte[] EMPTY = {};
     /** Bounds the time that one reader's catch-up holds the event loop. */
-    private static final int MAX_MESSAGES_PER_TURN = 4;
+    private static final int MAX_BYTES_PER_TURN = 256 << 10;
 
     private static final int MAX_CONCATENATED_BYTES = 128 << 10;
 
@@ -26,6 +30,9 @@ final class StreamReader {
 
     private @Nullable SharedSnapshot snapshot;
     private int snapshotOffset;
+    private @Nullable PageTransfer transfer;
+    private boolean acceptsParts;
+    private PartialDownload partialDownload = PartialDownload.NONE;
     /** While set, the reader is served by {@link #sendBacklog} and not by the document's shared messages. */
     private boolean lagging;
 
@@ -42,7 +49,17 @@ final class StreamReader {
     }
 
     /** Sends {@code opened}, then {@code initialSnapshot} if there is one, then the entries after {@code seq}. */
-    void start(ServerMessage.Opened opened, long seq, @Nullable SharedSnapshot initialSnapshot) {
+    void start(
+            ClientMessage.Open request,
+            ServerMessage.Opened opened,
+            long seq,
+            @Nullable SharedSnapshot initialSnapshot) {
+        // No other node sees these parts, so the cluster's level does not matter.
+        acceptsParts = Feature.TRANSFER_PARTS.isEnabledAt(request.maxFeatureLevel());
+        if (request.partialDownload().receivedBytes() > 0) {
+            partialDownload = request.partialDownload();
+        }
+        snapshotOffset = opened.snapshotOffset();
         cursor = seq;
         snapshot = initialSnapshot;
         if (initialSnapshot != null) {
@@ -65,7 +82,9 @@ final class StreamReader {
 
     /** Sends the shared message with the entries after {@code afterSeq}, and returns whether the reader took it. */
     boolean offerEntries(byte[] message, long afterSeq, long lastSeq) {
-        if (cursor != afterSeq || lagging || !connection.isWritable()) {
+        // A page of several entries stays whole: splitting it would multiply the writes of the busiest documents.
+        boolean isLargeEntry = lastSeq == afterSeq + 1 && needsParts(message);
+        if (cursor != afterSeq || lagging || isLargeEntry || !connection.isWritable()) {
             return false;
         }
         cursor = lastSeq;
@@ -75,7 +94,7 @@ final class StreamReader {
 
     /** Sends a message that may be lost, unless the connection is busy. */
     void offerMessage(byte[] message) {
-        if (snapshot == null && connection.isWritable()) {
+        if (snapshot == null && transfer == null && connection.isWritable()) {
             connection.send(message);
         }
     }
@@ -102,9 +121,9 @@ final class StreamReader {
     /** A lagging reader is always waiting for exactly one of these: its socket, a fetch or its next turn. */
     private void sendBacklog(byte[] firstPrefix) {
         byte[] prefix = firstPrefix;
-        int messageCount = 0;
+        int sentBytes = 0;
         while (isBehind() && connection.isWritable()) {
-            if (++messageCount > MAX_MESSAGES_PER_TURN) {
+            if (sentBytes >= MAX_BYTES_PER_TURN) {
                 scheduleTurn();
                 break;
             }
@@ -116,6 +135,7 @@ final class StreamReader {
             // After EDITS a client expects a message within 500 ms, which an idle document would not send.
             sendTogether(prefix, message, isBehind() ? EMPTY : stream.encodeHeartbeat(cursor));
             prefix = EMPTY;
+            sentBytes += message.length;
         }
         if (prefix.length > 0) {
             sendTogether(prefix, EMPTY, isBehind() ? EMPTY : stream.encodeHeartbeat(cursor));
@@ -136,13 +156,36 @@ final class StreamReader {
             }
             return part.toBytes();
         }
-        EntryCache.Page page = stream.readFlushedPage(cursor);
-        if (page == null) {
-            return null;
+        if (transfer == null) {
+            EntryCache.Page page = stream.readFlushedPage(cursor);
+            if (page == null) {
+                return null;
+            }
+            if (!needsParts(page.message())) {
+                advanceCursor(page.lastSeq());
+                return page.message();
+            }
+            // Only the page of a single entry has the same bytes on every gateway.
+            int offset = page.lastSeq() == cursor + 1
+                    ? partialDownload.getResumeOffset(false, cursor + 1, page.message().length)
+                    : 0;
+            transfer = new PageTransfer(page, cursor + 1, offset);
         }
-        context.metrics().deliveries.increment((double) (page.lastSeq() - cursor));
-        cursor = page.lastSeq();
-        return page.message();
+        byte[] part = transfer.readNextPart();
+        if (transfer.isComplete()) {
+            advanceCursor(transfer.getLastSeq());
+            transfer = null;
+        }
+        return part;
+    }
+
+    private boolean needsParts(byte[] message) {
+        return acceptsParts && message.length > Limits.PART_BYTES;
+    }
+
+    private void advanceCursor(long seq) {
+        context.metrics().deliveries.increment((double) (seq - cursor));
+        cursor = seq;
     }
 
     /** Saves socket writes, but does not copy a large shared message. */

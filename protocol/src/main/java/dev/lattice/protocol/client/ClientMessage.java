@@ -27,20 +27,27 @@ public sealed interface ClientMessage extends TypedMessage {
                         fields.readBytes(),
                         fields.readBoolean(),
                         FeatureLevel.readAppended(fields),
-                        fields.hasRemaining() ? fields.readVarint32() : Schema.INITIAL_VERSION);
-            case Submit.TYPE ->
-                new Submit(
-                        readSafeInteger(fields),
-                        readSafeInteger(fields),
-                        readSafeInteger(fields),
-                        fields.readBytes(),
-                        fields.hasRemaining() && fields.readBoolean());
+                        fields.hasRemaining() ? fields.readVarint32() : Schema.INITIAL_VERSION,
+                        fields.hasRemaining() ? PartialDownload.readFrom(fields) : PartialDownload.NONE);
+            case Submit.TYPE -> readSubmit(fields);
             case SetPresence.TYPE ->
                 new SetPresence(readSafeInteger(fields), fields.readVarint32(), fields.readVarint32());
             case RefreshToken.TYPE -> new RefreshToken(fields.readString());
-            case Ping.TYPE -> new Ping();
+            case Ping.TYPE -> new Ping(fields.hasRemaining() ? readSafeInteger(fields) : 0);
+            case SubmitPart.TYPE ->
+                new SubmitPart(
+                        readSafeInteger(fields), fields.readVarint32(), fields.readVarint32(), readSubmit(fields));
             default -> throw new MalformedDataException("Unknown message type=" + type);
         };
+    }
+
+    private static Submit readSubmit(ByteReader fields) {
+        return new Submit(
+                readSafeInteger(fields),
+                readSafeInteger(fields),
+                readSafeInteger(fields),
+                fields.readBytes(),
+                fields.hasRemaining() && fields.readBoolean());
     }
 
     /** Reads a varint that a JavaScript client can decode too, because the gateway relays some to other clients. */
@@ -66,7 +73,8 @@ public sealed interface ClientMessage extends TypedMessage {
             byte[] resumeToken,
             boolean acceptsSnapshot,
             int maxFeatureLevel,
-            int maxSchemaVersion)
+            int maxSchemaVersion,
+            PartialDownload partialDownload)
             implements ClientMessage {
         public static final int TYPE = 1;
 
@@ -88,7 +96,8 @@ public sealed interface ClientMessage extends TypedMessage {
                     resumeToken,
                     acceptsSnapshot,
                     FeatureLevel.HIGHEST,
-                    Schema.VERSION);
+                    Schema.VERSION,
+                    PartialDownload.NONE);
         }
 
         @Override
@@ -107,6 +116,7 @@ public sealed interface ClientMessage extends TypedMessage {
                     .writeBoolean(acceptsSnapshot)
                     .writeVarint(maxFeatureLevel)
                     .writeVarint(maxSchemaVersion);
+            partialDownload.writeTo(writer);
         }
     }
 
@@ -117,6 +127,10 @@ public sealed interface ClientMessage extends TypedMessage {
 
         public Submit(long clientSeq, long baseSeq, long attempt, byte[] delta) {
             this(clientSeq, baseSeq, attempt, delta, false);
+        }
+
+        public Submit withDelta(byte[] newDelta) {
+            return new Submit(clientSeq, baseSeq, attempt, newDelta, continuation);
         }
 
         @Override
@@ -164,9 +178,14 @@ public sealed interface ClientMessage extends TypedMessage {
         }
     }
 
-    /** Keeps an idle connection open. */
-    record Ping() implements ClientMessage {
-        public static final int TYPE = 5;
+    /**
+     * A part of a large edit. The part that ends at {@code totalBytes} submits it.
+     *
+     * @param uploadId identifies the encoded delta, also on a later connection
+     * @param submit its {@code delta} holds the bytes from {@code offset}
+     */
+    record SubmitPart(long uploadId, int totalBytes, int offset, Submit submit) implements ClientMessage {
+        public static final int TYPE = 6;
 
         @Override
         public int getType() {
@@ -174,6 +193,28 @@ public sealed interface ClientMessage extends TypedMessage {
         }
 
         @Override
-        public void writeFields(ByteWriter writer) {}
+        public void writeFields(ByteWriter writer) {
+            submit.writeFields(
+                    writer.writeVarint(uploadId).writeVarint(totalBytes).writeVarint(offset));
+        }
+    }
+
+    /** Keeps an idle connection open. An {@code id} other than 0 asks for a PONG. */
+    record Ping(long id) implements ClientMessage {
+        public static final int TYPE = 5;
+
+        public Ping() {
+            this(0);
+        }
+
+        @Override
+        public int getType() {
+            return TYPE;
+        }
+
+        @Override
+        public void writeFields(ByteWriter writer) {
+            writer.writeVarint(id);
+        }
     }
 }

@@ -25,7 +25,8 @@ public sealed interface ServerMessage extends TypedMessage {
                         fields.readBytes(),
                         fields.readBoolean(),
                         FeatureLevel.readAppended(fields),
-                        fields.hasRemaining() ? fields.readVarint32() : Schema.INITIAL_VERSION);
+                        fields.hasRemaining() ? fields.readVarint32() : Schema.INITIAL_VERSION,
+                        fields.hasRemaining() ? fields.readVarint32() : 0);
             case Snapshot.TYPE ->
                 new Snapshot(fields.readVarint(), fields.readInt32(), fields.readVarint32(), fields.readBytes());
             case Edits.TYPE -> new Edits(fields.readVarint(), fields.readList(ByteReader::readBytes));
@@ -47,11 +48,20 @@ public sealed interface ServerMessage extends TypedMessage {
             case TokenAccepted.TYPE -> new TokenAccepted(fields.readString(), fields.readVarint());
             case Frozen.TYPE -> new Frozen(fields.readVarint());
             case Queued.TYPE -> new Queued();
+            case Pong.TYPE -> new Pong(fields.readVarint());
+            case Uploaded.TYPE -> new Uploaded(fields.readVarint(), fields.readVarint32());
+            case EditsPart.TYPE ->
+                new EditsPart(fields.readVarint(), fields.readVarint32(), fields.readVarint32(), fields.readBytes());
+            case ConflictsChanged.TYPE -> new ConflictsChanged(fields.readList(ByteReader::readString));
             default -> null;
         };
     }
 
-    /** Accepts an open or a resume, and says which {@code featureLevel} and {@code schemaVersion} the connection may use. */
+    /**
+     * Accepts an open or a resume, and says which {@code featureLevel} and {@code schemaVersion} the connection may use.
+     *
+     * @param snapshotOffset how many bytes of the snapshot are omitted, because the client has them
+     */
     record Opened(
             String user,
             String role,
@@ -61,7 +71,8 @@ public sealed interface ServerMessage extends TypedMessage {
             byte[] resumeToken,
             boolean sendsSnapshot,
             int featureLevel,
-            int schemaVersion)
+            int schemaVersion,
+            int snapshotOffset)
             implements ServerMessage {
         public static final int TYPE = 16;
 
@@ -83,7 +94,8 @@ public sealed interface ServerMessage extends TypedMessage {
                     resumeToken,
                     sendsSnapshot,
                     FeatureLevel.HIGHEST,
-                    Schema.VERSION);
+                    Schema.VERSION,
+                    0);
         }
 
         @Override
@@ -101,7 +113,8 @@ public sealed interface ServerMessage extends TypedMessage {
                     .writeBytes(resumeToken)
                     .writeBoolean(sendsSnapshot)
                     .writeVarint(featureLevel)
-                    .writeVarint(schemaVersion);
+                    .writeVarint(schemaVersion)
+                    .writeVarint(snapshotOffset);
         }
     }
 
@@ -290,5 +303,68 @@ public sealed interface ServerMessage extends TypedMessage {
 
         @Override
         public void writeFields(ByteWriter writer) {}
+    }
+
+    /** Answers a PING. */
+    record Pong(long id) implements ServerMessage {
+        public static final int TYPE = 29;
+
+        @Override
+        public int getType() {
+            return TYPE;
+        }
+
+        @Override
+        public void writeFields(ByteWriter writer) {
+            writer.writeVarint(id);
+        }
+    }
+
+    /** Answers a SUBMIT_PART: the gateway holds the first {@code byteCount} bytes of the upload. */
+    record Uploaded(long uploadId, int byteCount) implements ServerMessage {
+        public static final int TYPE = 30;
+
+        @Override
+        public int getType() {
+            return TYPE;
+        }
+
+        @Override
+        public void writeFields(ByteWriter writer) {
+            writer.writeVarint(uploadId).writeVarint(byteCount);
+        }
+    }
+
+    /** A part of one or more encoded EDITS messages, whose entries start at {@code firstSeq}. */
+    record EditsPart(long firstSeq, int totalBytes, int offset, byte[] part) implements ServerMessage {
+        public static final int TYPE = 31;
+
+        @Override
+        public int getType() {
+            return TYPE;
+        }
+
+        @Override
+        public void writeFields(ByteWriter writer) {
+            writer.writeVarint(firstSeq)
+                    .writeVarint(totalBytes)
+                    .writeVarint(offset)
+                    .writeBytes(part);
+        }
+    }
+
+    /** The stored conflicts of {@code users}, or of any user if it is empty, may have changed. */
+    record ConflictsChanged(List<String> users) implements ServerMessage {
+        public static final int TYPE = 40;
+
+        @Override
+        public int getType() {
+            return TYPE;
+        }
+
+        @Override
+        public void writeFields(ByteWriter writer) {
+            writer.writeList(users, ByteWriter::writeString);
+        }
     }
 }

@@ -6,6 +6,7 @@ import dev.lattice.gateway.GatewaySettings;
 import dev.lattice.gateway.auth.Grant;
 import dev.lattice.gateway.auth.Role;
 import dev.lattice.gateway.common.GatewayMetrics;
+import dev.lattice.gateway.stream.UploadStore;
 import dev.lattice.protocol.link.DocumentRequest;
 import dev.lattice.protocol.link.DocumentResponse;
 import dev.lattice.testkit.SimulatedProcess;
@@ -43,7 +44,7 @@ public final class GatewayHost extends Host {
                         process,
                         cluster.getNetwork().attachProcess(process),
                         process.createExecutor(),
-                        new GatewayMetrics(cluster.getContext().getMetrics())),
+                        new GatewayMetrics(cluster.getContext().getMetrics()), new UploadStore(0)),
                 new GatewaySettings(
                         getName(),
                         cluster.getSequencers().stream().map(Host::getName).toList(),
