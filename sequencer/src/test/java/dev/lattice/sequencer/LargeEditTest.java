@@ -56,7 +56,7 @@ class LargeEditTest {
     }
 
     @Test
-    void commitsAfterOneResendBehindHundredsOfEditsThatSpanTheDocument() {
+    void commitsBehindHundredsOfEditsThatSpanTheDocument() {
         Delta wideEdit = Delta.builder()
                 .retain(1, ITALIC)
                 .retain(LENGTH - 2)
@@ -64,14 +64,7 @@ class LargeEditTest {
                 .build();
         commitOtherEdits(600, seq -> wideEdit);
 
-        gateway.submitEdit("formatter", 1, 1, largeEdit);
-        long minBaseSeq = gateway.takeMessage(OwnerMessage.Resend.class).minBaseSeq();
-        assertThat(minBaseSeq).isEqualTo(601);
-        // Edits of another attribute leave it unchanged.
-        gateway.submitEdit("formatter", 1, minBaseSeq, largeEdit);
-        fixture.runForMillis(1000);
-
-        assertThat(gateway.readContent(DOCUMENT_ID, 0).seq()).isEqualTo(602);
+        assertCommitsWithoutResend(602);
     }
 
     @Test

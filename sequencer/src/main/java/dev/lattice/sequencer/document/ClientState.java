@@ -15,11 +15,12 @@ final class ClientState {
     @Nullable
     Bridge bridge;
 
-    /** The client's submissions that wait for {@link #record}, in arrival order. */
+    /** The client's submissions that wait for {@link #record} or a rebase, in arrival order. */
     final List<Submission> waitingSubmissions = new ArrayList<>(0);
 
     /** The {@link DocumentLog#getRecordPosition} from which the stored row equals {@link #record}. */
     long recordPosition;
 
     long lastUsedAtNanos;
+    boolean isRebasing;
 }

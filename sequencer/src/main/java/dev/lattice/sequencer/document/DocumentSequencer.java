@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Submissions are taken one at a time. The queue is <em>paused</em> while the content loads, while a costly edit is
  * prepared on another thread, and briefly after {@code maxInlineCost} of work, so that other documents get their turn. A
- * client whose row is being read waits by itself.
+ * client whose row is being read, or whose late edit is being rebased, waits by itself.
  */
 final class DocumentSequencer {
     /** About a second of one thread, during which the document's other edits wait. */
@@ -40,6 +40,7 @@ final class DocumentSequencer {
     private final EventLoop loop;
     private final SequencerSettings settings;
     private final SubmissionQueue queue;
+    private final LateEditRebaser rebaser;
     private final Runnable onGrowth;
     private final ClientTable clients = new ClientTable();
     private final CommitTick commitTick = new CommitTick();
@@ -60,6 +61,7 @@ final class DocumentSequencer {
         this.loop = loop;
         this.settings = settings;
         this.queue = new SubmissionQueue(waitingBytes, settings);
+        this.rebaser = new LateEditRebaser(log, queue, settings);
         this.onGrowth = onGrowth;
         this.recentEntries = new RecentEntries(log.getAssignedSeq(), settings.maxTransformEntries());
     }
@@ -164,7 +166,7 @@ final class DocumentSequencer {
             ClientState client = clients.getClient(submission.client());
             if (client == null) {
                 loadClient(submission);
-            } else if (client.record == null) {
+            } else if (client.record == null || client.isRebasing) {
                 client.waitingSubmissions.add(submission);
             } else {
                 sequenceEdit(submission, client, client.record);
@@ -187,15 +189,19 @@ final class DocumentSequencer {
                 record -> {
                     client.record = record;
                     client.lastUsedAtNanos = loop.getNanoTime();
-                    queue.returnSubmissions(client.waitingSubmissions);
-                    client.waitingSubmissions.clear();
-                    drainQueue();
+                    resumeClient(client);
                 },
                 failure -> {
                     clients.removeClient(key);
                     client.waitingSubmissions.forEach(
                             waiting -> queue.releaseSubmission(waiting).onFailure(failure));
                 });
+    }
+
+    private void resumeClient(ClientState client) {
+        queue.returnSubmissions(client.waitingSubmissions);
+        client.waitingSubmissions.clear();
+        drainQueue();
     }
 
     private void sequenceEdit(Submission submission, ClientState client, ClientRecord record) {
@@ -234,7 +240,7 @@ final class DocumentSequencer {
 
     private void transformEdit(Submission submission, ClientState client, @Nullable Bridge bridge) {
         if (!recentEntries.containsEntriesAfter(submission.baseSeq())) {
-            refuseEdit(submission, Submission.Refusal.BASE_TOO_OLD);
+            handleLateEdit(submission, client);
             return;
         }
         long timeMillis = Math.max(0, loop.getWallClockMillis());
@@ -291,7 +297,26 @@ final class DocumentSequencer {
         } else if (result instanceof EditPreparation.Invalid invalid) {
             closeClient(submission, client, invalid.rejection());
         } else {
+            handleLateEdit(submission, client);
+        }
+    }
+
+    /** Brings a stream edit that is too far behind up to the committed head, off the event loop, and queues it again. */
+    private void handleLateEdit(Submission submission, ClientState client) {
+        if (submission.baseSeq() < Objects.requireNonNull(client.record).lastSeq()) {
+            // History cannot rebuild a bridge. The resend will follow the client's last edit, and so need none.
+            refuseEdit(submission, Submission.Refusal.MISSING_BRIDGE);
+        } else if (!rebaser.canRebase(submission)) {
             refuseEdit(submission, Submission.Refusal.BASE_TOO_OLD);
+        } else {
+            client.isRebasing = true;
+            rebaser.rebaseEdit(submission, rebased -> {
+                client.isRebasing = false;
+                if (rebased != null) {
+                    client.waitingSubmissions.add(0, rebased);
+                }
+                resumeClient(client);
+            });
         }
     }
 

@@ -8,6 +8,8 @@ import dev.lattice.ot.TransformBuffer;
 import dev.lattice.protocol.ErrorCode;
 import dev.lattice.protocol.Limits;
 import dev.lattice.protocol.codec.DeltaCodec;
+import dev.lattice.sequencer.SequencerSettings;
+import dev.lattice.sequencer.shard.TaskClass;
 import dev.lattice.sequencer.store.ClientRecord;
 import dev.lattice.sequencer.store.DocumentReader;
 import java.util.Objects;
@@ -16,7 +18,12 @@ import java.util.Optional;
 /** Validation and transformation of edits that need no active document. */
 public final class Edits {
     /** About ten seconds of one background thread. */
-    private static final long MAX_REBASE_COST = 500_000_000;
+    static final long MAX_REBASE_COST = 500_000_000;
+
+    /** Each round covers only what was appended during the previous one. */
+    public static final int MAX_REBASE_ROUNDS = 8;
+
+    private static final int DECODED_BYTES_PER_COST = 64;
 
     /** Bounds the memory of the entries that are transformed together. */
     private static final int MAX_BATCH_BYTES = 64 << 10;
@@ -28,11 +35,21 @@ public final class Edits {
                 ErrorCode.valueOf(exception.getReason().name()), Objects.requireNonNull(exception.getMessage()));
     }
 
+    /** Returns the class of a rebase through {@code entryCount} entries. */
+    public static TaskClass selectRebaseClass(long entryCount, SequencerSettings settings) {
+        return entryCount <= settings.maxTransformEntries() ? TaskClass.CONTENT : TaskClass.HISTORY;
+    }
+
     /**
      * Transforms an encoded edit past the entries in {@code (baseSeq, lastSeq]}, one by one. An invalid edit is returned
      * unchanged, for its sequencer to reject. The result is empty if the transformation would take too long.
      */
     public static Optional<byte[]> rebaseEdit(DocumentReader reader, byte[] encodedEdit, long baseSeq, long lastSeq) {
+        return rebaseEdit(reader, encodedEdit, false, baseSeq, lastSeq, MAX_REBASE_COST);
+    }
+
+    static Optional<byte[]> rebaseEdit(
+            DocumentReader reader, byte[] encodedEdit, boolean continuation, long baseSeq, long lastSeq, long maxCost) {
         var state = new Object() {
             Delta edit = Delta.EMPTY;
             long batchBytes;
@@ -50,19 +67,19 @@ public final class Edits {
         reader.visitEntries(baseSeq, lastSeq, (seq, entry) -> {
             Delta logged = DeltaCodec.decode(entry.delta());
             batch.add(seq, logged);
-            state.cost += logged.getComponentCount() + insertCount;
+            state.cost += logged.getComponentCount() + insertCount + entry.delta().length / DECODED_BYTES_PER_COST;
             state.batchBytes += entry.delta().length;
             if (seq == lastSeq || state.batchBytes >= MAX_BATCH_BYTES) {
                 state.cost += batch.estimateEditCost(baseSeq, state.edit.getComponentCount());
-                if (state.cost <= MAX_REBASE_COST) {
-                    state.edit = batch.transformAfter(baseSeq, state.edit);
+                if (state.cost <= maxCost) {
+                    state.edit = batch.transformAfter(baseSeq, state.edit, continuation);
                 }
                 batch.removeThrough(seq);
                 state.batchBytes = 0;
             }
-            return state.cost <= MAX_REBASE_COST;
+            return state.cost <= maxCost;
         });
-        return state.cost > MAX_REBASE_COST ? Optional.empty() : Optional.of(DeltaCodec.encode(state.edit));
+        return state.cost > maxCost ? Optional.empty() : Optional.of(DeltaCodec.encode(state.edit));
     }
 
     /** Applies the checks that do not depend on content, before a transformation could hide a violation. */

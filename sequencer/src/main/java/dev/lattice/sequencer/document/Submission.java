@@ -19,11 +19,30 @@ public record Submission(
         byte[] delta,
         boolean continuation,
         boolean pipelined,
+        int rebaseCount,
         Listener listener) {
+    /** An edit as its client sent it. */
+    public Submission(
+            ClientKey client,
+            long clientSeq,
+            long baseSeq,
+            byte[] delta,
+            boolean continuation,
+            boolean pipelined,
+            Listener listener) {
+        this(client, clientSeq, baseSeq, delta, continuation, pipelined, 0, listener);
+    }
+
     /** An edit over HTTP, which is never a continuation. */
     public Submission(
             ClientKey client, long clientSeq, long baseSeq, byte[] delta, boolean pipelined, Listener listener) {
         this(client, clientSeq, baseSeq, delta, false, pipelined, listener);
+    }
+
+    /** Returns this edit after a rebase to {@code newBaseSeq}. */
+    Submission withBase(long newBaseSeq, byte[] newDelta) {
+        return new Submission(
+                client, clientSeq, newBaseSeq, newDelta, continuation, pipelined, rebaseCount + 1, listener);
     }
 
     /** Returns whether this edit is the result of a request to restore a version. */
@@ -48,6 +67,9 @@ public record Submission(
      * listener must wait for them before it reveals a number.
      */
     public interface Listener {
+        /** Not an outcome: the edit is being transformed through stored history. */
+        default void onRebase() {}
+
         void onAppended(long seq);
 
         /** The edit is already in the log. */

@@ -25,6 +25,11 @@ final class SubmissionQueue {
     }
 
     boolean tryAdd(Submission submission) {
+        return tryAdmit(submission) && submissions.add(submission);
+    }
+
+    /** Starts the accounting of {@code submission}, which then counts as polled. */
+    boolean tryAdmit(Submission submission) {
         long byteCount = estimateHeapBytes(submission);
         if (admittedCount >= maxCount || !documentBudget.tryReserve(byteCount)) {
             return false;
@@ -34,7 +39,6 @@ final class SubmissionQueue {
             return false;
         }
         admittedCount++;
-        submissions.add(submission);
         return true;
     }
 

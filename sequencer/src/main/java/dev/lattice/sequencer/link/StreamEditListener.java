@@ -1,6 +1,7 @@
 package dev.lattice.sequencer.link;
 
 import dev.lattice.protocol.ErrorCode;
+import dev.lattice.protocol.Limits;
 import dev.lattice.protocol.link.DocumentResponse.Failure;
 import dev.lattice.protocol.link.GatewayMessage;
 import dev.lattice.protocol.link.OwnerMessage;
@@ -17,6 +18,11 @@ record StreamEditListener(
     private static final int OLD_BASE_RETRY_MILLIS = 50;
 
     @Override
+    public void onRebase() {
+        metrics.recordRebase();
+    }
+
+    @Override
     public void onAppended(long seq) {}
 
     @Override
@@ -25,7 +31,13 @@ record StreamEditListener(
     @Override
     public void onRefused(Submission.Refusal refusal) {
         metrics.recordRefusal(refusal);
-        sendResend(refusal == Submission.Refusal.BASE_TOO_OLD ? OLD_BASE_RETRY_MILLIS : 0);
+        if (refusal == Submission.Refusal.MISSING_BRIDGE) {
+            // A minBaseSeq that covers the client's last edit spares the resend a bridge.
+            document.awaitCommit(() -> sendResend(document.getCommittedSeq(), 0), this::onFailure);
+        } else {
+            sendResend(
+                    document.getCommittedSeq(), refusal == Submission.Refusal.BASE_TOO_OLD ? OLD_BASE_RETRY_MILLIS : 0);
+        }
     }
 
     @Override
@@ -44,17 +56,14 @@ record StreamEditListener(
     @Override
     public void onFailure(Failure failure) {
         metrics.recordRefusal(failure.code());
-        sendResend(failure.retryAfterMillis());
+        // A newer base would make the client upload a large edit again, which the gateway still holds.
+        boolean isUpload = submit.delta().length > Limits.PART_BYTES;
+        sendResend(isUpload ? 0 : document.getCommittedSeq(), failure.retryAfterMillis());
     }
 
-    /** The client's last edit would be a tighter {@code minBaseSeq}, but its number may be uncommitted. */
-    private void sendResend(int retryAfterMillis) {
+    private void sendResend(long minBaseSeq, int retryAfterMillis) {
         sendIfSubscribed(new OwnerMessage.Resend(
-                subscription.id,
-                submit.connectionId(),
-                submit.attempt(),
-                document.getCommittedSeq(),
-                retryAfterMillis));
+                subscription.id, submit.connectionId(), submit.attempt(), minBaseSeq, retryAfterMillis));
     }
 
     private void sendIfSubscribed(OwnerMessage message) {

@@ -19,6 +19,7 @@ public final class SequencerMetrics {
     private final Counter storedEntriesRead;
     private final Counter readFailures;
     private final Counter uploadExpiries;
+    private final Counter rebases;
     private final Map<Enum<?>, Counter> refusalsByReason = new HashMap<>();
 
     public SequencerMetrics(MeterRegistry registry) {
@@ -33,6 +34,7 @@ public final class SequencerMetrics {
         storedEntriesRead = registry.counter("lattice.sequencer.storage.entries.read");
         readFailures = registry.counter("lattice.sequencer.storage.read.failures");
         uploadExpiries = registry.counter("lattice.sequencer.upload.expiries");
+        rebases = registry.counter("lattice.sequencer.rebases");
     }
 
     /** Counts an edit that was not appended. */
@@ -50,6 +52,11 @@ public final class SequencerMetrics {
     /** Counts content that was read from an active document, so that the counter covers every snapshot served. */
     public void recordSnapshotRead() {
         snapshotReads.increment();
+    }
+
+    /** Counts a late stream edit that is transformed through stored history. */
+    public void recordRebase() {
+        rebases.increment();
     }
 
     void recordCommit(long latencyNanos) {

@@ -44,7 +44,8 @@ public final class GatewayHost extends Host {
                         process,
                         cluster.getNetwork().attachProcess(process),
                         process.createExecutor(),
-                        new GatewayMetrics(cluster.getContext().getMetrics()), new UploadStore(0)),
+                        new GatewayMetrics(cluster.getContext().getMetrics()),
+                        new UploadStore(0)),
                 new GatewaySettings(
                         getName(),
                         cluster.getSequencers().stream().map(Host::getName).toList(),

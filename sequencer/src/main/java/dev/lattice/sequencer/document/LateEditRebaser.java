@@ -1,0 +1,76 @@
+package dev.lattice.sequencer.document;
+
+import dev.lattice.protocol.Limits;
+import dev.lattice.sequencer.SequencerSettings;
+import dev.lattice.sequencer.shard.DocumentLog;
+import dev.lattice.sequencer.shard.Failures;
+import dev.lattice.sequencer.shard.TaskClass;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Transforms one document's late stream edits through its stored history. Asking for a resend is not enough: on a slow
+ * link, the resend is just as late. See journal/slow-links.md.
+ */
+final class LateEditRebaser {
+    /** In an overloaded document every keystroke is late, and a resend is then far cheaper than a rebase. */
+    private static final int MAX_CONCURRENT_SMALL_REBASES = 4;
+
+    /** A small edit that is this few entries behind, as after a failover, does not wait for the loads of documents. */
+    private static final int MAX_LOOKUP_ENTRY_COUNT = 256;
+
+    private final DocumentLog log;
+    private final SubmissionQueue queue;
+    private final SequencerSettings settings;
+    private int runningCount;
+
+    LateEditRebaser(DocumentLog log, SubmissionQueue queue, SequencerSettings settings) {
+        this.log = log;
+        this.queue = queue;
+        this.settings = settings;
+    }
+
+    /** An edit that is not pipelined came as a request, whose handler rebases it. */
+    boolean canRebase(Submission submission) {
+        return submission.pipelined()
+                && submission.baseSeq() < log.getCommittedSeq()
+                && submission.rebaseCount() < Edits.MAX_REBASE_ROUNDS
+                && (runningCount < MAX_CONCURRENT_SMALL_REBASES || !isSmall(submission));
+    }
+
+    /** Passes {@code onDone} the admitted replacement of {@code submission}, or null once its listener has been told why not. */
+    void rebaseEdit(Submission submission, Consumer<@Nullable Submission> onDone) {
+        long lastSeq = log.getCommittedSeq();
+        long entryCount = lastSeq - submission.baseSeq();
+        boolean isLookup = isSmall(submission) && entryCount <= MAX_LOOKUP_ENTRY_COUNT;
+        long maxCost = isLookup ? settings.maxInlineCost() : Edits.MAX_REBASE_COST;
+        runningCount++;
+        submission.listener().onRebase();
+        log.readCommitted(
+                isLookup ? TaskClass.LOOKUP : Edits.selectRebaseClass(entryCount, settings),
+                reader -> Edits.rebaseEdit(
+                        reader, submission.delta(), submission.continuation(), submission.baseSeq(), lastSeq, maxCost),
+                delta -> {
+                    runningCount--;
+                    Submission.Listener listener = queue.releaseSubmission(submission);
+                    Submission rebased = delta.map(bytes -> submission.withBase(lastSeq, bytes))
+                            .orElse(null);
+                    if (rebased == null) {
+                        listener.onRefused(Submission.Refusal.BASE_TOO_OLD);
+                    } else if (!queue.tryAdmit(rebased)) {
+                        listener.onFailure(Failures.createOverloaded("too many edits are waiting"));
+                        rebased = null;
+                    }
+                    onDone.accept(rebased);
+                },
+                failure -> {
+                    runningCount--;
+                    queue.releaseSubmission(submission).onFailure(failure);
+                    onDone.accept(null);
+                });
+    }
+
+    private static boolean isSmall(Submission submission) {
+        return submission.delta().length <= Limits.PART_BYTES;
+    }
+}
