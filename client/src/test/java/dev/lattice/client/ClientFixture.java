@@ -82,7 +82,8 @@ final class ClientFixture implements DocumentListener {
                 resumeToken,
                 sendsSnapshot,
                 featureLevel,
-                Schema.VERSION);
+                Schema.VERSION,
+                0);
     }
 
     FakeSocket openDocument(String text) {
