@@ -6,7 +6,10 @@ import dev.lattice.ot.Document;
 import dev.lattice.protocol.codec.DeltaCodec;
 import dev.lattice.protocol.link.DocumentRequest;
 import dev.lattice.simulation.ScheduleContext;
+import dev.lattice.simulation.check.ContiguityCheck;
+import dev.lattice.simulation.check.DocumentHistory;
 import dev.lattice.simulation.check.EditIntent;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.random.RandomGenerator;
 
@@ -30,6 +33,8 @@ final class EditGenerator {
 
     private final ScheduleContext context;
     private final RandomGenerator random;
+    private final ContiguityCheck contiguityCheck = new ContiguityCheck();
+    private final List<DocumentHistory> samePositionHistories = new ArrayList<>();
     private int nextBasicCodePoint = EditIntent.FIRST_UNIQUE_CODE_POINT;
     private int nextSupplementaryCodePoint = FIRST_SUPPLEMENTARY_CODE_POINT;
 
@@ -43,7 +48,43 @@ final class EditGenerator {
         return new DocumentRequest.Create(user, content, random.nextLong(1, 1L << Integer.SIZE));
     }
 
-    GeneratedEdit createEdit(Document content) {
+    /** Restricts the document to runs of typing that begin at its start or its end, and so compete for two indexes. */
+    void restrictToRuns(DocumentHistory history) {
+        samePositionHistories.add(history);
+    }
+
+    /** Checks that each run of typing is contiguous in the documents of {@link #restrictToRuns}. */
+    void checkContiguity() {
+        for (DocumentHistory history : samePositionHistories) {
+            contiguityCheck.checkText(
+                    history.getDocumentId(),
+                    history.getContent(history.getCommittedSeq()).getText());
+            context.countPath("check.contiguity");
+        }
+    }
+
+    /** Types or backspaces at {@code caret}, which follows the user's own typing, or else makes another edit. */
+    GeneratedEdit createEditAtCaret(DocumentHistory history, Document content, int caret) {
+        if (random.nextInt(samePositionHistories.contains(history) ? 8 : 2) == 0) {
+            return createEdit(history, content);
+        }
+        int previousIndex = alignIndex(content, caret - 1);
+        if (random.nextInt(6) == 0) {
+            return createReplacement(content, previousIndex, caret, "");
+        }
+        String text = createUniqueText(1);
+        contiguityCheck.recordContinuation(content.getText(previousIndex, caret).codePointAt(0), text);
+        context.countPath("client.edit.continuation");
+        return createReplacement(content, caret, caret, text);
+    }
+
+    GeneratedEdit createEdit(DocumentHistory history, Document content) {
+        if (samePositionHistories.contains(history)) {
+            String text = createUniqueText(random.nextInt(1, 3));
+            contiguityCheck.recordStart(text);
+            int index = random.nextBoolean() ? 0 : content.getLength() - 1;
+            return createReplacement(content, index, index, text);
+        }
         int startIndex = pickIndex(content);
         int choice = random.nextInt(100);
         if (choice < 55) {

@@ -3,6 +3,7 @@ package dev.lattice.simulation.workload;
 import dev.lattice.client.ClientEnvironment;
 import dev.lattice.client.ClientSettings;
 import dev.lattice.client.ClientStatus;
+import dev.lattice.ot.Document;
 import dev.lattice.simulation.ScheduleContext;
 import dev.lattice.simulation.ScheduleSettings;
 import dev.lattice.simulation.check.DocumentHistory;
@@ -113,8 +114,15 @@ public final class Editor {
             case 1 -> session.client.reconnect();
             case 2 -> reopenDocument();
             case 3, 4, 5 -> session.client.getPresence().setSelection(0, session.client.getLength() - 1);
-            default -> session.submitEdit(generator.createEdit(session.copy.getDocument()));
+            default -> session.submitEdit(createEdit());
         }
+    }
+
+    private EditGenerator.GeneratedEdit createEdit() {
+        Document content = session.copy.getDocument();
+        return session.client.followsOwnTyping(session.getCaret())
+                ? generator.createEditAtCaret(history, content, session.getCaret())
+                : generator.createEdit(history, content);
     }
 
     private void reopenDocument() {

@@ -28,6 +28,7 @@ final class EditorSession implements DocumentListener {
     private final long openNanos;
     private final ArrayDeque<PendingEdit> pendingEdits = new ArrayDeque<>();
     private long appliedSeq;
+    private int caret;
     private boolean sentInvalidEdit;
 
     @SuppressWarnings("NullAway") // The client only stores its listener.
@@ -43,6 +44,7 @@ final class EditorSession implements DocumentListener {
     void submitEdit(EditGenerator.GeneratedEdit edit) {
         sentInvalidEdit |= edit.delta().getInsertedText().equals(EditGenerator.INVALID_TEXT);
         long clientSeq = client.submit(edit.delta());
+        caret = edit.delta().getBaseLength() + edit.delta().getLengthChange();
         history.recordSubmission(
                 new EditId(new ClientKey(user, client.getClientId()), clientSeq), edit.intent(), context.getNanoTime());
         if (!pendingEdits.isEmpty() && pendingEdits.getLast().clientSeq() == clientSeq) {
@@ -51,6 +53,11 @@ final class EditorSession implements DocumentListener {
         }
         context.countPath(pendingEdits.isEmpty() ? "client.edit.first-in-flight" : "client.edit.pipelined");
         pendingEdits.add(new PendingEdit(clientSeq, context.getNanoTime()));
+    }
+
+    /** Returns the index after the last edit. */
+    int getCaret() {
+        return caret;
     }
 
     /** Returns since when this copy has lacked something: the content, an acknowledgement or a committed edit. */
@@ -76,6 +83,7 @@ final class EditorSession implements DocumentListener {
                     "user=%s received seq=%d, expected seq=%d".formatted(user, entry.getSeq(), appliedSeq));
         }
         history.checkEntry(appliedSeq, entry.toEntry().toBytes());
+        caret = entry.getChange().transformPosition(caret, true);
         if (entry.isOwn()) {
             var editId = new EditId(
                     new ClientKey(user, client.getClientId()),

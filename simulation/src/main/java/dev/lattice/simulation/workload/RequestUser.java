@@ -82,7 +82,7 @@ final class RequestUser {
     private void submitEdit(long baseSeq) {
         EditGenerator.GeneratedEdit edit = random.nextInt(20) == 0
                 ? generator.createInvalidEdit()
-                : generator.createEdit(history.getContent(baseSeq));
+                : generator.createEdit(history, history.getContent(baseSeq));
         var client = new ClientKey(user, "client-" + clientNumber);
         // After the cluster recovers, up to one RETRY_TIMEOUT passes before this user retransmits.
         long startNanos = context.getNanoTime() + RequestSender.RETRY_TIMEOUT.toNanos();

@@ -35,6 +35,9 @@ public final class Workload {
         ScheduleSettings settings = cluster.getSettings();
         for (int documentIndex = 0; documentIndex < settings.documentCount(); documentIndex++) {
             DocumentHistory history = cluster.getCommitCheck().getHistory(getDocumentId(documentIndex));
+            if (cluster.getContext().getRandom().nextInt(4) == 0) {
+                generator.restrictToRuns(history);
+            }
             var documentEditors = new ArrayList<Editor>();
             for (int index = documentIndex; index < settings.editorCount(); index += settings.documentCount()) {
                 documentEditors.add(new Editor(cluster, generator, history, "editor-" + index));
@@ -89,6 +92,7 @@ public final class Workload {
 
     public void checkConvergence() {
         editors.forEach(Editor::checkConvergence);
+        generator.checkContiguity();
     }
 
     public String describeState() {
