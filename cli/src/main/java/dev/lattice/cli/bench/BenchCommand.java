@@ -1,8 +1,6 @@
 package dev.lattice.cli.bench;
 
 import dev.lattice.cli.local.LocalCluster;
-import dev.lattice.cli.local.LocalClusterSpec;
-import dev.lattice.cli.node.CrashMarkerFiles;
 import dev.lattice.loadgen.check.Violations;
 import dev.lattice.loadgen.cluster.FaultInjector;
 import dev.lattice.loadgen.cluster.ServerSampler;
@@ -19,12 +17,9 @@ import dev.lattice.loadgen.workload.RunPlan;
 import dev.lattice.loadgen.workload.StoredDocuments;
 import dev.lattice.loadgen.workload.Workload;
 import dev.lattice.loadgen.workload.WorkloadBuilder;
-import dev.lattice.runtime.disk.FileOperations;
-import dev.lattice.runtime.netty.PortRange;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -59,13 +54,13 @@ import picocli.CommandLine.Option;
             GenerateCommand.class,
             MergeCommand.class,
             ProbeCommand.class,
-            DocumentCostCommand.class
+            DocumentCostCommand.class,
+            SamePositionCommand.class
         })
 public final class BenchCommand implements Callable<Integer> {
     /** Leaves room under the common limit of 20,000 open files for clients that move, and so hold two sockets. */
     private static final int MAX_CONNECTIONS_PER_PROCESS = 14_000;
 
-    private static final int COORDINATOR_COUNT = 3;
     private static final long START_DELAY_MILLIS = 1_000;
 
     @Mixin
@@ -76,6 +71,9 @@ public final class BenchCommand implements Callable<Integer> {
 
     @Mixin
     private ReportOptions reportOptions;
+
+    @Mixin
+    private OwnClusterOptions ownClusterOptions;
 
     @Option(names = "--seed", paramLabel = "N", description = "Default: a new one.")
     private @Nullable Long seed;
@@ -114,41 +112,19 @@ public final class BenchCommand implements Callable<Integer> {
     @Option(names = "--skip-preload", description = "Assumes that the stored documents exist.")
     private boolean skipsPreload;
 
-    @Option(
-            names = "--base-port",
-            paramLabel = "PORT",
-            description = "The first port of the benchmark's own cluster. Default: a free range.")
-    private @Nullable Integer basePort;
-
-    @Option(
-            names = "--temporary-dir",
-            paramLabel = "DIR",
-            defaultValue = "${sys:java.io.tmpdir}",
-            description = "Where that cluster keeps its data.")
-    private Path temporaryDirectory;
-
     @Override
     public Integer call() throws IOException, InterruptedException, ExecutionException {
         RunPlan plan = createPlan();
         reportOptions.requireWritableFile();
-        try (var unused = new InterruptOnExit()) {
-            Path directory = Files.createTempDirectory(Files.createDirectories(temporaryDirectory), "lattice-bench-");
-            boolean keepsLogs = !targetOptions.selectsCluster();
-            try {
-                int exitCode = targetOptions.selectsCluster()
-                        ? runBenchmark(plan, targetOptions.openLocalCluster(), directory)
-                        : runOnOwnCluster(plan, directory);
-                keepsLogs &= exitCode == 1;
-                return exitCode;
-            } finally {
-                if (keepsLogs) {
-                    printProgress("The cluster's data and logs are kept in " + directory);
-                } else {
-                    FileOperations.deleteTree(directory);
-                    CrashMarkerFiles.deleteOrphanedMarkers();
-                }
-            }
-        }
+        Workload workload = plan.workload();
+        // One gateway more than the connections need, so that the others can take over the clients of a failed one.
+        int gatewayCount =
+                Math.max(workload.gateways(), countProcesses(workload) > 1 ? countProcesses(workload) + 1 : 1);
+        return ownClusterOptions.runOnCluster(
+                targetOptions,
+                gatewayCount,
+                workload.sequencers(),
+                (cluster, directory) -> runBenchmark(plan, cluster, directory));
     }
 
     private RunPlan createPlan() {
@@ -179,40 +155,6 @@ public final class BenchCommand implements Callable<Integer> {
 
     private static int countProcesses(Workload workload) {
         return (workload.countConnections() + MAX_CONNECTIONS_PER_PROCESS - 1) / MAX_CONNECTIONS_PER_PROCESS;
-    }
-
-    private int runOnOwnCluster(RunPlan plan, Path directory)
-            throws IOException, InterruptedException, ExecutionException {
-        if (basePort != null) {
-            return runOnOwnCluster(plan, directory, basePort);
-        }
-        try (var ports = PortRange.reserveRange()) {
-            return runOnOwnCluster(plan, directory, ports.getBasePort());
-        }
-    }
-
-    private int runOnOwnCluster(RunPlan plan, Path directory, int firstPort)
-            throws IOException, InterruptedException, ExecutionException {
-        if (Files.getFileStore(directory).type().equals("tmpfs")) {
-            printProgress("Warning: " + directory
-                    + " is in memory, so fsync costs nothing. Choose a disk with --temporary-dir.");
-        }
-        Workload workload = plan.workload();
-        // One gateway more than the connections need, so that the others can take over the clients of a failed one.
-        var spec = new LocalClusterSpec(
-                Math.max(workload.gateways(), countProcesses(workload) > 1 ? countProcesses(workload) + 1 : 1),
-                workload.sequencers(),
-                COORDINATOR_COUNT,
-                firstPort);
-        LocalCluster cluster = LocalCluster.create(directory, spec);
-        printProgress("Starting %d gateways, %d sequencers and %d coordinators in %s"
-                .formatted(spec.gatewayCount(), spec.sequencerCount(), spec.coordinatorCount(), directory));
-        try {
-            cluster.start();
-            return runBenchmark(plan, cluster, directory);
-        } finally {
-            cluster.killAllNodes();
-        }
     }
 
     private int runBenchmark(RunPlan plan, @Nullable LocalCluster cluster, Path directory)

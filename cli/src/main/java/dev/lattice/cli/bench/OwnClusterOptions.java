@@ -1,0 +1,93 @@
+package dev.lattice.cli.bench;
+
+import dev.lattice.cli.local.LocalCluster;
+import dev.lattice.cli.local.LocalClusterSpec;
+import dev.lattice.cli.node.CrashMarkerFiles;
+import dev.lattice.runtime.disk.FileOperations;
+import dev.lattice.runtime.netty.PortRange;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.concurrent.ExecutionException;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** Runs a benchmark on the selected cluster, or else on one that it starts and removes. */
+final class OwnClusterOptions {
+    private static final int COORDINATOR_COUNT = 3;
+
+    /** A benchmark, which returns its exit code. {@code cluster} is null if only URLs are known. */
+    interface Benchmark {
+        int runBenchmark(@Nullable LocalCluster cluster, Path directory)
+                throws IOException, InterruptedException, ExecutionException;
+    }
+
+    @Option(
+            names = "--base-port",
+            paramLabel = "PORT",
+            description = "The first port of the benchmark's own cluster. Default: a free range.")
+    private @Nullable Integer basePort;
+
+    @Option(
+            names = "--temporary-dir",
+            paramLabel = "DIR",
+            defaultValue = "${sys:java.io.tmpdir}",
+            description = "Where that cluster keeps its data.")
+    private Path temporaryDirectory;
+
+    /** The counts apply to an own cluster, whose data and logs are kept after a failure. */
+    int runOnCluster(TargetOptions targetOptions, int gatewayCount, int sequencerCount, Benchmark benchmark)
+            throws IOException, InterruptedException, ExecutionException {
+        try (var unused = new InterruptOnExit()) {
+            Path directory = Files.createTempDirectory(Files.createDirectories(temporaryDirectory), "lattice-bench-");
+            boolean keepsLogs = !targetOptions.selectsCluster();
+            try {
+                int exitCode = targetOptions.selectsCluster()
+                        ? benchmark.runBenchmark(targetOptions.openLocalCluster(), directory)
+                        : runOnOwnCluster(gatewayCount, sequencerCount, directory, benchmark);
+                keepsLogs &= exitCode == 1;
+                return exitCode;
+            } finally {
+                if (keepsLogs) {
+                    System.err.println("The cluster's data and logs are kept in " + directory);
+                } else {
+                    FileOperations.deleteTree(directory);
+                    CrashMarkerFiles.deleteOrphanedMarkers();
+                }
+            }
+        }
+    }
+
+    private int runOnOwnCluster(int gatewayCount, int sequencerCount, Path directory, Benchmark benchmark)
+            throws IOException, InterruptedException, ExecutionException {
+        if (basePort != null) {
+            return runOnOwnCluster(
+                    new LocalClusterSpec(gatewayCount, sequencerCount, COORDINATOR_COUNT, basePort),
+                    directory,
+                    benchmark);
+        }
+        try (var ports = PortRange.reserveRange()) {
+            return runOnOwnCluster(
+                    new LocalClusterSpec(gatewayCount, sequencerCount, COORDINATOR_COUNT, ports.getBasePort()),
+                    directory,
+                    benchmark);
+        }
+    }
+
+    private static int runOnOwnCluster(LocalClusterSpec spec, Path directory, Benchmark benchmark)
+            throws IOException, InterruptedException, ExecutionException {
+        if (Files.getFileStore(directory).type().equals("tmpfs")) {
+            System.err.println("Warning: " + directory
+                    + " is in memory, so fsync costs nothing. Choose a disk with --temporary-dir.");
+        }
+        LocalCluster cluster = LocalCluster.create(directory, spec);
+        System.err.println("Starting %d gateways, %d sequencers and %d coordinators in %s"
+                .formatted(spec.gatewayCount(), spec.sequencerCount(), spec.coordinatorCount(), directory));
+        try {
+            cluster.start();
+            return benchmark.runBenchmark(cluster, directory);
+        } finally {
+            cluster.killAllNodes();
+        }
+    }
+}
