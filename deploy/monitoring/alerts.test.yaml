@@ -176,3 +176,20 @@ tests:
       - {series: 'process_files_max_files{job="lattice",instance="n1"}', values: 100x20}
     alert_rule_test:
       - {alertname: LatticeFileDescriptorsLow, eval_time: 15m, exp_alerts: []}
+  - interval: 1m
+    input_series:
+      - {series: 'lattice_coordination_sequencers_degraded{job="lattice",instance="n1"}', values: 0x20}
+      - {series: 'lattice_coordination_gateways_degraded{job="lattice",instance="n1"}', values: 1x20}
+    alert_rule_test:
+      - alertname: LatticeNodeDegraded
+        eval_time: 15m
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations:
+              summary: A node is much slower than its peers, and has lost its work. Run `lattice admin status`.
+  - interval: 1m
+    input_series:
+      - {series: 'lattice_coordination_sequencers_degraded{job="lattice",instance="n1"}', values: 0x20}
+      - {series: 'lattice_coordination_gateways_degraded{job="lattice",instance="n1"}', values: 0x20}
+    alert_rule_test:
+      - {alertname: LatticeNodeDegraded, eval_time: 15m, exp_alerts: []}

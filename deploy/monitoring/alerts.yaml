@@ -32,6 +32,12 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: A sequencer's disk is stalled, full or failing.
+      - alert: LatticeNodeDegraded
+        expr: max(lattice_coordination_sequencers_degraded + lattice_coordination_gateways_degraded > 0)
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: A node is much slower than its peers, and has lost its work. Run `lattice admin status`.
       - alert: LatticeReadFailures
         expr: increase(lattice_sequencer_storage_read_failures_total[10m]) > 0
         labels: {severity: critical}

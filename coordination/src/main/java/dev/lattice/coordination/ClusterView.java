@@ -1,6 +1,7 @@
 package dev.lattice.coordination;
 
 import dev.lattice.protocol.cluster.NodeIntent;
+import dev.lattice.protocol.cluster.NodeStatus;
 import dev.lattice.protocol.cluster.ShardPlan;
 import dev.lattice.protocol.cluster.ShardRecord;
 import dev.lattice.runtime.MetadataStore.Versioned;
@@ -13,6 +14,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.function.Predicate;
 
 /**
@@ -91,6 +93,25 @@ public record ClusterView(SortedMap<String, NodeView> nodes, List<ShardView> sha
                 .filter(node -> node.action() == NodeIntent.Action.ACTIVE
                         || shards.stream().anyMatch(shard -> shard.hasMember(node.getId())))
                 .map(NodeView::getId)
+                .toList();
+    }
+
+    /** Returns the live sequencers that are so much slower than their peers that these take their shards. */
+    public List<String> findDegradedSequencers() {
+        return collectReportedNodes(NodeStatus::degradedSequencers);
+    }
+
+    /** Returns the gateways that are so much slower than their peers that they send their clients away. */
+    public List<String> findDegradedGateways() {
+        return collectReportedNodes(NodeStatus::degradedGateways);
+    }
+
+    private List<String> collectReportedNodes(Function<NodeStatus, List<String>> getNodeIds) {
+        return nodes.values().stream()
+                .flatMap(node -> node.getLiveStatus().stream())
+                .flatMap(status -> getNodeIds.apply(status).stream())
+                .distinct()
+                .sorted()
                 .toList();
     }
 }

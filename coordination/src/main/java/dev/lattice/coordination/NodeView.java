@@ -21,7 +21,7 @@ public record NodeView(NodeRecord record, @Nullable NodeStatus status, Action ac
     /** What the timing of a node's reports shows. */
     public enum Liveness {
         STABLE,
-        /** It reports, but restarted or was unavailable a short time ago. */
+        /** It reports, but restarted, was unavailable or was degraded a short time ago. */
         RECOVERING,
         SILENT,
         /** It has been silent, or without a working disk, for so long that its replicas are replaced. */

@@ -5,6 +5,7 @@ import dev.lattice.gateway.auth.ResumeTokens;
 import dev.lattice.gateway.auth.RevocationList;
 import dev.lattice.gateway.auth.UserQuotas;
 import dev.lattice.gateway.common.TimerWheel;
+import dev.lattice.gateway.routing.HealthMonitor;
 import dev.lattice.gateway.routing.RequestClient;
 import dev.lattice.gateway.routing.ShardRouter;
 import dev.lattice.gateway.routing.Subscriptions;
@@ -13,6 +14,7 @@ import dev.lattice.gateway.stream.ConnectionListener;
 import dev.lattice.gateway.stream.StreamContext;
 import dev.lattice.gateway.stream.StreamHub;
 import dev.lattice.gateway.stream.UploadStore;
+import dev.lattice.protocol.link.GatewayIdentity;
 import dev.lattice.runtime.EventLoop;
 import java.util.random.RandomGenerator;
 
@@ -27,11 +29,13 @@ public final class GatewayCore {
     private final RevocationList revocations = new RevocationList();
     private final UploadStore uploads;
     private final StreamHub hub;
+    private final HealthMonitor health;
 
     public GatewayCore(GatewayEnvironment environment, GatewaySettings settings) {
         loop = environment.loop();
         wheel = new TimerWheel(loop);
-        router = new ShardRouter(loop, environment.network(), settings.gatewayId(), settings.sequencerAddresses());
+        var identity = new GatewayIdentity(settings.gatewayId());
+        router = new ShardRouter(loop, environment.network(), identity, settings.sequencerAddresses());
         requests = new RequestClient(loop, environment.network(), router);
         authenticator = new Authenticator(loop, environment.tokenExecutor(), settings.tokenVerifier());
         quotas = new UserQuotas(loop, wheel, settings.userLimits());
@@ -48,6 +52,7 @@ public final class GatewayCore {
                 environment.metrics(),
                 environment.network().getClusterLevel(),
                 uploads));
+        health = new HealthMonitor(loop, router, identity, hub::setDegraded);
     }
 
     public void start() {
@@ -68,7 +73,7 @@ public final class GatewayCore {
 
     /** Returns whether a load balancer should send clients here. */
     public boolean isReady() {
-        return !hub.isDraining() && router.isReady() && revocations.isLoaded();
+        return !hub.isDraining() && !health.isDegraded() && router.isReady() && revocations.isLoaded();
     }
 
     /** Asks every client to move, spread over at most {@code spreadNanos}, and runs {@code onDone} once all have left. */
@@ -86,6 +91,10 @@ public final class GatewayCore {
 
     public RandomGenerator getRandom() {
         return loop.getRandom();
+    }
+
+    public HealthMonitor getHealth() {
+        return health;
     }
 
     public TimerWheel getWheel() {

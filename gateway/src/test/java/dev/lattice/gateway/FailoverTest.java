@@ -48,7 +48,7 @@ class FailoverTest {
         FakeConnection alice = fixture.openEditor("alice");
         fixture.firstProcess.pause();
         fixture.runMillis(1_700);
-        assertThat(fixture.second.messages).contains(new GatewayMessage.NodeUnreachable("s1"));
+        assertThat(fixture.second.messages).contains(new GatewayMessage.Probe(List.of("s1"), List.of()));
 
         fixture.second.announceOwner(2, "s2");
         fixture.runMillis(6_000);
@@ -71,8 +71,8 @@ class FailoverTest {
         fixture.gatewayProcess.resume();
         fixture.runMillis(4_000);
 
-        assertThat(selectByType(fixture.second.messages, GatewayMessage.NodeUnreachable.class))
-                .isEmpty();
+        assertThat(selectByType(fixture.second.messages, GatewayMessage.Probe.class))
+                .containsOnly(new GatewayMessage.Probe(List.of(), List.of()));
         assertThat(alice.received.getAll(ServerMessage.Move.class)).isEmpty();
     }
 

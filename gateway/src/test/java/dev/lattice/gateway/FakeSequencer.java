@@ -49,6 +49,8 @@ public final class FakeSequencer {
     /** While set, subscriptions wait for {@link #answerHeldSubscriptions}. */
     public boolean holdsSubscriptions;
 
+    List<String> outlierGateways = List.of();
+
     private final List<Runnable> heldSubscriptions = new ArrayList<>();
     private final TreeMap<Integer, byte[]> stagedParts = new TreeMap<>();
     private final EventLoop loop;
@@ -67,7 +69,7 @@ public final class FakeSequencer {
         this.store = store;
         network.listen(Network.Service.LIVE, link -> new LiveListener());
         network.listen(Network.Service.REQUEST, link -> new RequestListener());
-        sendHeartbeats();
+        sendProbes();
     }
 
     public void setClusterId(long value) {
@@ -126,9 +128,9 @@ public final class FakeSequencer {
         link.send(new OwnerMessage.ShardMap(nodeId, clusterId, 1, nodes, List.of(route), featureLevel));
     }
 
-    private void sendHeartbeats() {
-        broadcast(new OwnerMessage.Heartbeat());
-        loop.schedule(TimeUnit.MILLISECONDS.toNanos(250), this::sendHeartbeats);
+    private void sendProbes() {
+        broadcast(new OwnerMessage.Probe(outlierGateways));
+        loop.schedule(TimeUnit.MILLISECONDS.toNanos(250), this::sendProbes);
     }
 
     private DocumentResponse answerRequest(String documentId, DocumentRequest request) {
@@ -211,6 +213,8 @@ public final class FakeSequencer {
                 if (!holdsSubscriptions) {
                     answerHeldSubscriptions();
                 }
+            } else if (message instanceof GatewayMessage.Probe) {
+                link.send(new OwnerMessage.ProbeReply(0));
             } else if (message instanceof GatewayMessage.Unsubscribe unsubscribe) {
                 subscribers.removeIf(subscriber ->
                         subscriber.link() == link && subscriber.subscriptionId() == unsubscribe.subscriptionId());

@@ -4,6 +4,7 @@ import dev.lattice.log.cluster.FeatureLevelWatcher;
 import dev.lattice.log.cluster.Registration;
 import dev.lattice.log.shard.ShardHost;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -16,7 +17,6 @@ public final class LogNode implements ReplicatedLog {
     private @Nullable Registration registration;
     private @Nullable JoinedNode joined;
     private @Nullable Shutdown shutdown;
-    private int connectedGatewayCount;
     private boolean stopped;
 
     public LogNode(LogEnvironment environment, LogSettings settings, EntryApplier applier) {
@@ -83,18 +83,18 @@ public final class LogNode implements ReplicatedLog {
     }
 
     @Override
-    public void reportUnreachableNode(String gatewayId, String nodeId) {
-        if (joined != null) {
-            joined.host().reportUnreachableNode(gatewayId, nodeId);
-        }
+    public Set<String> listLiveNodes() {
+        return getHost().listLiveNodes();
     }
 
     @Override
-    public void setConnectedGatewayCount(int gatewayCount) {
-        connectedGatewayCount = gatewayCount;
-        if (joined != null) {
-            joined.host().getNodeHealth().setConnectedGatewayCount(gatewayCount);
-        }
+    public long getCommitLatencyNanos() {
+        return getHost().getCommitLatencyNanos();
+    }
+
+    @Override
+    public void setDegradedNodes(List<String> nodeIds) {
+        getHost().setDegradedNodes(nodeIds);
     }
 
     @Override
@@ -129,7 +129,6 @@ public final class LogNode implements ReplicatedLog {
         new FeatureLevelWatcher(context.environment()).start(result.config());
         var host = new ShardHost(context, result, listener);
         joined = new JoinedNode(host, result);
-        host.getNodeHealth().setConnectedGatewayCount(connectedGatewayCount);
         listener.onClusterJoined(result.config());
         host.start();
     }

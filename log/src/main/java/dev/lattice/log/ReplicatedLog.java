@@ -1,6 +1,7 @@
 package dev.lattice.log;
 
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 
 /** One node's view of all shard logs. Every method and callback runs on the node's event loop. */
@@ -49,11 +50,14 @@ public interface ReplicatedLog {
     /** Reports that the stored state of {@code shard} is damaged. The replica is discarded and copied from a peer. */
     void reportCorruption(int shard);
 
-    /** Reports that a gateway cannot reach {@code nodeId}. Gateways repeat the report every 500 ms while it holds. */
-    void reportUnreachableNode(String gatewayId, String nodeId);
+    /** Returns this node, and the peers that have answered it throughout the last stable period. */
+    Set<String> listLiveNodes();
 
-    /** Sets how many gateways have a link to this node, against which reports about this node are weighed. */
-    void setConnectedGatewayCount(int gatewayCount);
+    /** Returns the worst recent time for a sync of this node's journal, plus that for a round trip to a typical peer. */
+    long getCommitLatencyNanos();
+
+    /** Sets the nodes that should own no shard. Their shards are claimed once a quorum of replicas agrees. */
+    void setDegradedNodes(List<String> nodeIds);
 
     Health getHealth();
 

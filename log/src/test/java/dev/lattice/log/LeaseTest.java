@@ -105,21 +105,34 @@ class LeaseTest {
     }
 
     @Test
-    void handsOverOnlyWhenMostGatewaysCannotReachOwner() {
-        owner.getLog().setConnectedGatewayCount(3);
-
-        repeatReports(List.of("gateway-1"));
+    void claimsShardOfDegradedOwnerOnceBothOtherReplicasAgree() {
+        cluster.getNode(1).getLog().setDegradedNodes(List.of("node-0"));
+        cluster.runFor(Duration.ofSeconds(2));
         assertThat(owner.isServing(0)).isTrue();
 
-        repeatReports(List.of("gateway-1", "gateway-2"));
+        cluster.getNode(2).getLog().setDegradedNodes(List.of("node-0"));
+        cluster.runFor(Duration.ofMillis(500));
         assertThat(owner.isServing(0)).isFalse();
-        assertThat(cluster.getRecord(0).epoch()).isEqualTo(2);
+
+        cluster.runFor(Duration.ofSeconds(10));
+        assertThat(cluster.getRecord(0).epoch())
+                .as("the epoch while the plan prefers the degraded node")
+                .isEqualTo(2);
+
+        cluster.getNode(1).getLog().setDegradedNodes(List.of());
+        cluster.getNode(2).getLog().setDegradedNodes(List.of());
+        cluster.runFor(Duration.ofSeconds(5));
+        assertThat(owner.isServing(0)).isTrue();
     }
 
-    private void repeatReports(List<String> gatewayIds) {
-        for (int count = 0; count < 4; count++) {
-            gatewayIds.forEach(gatewayId -> cluster.getNode(1).getLog().reportUnreachableNode(gatewayId, "node-0"));
-            cluster.runFor(Duration.ofMillis(500));
-        }
+    @Test
+    void degradedNodesDoNotClaimFromEachOther() {
+        cluster.isolateNode(cluster.getNode(2));
+        owner.getLog().setDegradedNodes(List.of("node-0", "node-1"));
+        cluster.getNode(1).getLog().setDegradedNodes(List.of("node-0", "node-1"));
+        cluster.runFor(Duration.ofSeconds(5));
+
+        assertThat(owner.isServing(0)).isTrue();
+        assertThat(cluster.getRecord(0).epoch()).isEqualTo(1);
     }
 }

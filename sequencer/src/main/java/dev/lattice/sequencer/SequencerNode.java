@@ -8,6 +8,7 @@ import dev.lattice.protocol.cluster.ClusterConfig;
 import dev.lattice.runtime.Network;
 import dev.lattice.sequencer.admin.AdminSession;
 import dev.lattice.sequencer.document.ActiveDocuments;
+import dev.lattice.sequencer.link.HealthMonitor;
 import dev.lattice.sequencer.link.LiveService;
 import dev.lattice.sequencer.link.RequestSession;
 import dev.lattice.sequencer.link.RevocationRelay;
@@ -78,16 +79,17 @@ public final class SequencerNode {
                     directory,
                     new RevocationRelay(environment.loop(), environment.metadata()),
                     metrics);
-            var statusReporter = new StatusReporter(environment, log, shards, activeDocuments);
+            var health = new HealthMonitor(environment.loop(), log);
+            var statusReporter = new StatusReporter(environment, log, shards, activeDocuments, health);
+            health.setChangeListener(statusReporter::reportChange);
             member = new ClusterMember(shards, directory, statusReporter);
-            var liveService = new LiveService(context, log);
-            liveService.start(environment.network());
+            new LiveService(context, health).start(environment.network());
             environment.network().listen(Network.Service.REQUEST, link -> new RequestSession(context, link));
             environment
                     .network()
                     .listen(
                             Network.Service.ADMIN,
-                            link -> new AdminSession(environment, log, shards, liveService::countGateways, link));
+                            link -> new AdminSession(environment, log, shards, health::countGateways, link));
             statusReporter.start();
         }
 

@@ -7,6 +7,7 @@ import dev.lattice.protocol.cluster.NodeStatus;
 import dev.lattice.runtime.MetadataStore;
 import dev.lattice.runtime.MetadataStore.Outcome;
 import dev.lattice.sequencer.document.ActiveDocuments;
+import dev.lattice.sequencer.link.HealthMonitor;
 import dev.lattice.sequencer.shard.ServedShards;
 import java.util.Comparator;
 import java.util.Map;
@@ -27,6 +28,7 @@ final class StatusReporter {
     private final ReplicatedLog log;
     private final ServedShards shards;
     private final ActiveDocuments activeDocuments;
+    private final HealthMonitor healthMonitor;
     private Map<Integer, Integer> shardEditsPerSecond = Map.of();
     private Map<String, Integer> documentEditsPerSecond = Map.of();
     private long sampledAtNanos;
@@ -37,7 +39,12 @@ final class StatusReporter {
     private @Nullable Integer knownVersion;
 
     StatusReporter(
-            LogEnvironment environment, ReplicatedLog log, ServedShards shards, ActiveDocuments activeDocuments) {
+            LogEnvironment environment,
+            ReplicatedLog log,
+            ServedShards shards,
+            ActiveDocuments activeDocuments,
+            HealthMonitor healthMonitor) {
+        this.healthMonitor = healthMonitor;
         this.environment = environment;
         this.log = log;
         this.shards = shards;
@@ -137,7 +144,9 @@ final class StatusReporter {
                 shards.listShards().stream().filter(log::hasQuorum).toList(),
                 health.unverifiedShards(),
                 shardEditsPerSecond,
-                documentEditsPerSecond);
+                documentEditsPerSecond,
+                healthMonitor.listDegradedSequencers(),
+                healthMonitor.listDegradedGateways());
         environment
                 .metadata()
                 .compareAndSet(MetadataTable.STATUSES, environment.nodeId(), expectedVersion, status, outcome -> {

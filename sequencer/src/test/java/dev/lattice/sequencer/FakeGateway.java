@@ -10,6 +10,7 @@ import dev.lattice.protocol.codec.DeltaCodec;
 import dev.lattice.protocol.codec.Encodable;
 import dev.lattice.protocol.link.DocumentRequest;
 import dev.lattice.protocol.link.DocumentResponse;
+import dev.lattice.protocol.link.GatewayIdentity;
 import dev.lattice.protocol.link.GatewayMessage;
 import dev.lattice.protocol.link.OwnerMessage;
 import dev.lattice.runtime.Link;
@@ -35,6 +36,7 @@ final class FakeGateway {
     final List<OwnerMessage> messages = new ArrayList<>();
     Consumer<OwnerMessage> messageListener = messages::add;
     boolean liveLinkClosed;
+    List<String> outlierSequencers = List.of();
 
     /** False by default, as in a gateway of release 0.1.0. */
     boolean acceptsParts;
@@ -78,7 +80,7 @@ final class FakeGateway {
             @Override
             public void onClose(Link link) {}
         });
-        sendMessage(new GatewayMessage.Hello(host));
+        sendMessage(new GatewayMessage.Hello(new GatewayIdentity(host)));
         sendHeartbeats();
     }
 
@@ -180,7 +182,7 @@ final class FakeGateway {
     }
 
     private void sendHeartbeats() {
-        sendMessage(new GatewayMessage.Heartbeat());
+        sendMessage(new GatewayMessage.Probe(outlierSequencers, List.of()));
         process.schedule(TimeUnit.SECONDS.toNanos(1), this::sendHeartbeats);
     }
 }

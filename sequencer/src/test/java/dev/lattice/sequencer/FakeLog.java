@@ -12,6 +12,7 @@ import dev.lattice.sequencer.store.LogRecord;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -40,8 +41,7 @@ final class FakeLog implements ReplicatedLog {
     boolean admitsEntries = true;
     long resetCount;
     int corruptionReportCount;
-    int connectedGatewayCount;
-    final List<String> unreachableReports = new ArrayList<>();
+    List<String> degradedNodeIds = List.of();
 
     FakeLog(EventLoop loop, KeyValueStore store) {
         this.loop = loop;
@@ -108,13 +108,18 @@ final class FakeLog implements ReplicatedLog {
     }
 
     @Override
-    public void reportUnreachableNode(String gatewayId, String nodeId) {
-        unreachableReports.add(gatewayId + ">" + nodeId);
+    public Set<String> listLiveNodes() {
+        return Set.of(SequencerFixture.NODE_ID, "second", "third");
     }
 
     @Override
-    public void setConnectedGatewayCount(int gatewayCount) {
-        connectedGatewayCount = gatewayCount;
+    public long getCommitLatencyNanos() {
+        return 7_000_000;
+    }
+
+    @Override
+    public void setDegradedNodes(List<String> nodeIds) {
+        degradedNodeIds = nodeIds;
     }
 
     @Override

@@ -14,6 +14,7 @@ import dev.lattice.protocol.cluster.NodeStatus;
 import dev.lattice.protocol.cluster.ShardRecord;
 import dev.lattice.protocol.link.DocumentRequest;
 import dev.lattice.protocol.link.DocumentResponse;
+import dev.lattice.protocol.link.GatewayIdentity;
 import dev.lattice.protocol.link.GatewayMessage;
 import dev.lattice.protocol.link.NodeAddress;
 import dev.lattice.protocol.link.OwnerMessage;
@@ -251,17 +252,27 @@ class LiveLinkTest {
     }
 
     @Test
-    void closesSilentLinkAndSendsHeartbeatsOnOthers() {
-        reader.sendMessage(new GatewayMessage.NodeUnreachable("second"));
-        fixture.runForMillis(50);
-        assertThat(fixture.log.unreachableReports).containsExactly("reader>second");
-        assertThat(fixture.log.connectedGatewayCount).isEqualTo(2);
+    void degradesSequencerOnlyWhenMostGatewaysReportIt() {
+        reader.outlierSequencers = List.of("second");
+        fixture.runForMillis(3_000);
+        assertThat(fixture.log.degradedNodeIds).isEmpty();
 
+        gateway.outlierSequencers = List.of("second");
+        fixture.runForMillis(1_500);
+        assertThat(fixture.log.degradedNodeIds).containsExactly("second");
+        assertThat(gateway.listMessages(OwnerMessage.ProbeReply.class))
+                .containsOnly(new OwnerMessage.ProbeReply(7_000));
+    }
+
+    @Test
+    void closesSilentLinkAndTellsOtherGateways() {
         reader.process.pause();
         fixture.runForMillis(16_000);
 
-        assertThat(fixture.log.connectedGatewayCount).isEqualTo(1);
-        assertThat(gateway.listMessages(OwnerMessage.Heartbeat.class)).hasSizeBetween(60, 66);
+        assertThat(gateway.listMessages(OwnerMessage.Gateways.class))
+                .anyMatch(change -> change.added().contains(new GatewayIdentity("reader")))
+                .endsWith(new OwnerMessage.Gateways(List.of(), List.of("reader")));
+        assertThat(gateway.listMessages(OwnerMessage.Probe.class)).hasSizeBetween(60, 66);
         reader.process.resume();
         fixture.runForMillis(50);
         assertThat(reader.liveLinkClosed).isTrue();

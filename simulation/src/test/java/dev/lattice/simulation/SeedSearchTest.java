@@ -51,6 +51,7 @@ class SeedSearchTest {
                         "request.CreateFromParts",
                         "request.Delete",
                         "request.Freeze",
+                        "sequencer.degraded",
                         "upload.abandoned",
                         "upload.repeated",
                         "upload.several-parts");

@@ -133,7 +133,9 @@ public final class SimulatedCoordinator {
     }
 
     private long sampleDelayNanos() {
-        return network.sampleDelayNanos() + simulation.getRandom().nextLong(TimeUnit.MILLISECONDS.toNanos(5));
+        return network.sampleDelayNanos()
+                + network.getExtraDelayNanos(HOST)
+                + simulation.getRandom().nextLong(TimeUnit.MILLISECONDS.toNanos(5));
     }
 
     @SuppressWarnings("unchecked") // Each table is stored under the key that carries its record type.

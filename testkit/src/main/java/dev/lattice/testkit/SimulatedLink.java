@@ -11,12 +11,15 @@ import org.jspecify.annotations.Nullable;
 
 /** One end of a simulated connection, with the frames that it has sent and its peer has not yet received. */
 final class SimulatedLink implements Link {
-    private static final byte[] END_OF_STREAM = new byte[0];
+    @SuppressWarnings("ArrayRecordComponent") // Frames are never compared.
+    private record Frame(byte[] bytes, long departureNanos) {}
+
+    private static final Frame END_OF_STREAM = new Frame(new byte[0], 0);
 
     private final SimulatedNetwork network;
     private final SimulatedProcess process;
     private final String peerHost;
-    private final ArrayDeque<byte[]> framesInTransit = new ArrayDeque<>();
+    private final ArrayDeque<Frame> framesInTransit = new ArrayDeque<>();
     private @Nullable LinkListener listener;
     private @Nullable SimulatedLink peer;
     private long unreadBytes;
@@ -36,7 +39,9 @@ final class SimulatedLink implements Link {
     public void send(Encodable frame) {
         if (!closed && !reset) {
             byte[] bytes = frame.toBytes();
-            framesInTransit.add(bytes);
+            long delayNanos = network.getExtraDelayNanos(process.getHost())
+                    + network.sampleRetransmissionNanos(process.getHost());
+            framesInTransit.add(new Frame(bytes, network.getSimulation().getNanoTime() + delayNanos));
             unreadBytes += bytes.length;
             scheduleDelivery();
         }
@@ -107,7 +112,8 @@ final class SimulatedLink implements Link {
         SimulatedLink receiver = peer;
         if (receiver != null && !deliveryScheduled && !framesInTransit.isEmpty()) {
             deliveryScheduled = true;
-            network.getSimulation().schedule(network.sampleDelayNanos(), () -> deliverFrames(receiver));
+            network.getSimulation()
+                    .schedule(getNanosUntilDeparture() + network.sampleDelayNanos(), () -> deliverFrames(receiver));
         }
     }
 
@@ -117,8 +123,12 @@ final class SimulatedLink implements Link {
             return;
         }
         for (int count = framesInTransit.size(); count > 0 && !framesInTransit.isEmpty(); count--) {
-            byte[] frame = framesInTransit.remove();
-            if (frame == END_OF_STREAM) {
+            if (getNanosUntilDeparture() > 0) {
+                scheduleDelivery();
+                return;
+            }
+            byte[] frame = framesInTransit.remove().bytes();
+            if (frame == END_OF_STREAM.bytes()) {
                 network.removeLink(this);
                 receiver.process.runTask(receiver::notifyClose);
             } else {
@@ -128,6 +138,13 @@ final class SimulatedLink implements Link {
                 });
             }
         }
+    }
+
+    private long getNanosUntilDeparture() {
+        return Math.max(
+                0,
+                framesInTransit.element().departureNanos()
+                        - network.getSimulation().getNanoTime());
     }
 
     private void releaseBytes(int byteCount) {

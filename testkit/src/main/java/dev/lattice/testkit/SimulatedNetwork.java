@@ -23,10 +23,16 @@ public final class SimulatedNetwork {
 
     private record Listener(SimulatedProcess process, Function<Link, LinkListener> acceptor) {}
 
+    /** The minimum retransmission timeout of Linux. */
+    private static final long RETRANSMISSION_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+
+    private record Impairment(long delayNanos, double lossProbability) {}
+
     private record Route(String sourceHost, String targetHost) {}
 
     private final Simulation simulation;
     private final Map<String, Listener> listeners = new HashMap<>();
+    private final Map<String, Impairment> impairments = new HashMap<>();
     private final Set<Route> blockedRoutes = new HashSet<>();
     private final Set<SimulatedLink> links = new LinkedHashSet<>();
     private long minDelayNanos = 50_000;
@@ -78,6 +84,11 @@ public final class SimulatedNetwork {
         maxDelayNanos = maxDelay.toNanos();
     }
 
+    /** Delays what {@code host} sends, and loses frames of it. A lost frame blocks its link until it is retransmitted. */
+    public void impairHost(String host, Duration delay, double lossProbability) {
+        impairments.put(host, new Impairment(delay.toNanos(), lossProbability));
+    }
+
     /** Sets how many sent bytes the peer may leave unread before a link is unwritable. */
     public void setSendBufferBytes(int sendBufferBytes) {
         this.sendBufferBytes = sendBufferBytes;
@@ -125,6 +136,19 @@ public final class SimulatedNetwork {
 
     long sampleDelayNanos() {
         return simulation.getRandom().nextLong(minDelayNanos, maxDelayNanos + 1);
+    }
+
+    long getExtraDelayNanos(String host) {
+        Impairment impairment = impairments.get(host);
+        return impairment == null ? 0 : impairment.delayNanos();
+    }
+
+    /** Returns how long a frame of {@code host} waits for its retransmission, or 0 if it is not lost. */
+    long sampleRetransmissionNanos(String host) {
+        Impairment impairment = impairments.get(host);
+        return impairment != null && simulation.getRandom().nextDouble() < impairment.lossProbability()
+                ? RETRANSMISSION_NANOS
+                : 0;
     }
 
     int getSendBufferBytes() {

@@ -28,6 +28,7 @@ record ClusterStatus(
         List<String> problems,
         List<Coordinator> coordinators,
         List<Sequencer> sequencers,
+        List<String> degradedGateways,
         int shardCount,
         List<Integer> unservedShards,
         List<Integer> underReplicatedShards,
@@ -73,6 +74,12 @@ record ClusterStatus(
                         .filter(status -> !status.diskHealthy())
                         .isPresent())
                 .forEach(node -> problems.add("Sequencer " + node.getId() + " has a stalled, full or failing disk"));
+        cluster.findDegradedSequencers()
+                .forEach(nodeId -> problems.add("Sequencer " + nodeId
+                        + " is degraded: it was much slower than its peers, and is given no shards"));
+        cluster.findDegradedGateways()
+                .forEach(gatewayId -> problems.add("Gateway " + gatewayId
+                        + " is degraded: it was much slower than its peers, and sends clients away"));
         describeShards(cluster, shard -> !shard.served(), "unserved").ifPresent(problems::add);
         describeShards(cluster, ShardView::isUnderReplicated, "under-replicated")
                 .ifPresent(problems::add);
@@ -85,6 +92,7 @@ record ClusterStatus(
                                 node.action() != Action.REMOVE || node.isLive() || countReplicas(cluster, node) > 0)
                         .map(node -> describeSequencer(cluster, node))
                         .toList(),
+                cluster.findDegradedGateways(),
                 cluster.shards().size(),
                 cluster.findShards(shard -> !shard.served()),
                 cluster.findShards(ShardView::isUnderReplicated),
@@ -122,7 +130,7 @@ record ClusterStatus(
                 node.getId(),
                 node.record().address(),
                 node.record().zone(),
-                describeState(node, replicaCount),
+                describeState(cluster, node, replicaCount),
                 status.map(current -> current.servingShards().size()).orElse(0),
                 replicaCount,
                 status.stream()
@@ -131,7 +139,7 @@ record ClusterStatus(
                         .sum());
     }
 
-    private static String describeState(NodeView node, int replicaCount) {
+    private static String describeState(ClusterView cluster, NodeView node, int replicaCount) {
         if (node.action() != Action.ACTIVE && replicaCount == 0) {
             return node.action() == Action.DRAIN ? "drained" : "removed";
         }
@@ -145,7 +153,10 @@ record ClusterStatus(
         if (status.get().stopping()) {
             return "stopping";
         }
-        return node.action() == Action.ACTIVE ? "up" : "draining";
+        if (node.action() != Action.ACTIVE) {
+            return "draining";
+        }
+        return cluster.findDegradedSequencers().contains(node.getId()) ? "degraded" : "up";
     }
 
     private static int countReplicas(ClusterView cluster, NodeView node) {

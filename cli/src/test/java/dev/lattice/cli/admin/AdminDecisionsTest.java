@@ -61,6 +61,24 @@ class AdminDecisionsTest {
     }
 
     @Test
+    void namesDegradedNodesThatOnlyTheirPeersReport() {
+        addShard("a", "b", "c");
+        addLiveNode("a", List.of(0), List.of());
+        addLiveNode("b", List.of(), List.of());
+        var report = new NodeStatus(
+                "c", 1, 0, false, true, List.of(), List.of(), Map.of(), Map.of(), List.of("b"), List.of("g"));
+        nodes.add(new NodeView(new NodeRecord("c", "c", "c", 1, -1), report, Action.ACTIVE, Liveness.STABLE));
+
+        ClusterStatus status = summarizeCluster();
+
+        assertThat(status.sequencers())
+                .extracting(ClusterStatus.Sequencer::state)
+                .containsExactly("up", "degraded", "up");
+        assertThat(status.degradedGateways()).containsExactly("g");
+        assertThat(status.problems()).hasSize(2).allMatch(problem -> problem.contains(" is degraded: "));
+    }
+
+    @Test
     void refusesToDrainUntilAnotherNodeIsRunning() {
         addShard("a", "b", "c");
         List.of("a", "b", "c").forEach(nodeId -> addLiveNode(nodeId, List.of(), List.of()));
@@ -99,7 +117,8 @@ class AdminDecisionsTest {
     }
 
     private void addLiveNode(String nodeId, List<Integer> servingShards, List<Integer> unverifiedShards) {
-        var status = new NodeStatus(nodeId, 1, 0, false, true, servingShards, unverifiedShards, Map.of(), Map.of());
+        var status = new NodeStatus(
+                nodeId, 1, 0, false, true, servingShards, unverifiedShards, Map.of(), Map.of(), List.of(), List.of());
         nodes.add(new NodeView(new NodeRecord(nodeId, nodeId, nodeId, 1, -1), status, Action.ACTIVE, Liveness.STABLE));
     }
 

@@ -26,6 +26,14 @@ final class ClusterGauges {
                 view -> view.findShards(ShardView::isMoving).size());
         registerGauge(
                 metrics, "sequencers.missing", view -> view.findMissingNodes().size());
+        registerGauge(
+                metrics,
+                "sequencers.degraded",
+                view -> view.findDegradedSequencers().size());
+        registerGauge(
+                metrics,
+                "gateways.degraded",
+                view -> view.findDegradedGateways().size());
     }
 
     void setView(@Nullable ClusterView view) {

@@ -104,6 +104,7 @@ final class NodeTracker {
         }
         node.lastReportNanos = nowNanos;
         node.status = status;
+        status.value().degradedSequencers().forEach(nodeId -> startRecovery(getNode(nodeId)));
     }
 
     private void startRecovery(Node node) {

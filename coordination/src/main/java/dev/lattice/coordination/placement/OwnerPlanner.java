@@ -32,7 +32,7 @@ final class OwnerPlanner {
      * While a node is expected back, only an imbalance of loads or counts below this ratio is corrected. Its return would
      * undo finer moves, and a rolling restart would keep shards moving throughout.
      */
-    private static final double DEGRADED_RATIO = 0.6;
+    private static final double AWAITING_NODE_RATIO = 0.6;
 
     /** A larger shard, as the first load of a restarted node, stalls for seconds (journal/peak-on-real-machines.md). */
     private static final double SLOW_START_EDITS_PER_SECOND = 500;
@@ -45,7 +45,7 @@ final class OwnerPlanner {
     private final Map<Integer, String> owners = new HashMap<>();
     private final Map<String, Integer> shardCounts = new HashMap<>();
     private final Map<String, Double> nodeLoads = new HashMap<>();
-    private final boolean degraded;
+    private final boolean awaitingNode;
     private int remainingHandovers;
 
     private OwnerPlanner(ClusterView cluster, Map<Integer, List<String>> targets, ShardLoads loads, int maxHandovers) {
@@ -53,7 +53,7 @@ final class OwnerPlanner {
         this.targets = targets;
         this.loads = loads;
         this.remainingHandovers = maxHandovers;
-        this.degraded = cluster.nodes().values().stream()
+        this.awaitingNode = cluster.nodes().values().stream()
                 .anyMatch(node ->
                         node.action() == Action.ACTIVE && node.liveness() != Liveness.GONE && !node.acceptsShards());
     }
@@ -98,7 +98,7 @@ final class OwnerPlanner {
     /** Starts at most one move, because loads are measured with a delay. It picks the largest drop in a node's load. */
     private void balanceLoad(Predicate<String> isInSlowStart) {
         double steadyRatio = loads.isRebalancing() ? CONTINUING_LOAD_RATIO : STARTING_LOAD_RATIO;
-        double maxRatio = degraded ? DEGRADED_RATIO : steadyRatio;
+        double maxRatio = awaitingNode ? AWAITING_NODE_RATIO : steadyRatio;
         findHandovers(shard -> loads.isHot(shard) && !loads.isCoolingDown(shard))
                 .filter(handover -> getNodeLoad(handover.source()) >= BUSY_NODE_EDITS_PER_SECOND)
                 .filter(handover -> !isInSlowStart.test(handover.destination())
@@ -117,9 +117,9 @@ final class OwnerPlanner {
         while (true) {
             Optional<Handover> handover = findHandovers(shard -> !loads.isHot(shard) && !loads.isCoolingDown(shard))
                     .filter(candidate -> getCountDifference(candidate) > 1)
-                    .filter(candidate -> !degraded
+                    .filter(candidate -> !awaitingNode
                             || getShardCount(candidate.destination())
-                                    < DEGRADED_RATIO * getShardCount(candidate.source()))
+                                    < AWAITING_NODE_RATIO * getShardCount(candidate.source()))
                     .max(Comparator.comparingInt(this::getCountDifference)
                             .thenComparingDouble(candidate -> -loads.getEditsPerSecond(candidate.shard())));
             if (handover.isEmpty()) {

@@ -21,6 +21,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -41,6 +42,7 @@ final class ModelCluster {
     final SimulatedCoordinator coordinator;
     final Map<Integer, Integer> shardLoads = new TreeMap<>();
     final Set<String> failedDisks = new TreeSet<>();
+    final Set<String> degradedNodes = new HashSet<>();
     int handoverCount;
     int moveCount;
     int maxHandoversInOneSecond;
@@ -175,7 +177,9 @@ final class ModelCluster {
     }
 
     private String selectOwner(ShardRecord shard, ShardPlan plan, List<String> replicas) {
-        List<String> candidates = replicas.stream().filter(this::isWorking).toList();
+        List<String> candidates = replicas.stream()
+                .filter(nodeId -> isWorking(nodeId) && !degradedNodes.contains(nodeId))
+                .toList();
         if (!hasQuorum(shard)) {
             return shard.owner();
         }
@@ -200,7 +204,18 @@ final class ModelCluster {
         coordinator.putRecord(
                 MetadataTable.STATUSES,
                 nodeId,
-                new NodeStatus(nodeId, 1, 0, false, isWorking(nodeId), servedShards, List.of(), loads, Map.of()));
+                new NodeStatus(
+                        nodeId,
+                        1,
+                        0,
+                        false,
+                        isWorking(nodeId),
+                        servedShards,
+                        List.of(),
+                        loads,
+                        Map.of(),
+                        List.copyOf(degradedNodes),
+                        List.of()));
     }
 
     private boolean hasQuorum(ShardRecord shard) {

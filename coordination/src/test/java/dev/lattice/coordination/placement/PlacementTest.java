@@ -52,6 +52,23 @@ class PlacementTest {
     }
 
     @Test
+    void keepsReplicasOfDegradedNodeAndReturnsItsShardsGradually() {
+        ModelCluster cluster = createCluster(256, "abcd");
+
+        cluster.degradedNodes.add("n0");
+        cluster.runSeconds(600);
+        assertThat(cluster.getGauge("sequencers.degraded")).isEqualTo(1);
+        assertThat(cluster.moveCount).isZero();
+
+        cluster.degradedNodes.clear();
+        cluster.runSeconds(5);
+        assertThat(cluster.getOwnedShards("n0")).isEmpty();
+        cluster.runSeconds(60);
+        assertThat(cluster.getOwnedShards("n0")).hasSize(64);
+        assertThat(cluster.maxHandoversInOneSecond).isLessThanOrEqualTo(ModelCluster.SETTINGS.maxHandoversPerSecond());
+    }
+
+    @Test
     void keepsZonesDistinctWhenNewNodeSharesOne() {
         ModelCluster cluster = createCluster(64, "abc");
 

@@ -16,6 +16,7 @@ public final class GatewayMetrics {
     public final LongAdder connections;
     public final LongAdder documents;
     public final LongAdder laggingReaders;
+    public final LongAdder degradedLoops;
     public final LongAdder entryCacheBytes;
     public final LongAdder snapshotCacheBytes;
     public final Counter submits;
@@ -34,6 +35,7 @@ public final class GatewayMetrics {
         connections = createGauge("connections", "Open WebSocket connections");
         documents = createGauge("documents", "Subscribed documents");
         laggingReaders = createGauge("readers.lagging", "Readers that are behind their document's shared messages");
+        degradedLoops = createGauge("degraded", "Event loops that send clients away because this gateway is slow");
         entryCacheBytes = createGauge("cache.entry.bytes", "Cached log entries");
         snapshotCacheBytes = createGauge("cache.snapshot.bytes", "Snapshots that are cached or being sent");
         submits = createCounter("submits", "Edits forwarded from WebSocket connections");

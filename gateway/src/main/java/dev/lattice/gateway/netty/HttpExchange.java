@@ -5,6 +5,7 @@ import dev.lattice.gateway.http.ApiRequest;
 import dev.lattice.gateway.http.ApiResponse;
 import dev.lattice.gateway.http.HttpApi;
 import dev.lattice.gateway.http.Json;
+import dev.lattice.gateway.stream.StreamHub;
 import dev.lattice.protocol.ErrorCode;
 import dev.lattice.protocol.codec.ByteChunks;
 import io.netty.buffer.ByteBuf;
@@ -102,6 +103,12 @@ final class HttpExchange {
         Optional<String> streamDocumentId = WebSocketHandshake.findDocumentId(path);
         if (streamDocumentId.isPresent()) {
             HttpApi.requireValidDocumentId(streamDocumentId.get());
+            // A load balancer tries another gateway after a 503, but cannot see a refusal within the WebSocket.
+            if (worker.core().getHealth().isDegraded()
+                    && (head.headers().contains("X-Forwarded-For")
+                            || head.headers().contains("Forwarded"))) {
+                throw StreamHub.createDegradedRefusal();
+            }
             connection.upgradeAfterRequest(streamDocumentId.get(), WebSocketHandshake.createResponse(head));
         } else if (allowedOrigin != null && head.method().equals(HttpMethod.OPTIONS)) {
             respond(ApiResponse.createText(204, "")

@@ -51,7 +51,8 @@ final class PublicResources {
                         readiness.getAsBoolean()
                                 ? ApiResponse.createText(200, "ready\n")
                                 : ApiResponse.createProblem(new RefusalException(
-                                        ErrorCode.UNAVAILABLE, "The gateway is stopping or reaches no owner")));
+                                        ErrorCode.UNAVAILABLE,
+                                        "The gateway is stopping, is degraded or reaches no owner")));
             default -> Optional.empty();
         };
     }

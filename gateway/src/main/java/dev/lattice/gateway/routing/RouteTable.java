@@ -9,8 +9,6 @@ import org.jspecify.annotations.Nullable;
 /** Each shard's owner, merged from the shard maps of all sequencers. */
 final class RouteTable {
     private static final class Route {
-        long highestEpoch = -1;
-        String highestOwner = "";
         long servingEpoch = -1;
         boolean epochStartSeen;
 
@@ -51,10 +49,6 @@ final class RouteTable {
                     "Route for shard=" + update.shard() + " exceeds shardCount=" + routes.size());
         }
         Route route = routes.get(update.shard());
-        if (update.epoch() >= route.highestEpoch) {
-            route.highestEpoch = update.epoch();
-            route.highestOwner = update.owner();
-        }
         if (!update.serving()) {
             return clearRoute(update.shard(), source);
         }
@@ -76,10 +70,6 @@ final class RouteTable {
         }
         route.servingLink = null;
         return true;
-    }
-
-    boolean isOwner(String nodeId) {
-        return routes.stream().anyMatch(route -> route.highestOwner.equals(nodeId));
     }
 
     int countReachableShards() {

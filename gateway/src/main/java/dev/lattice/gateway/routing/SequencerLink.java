@@ -1,6 +1,7 @@
 package dev.lattice.gateway.routing;
 
 import dev.lattice.protocol.codec.ByteReader;
+import dev.lattice.protocol.link.GatewayIdentity;
 import dev.lattice.protocol.link.GatewayMessage;
 import dev.lattice.protocol.link.OwnerMessage;
 import dev.lattice.runtime.Link;
@@ -19,7 +20,7 @@ import org.slf4j.LoggerFactory;
  */
 final class SequencerLink implements LinkListener {
     static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
-    /** Four missed heartbeats. */
+    /** Four missed probes. */
     static final int UNRESPONSIVE_TICKS = 10;
 
     private static final int CONNECT_TIMEOUT_TICKS = 30;
@@ -27,7 +28,6 @@ final class SequencerLink implements LinkListener {
     private static final int SILENCE_TIMEOUT_TICKS = 50;
 
     private static final int MAX_BACKOFF_TICKS = 5;
-    private static final int HEARTBEAT_TICKS = 10;
     private static final int MAX_QUEUED_BYTES = 4 << 20;
     private static final Logger LOGGER = LoggerFactory.getLogger(SequencerLink.class);
 
@@ -41,7 +41,7 @@ final class SequencerLink implements LinkListener {
     }
 
     private final Network network;
-    private final String gatewayId;
+    private final GatewayIdentity identity;
     private final String address;
     private final Listener listener;
     private final ArrayDeque<byte[]> queuedFrames = new ArrayDeque<>();
@@ -49,14 +49,13 @@ final class SequencerLink implements LinkListener {
     private @Nullable Link link;
     private @Nullable String nodeId;
     private int ticksSinceReceive;
-    private int ticksSinceSend;
     private int ticksInState;
     private int failureCount;
     private boolean readingFirstMap;
 
-    SequencerLink(Network network, String gatewayId, String address, Listener listener) {
+    SequencerLink(Network network, GatewayIdentity identity, String address, Listener listener) {
         this.network = network;
-        this.gatewayId = gatewayId;
+        this.identity = identity;
         this.address = address;
         this.listener = listener;
     }
@@ -75,9 +74,9 @@ final class SequencerLink implements LinkListener {
         return nodeId != null && ticksSinceReceive < UNRESPONSIVE_TICKS;
     }
 
-    /** Returns whether nothing has arrived for a second, on this connection or an earlier one. */
-    boolean isSilent() {
-        return ticksSinceReceive >= UNRESPONSIVE_TICKS;
+    /** Returns whether nothing has arrived for {@code durationNanos}, up to 5 s, on this connection or an earlier one. */
+    boolean isSilentFor(long durationNanos) {
+        return ticksSinceReceive * TICK_NANOS >= durationNanos;
     }
 
     /** Returns whether the shard map that is being delivered is the connection's first, which lists old routes too. */
@@ -103,7 +102,6 @@ final class SequencerLink implements LinkListener {
         if (link == null) {
             return;
         }
-        ticksSinceSend = 0;
         if (isWritable()) {
             link.send(message);
         } else {
@@ -117,7 +115,7 @@ final class SequencerLink implements LinkListener {
         if (link == null) {
             ticksInState = 0;
             link = network.connect(address, Network.Service.LIVE, this);
-            link.send(new GatewayMessage.Hello(gatewayId));
+            link.send(new GatewayMessage.Hello(identity));
         }
     }
 
@@ -139,14 +137,9 @@ final class SequencerLink implements LinkListener {
                 ? ticksInState >= CONNECT_TIMEOUT_TICKS
                 : ticksSinceReceive >= SILENCE_TIMEOUT_TICKS) {
             disconnect();
-        } else if (nodeId != null) {
-            if (ticksSinceReceive == UNRESPONSIVE_TICKS) {
-                LOGGER.warn("Sequencer {} at {} is silent", nodeId, address);
-                listener.onUnresponsive(this);
-            }
-            if (++ticksSinceSend >= HEARTBEAT_TICKS && isWritable()) {
-                send(new GatewayMessage.Heartbeat());
-            }
+        } else if (nodeId != null && ticksSinceReceive == UNRESPONSIVE_TICKS) {
+            LOGGER.warn("Sequencer {} at {} is silent", nodeId, address);
+            listener.onUnresponsive(this);
         }
     }
 

@@ -3,7 +3,7 @@ package dev.lattice.gateway.routing;
 import dev.lattice.protocol.cluster.ClusterConfig;
 import dev.lattice.protocol.cluster.Revocation;
 import dev.lattice.protocol.codec.MalformedDataException;
-import dev.lattice.protocol.link.GatewayMessage;
+import dev.lattice.protocol.link.GatewayIdentity;
 import dev.lattice.protocol.link.NodeAddress;
 import dev.lattice.protocol.link.OwnerMessage;
 import dev.lattice.protocol.link.ShardRoute;
@@ -27,7 +27,6 @@ public final class ShardRouter {
     static final int UNKNOWN_SHARD = -1;
 
     private static final int STARTUP_TICKS = 100;
-    private static final int UNREACHABLE_REPORT_TICKS = 5;
     private static final int OBSOLETE_ADDRESS_FAILURE_COUNT = 20;
     private static final Logger LOGGER = LoggerFactory.getLogger(ShardRouter.class);
 
@@ -50,7 +49,7 @@ public final class ShardRouter {
 
     private final EventLoop loop;
     private final Network network;
-    private final String gatewayId;
+    private final GatewayIdentity identity;
     private final List<String> seedAddresses;
     private final List<Listener> listeners = new ArrayList<>();
     private final Map<String, SequencerLink> linksByAddress = new LinkedHashMap<>();
@@ -58,13 +57,12 @@ public final class ShardRouter {
     private final LinkEvents linkEvents = new LinkEvents();
     private Consumer<List<Revocation>> revocationListener = revocations -> {};
     private @Nullable RouteTable routes;
-    private long tickCount;
     private int startupTicksLeft = STARTUP_TICKS;
 
-    public ShardRouter(EventLoop loop, Network network, String gatewayId, List<String> seedAddresses) {
+    public ShardRouter(EventLoop loop, Network network, GatewayIdentity identity, List<String> seedAddresses) {
         this.loop = loop;
         this.network = network;
-        this.gatewayId = gatewayId;
+        this.identity = identity;
         this.seedAddresses = seedAddresses;
     }
 
@@ -103,9 +101,26 @@ public final class ShardRouter {
         return routes != null && routes.hasSeenEpochStart(shard);
     }
 
+    /** Returns the links on which a sequencer has answered. */
+    List<SequencerLink> listConnectedLinks() {
+        return linksByAddress.values().stream()
+                .filter(link -> link.getNodeId() != null)
+                .toList();
+    }
+
+    /** Returns the sequencers from whose advertised address nothing has arrived for {@code durationNanos}. */
+    List<String> listSilentNodes(long durationNanos) {
+        return addressesByNodeId.keySet().stream()
+                .filter(nodeId -> {
+                    SequencerLink link = linksByAddress.get(addressesByNodeId.get(nodeId));
+                    return link != null && link.isSilentFor(durationNanos);
+                })
+                .toList();
+    }
+
     private void connectTo(String address) {
         linksByAddress
-                .computeIfAbsent(address, key -> new SequencerLink(network, gatewayId, key, linkEvents))
+                .computeIfAbsent(address, key -> new SequencerLink(network, identity, key, linkEvents))
                 .connect();
     }
 
@@ -113,9 +128,6 @@ public final class ShardRouter {
         loop.schedule(SequencerLink.TICK_NANOS, this::handleTick);
         linksByAddress.values().removeIf(this::closeIfObsolete);
         linksByAddress.values().forEach(SequencerLink::handleTick);
-        if (++tickCount % UNREACHABLE_REPORT_TICKS == 0) {
-            addressesByNodeId.forEach(this::reportIfUnreachable);
-        }
         if (startupTicksLeft > 0 && routes != null) {
             startupTicksLeft = routes.countReachableShards() == routes.getShardCount() ? 0 : startupTicksLeft - 1;
         }
@@ -131,21 +143,6 @@ public final class ShardRouter {
             link.disconnect();
         }
         return obsolete;
-    }
-
-    private void reportIfUnreachable(String nodeId, String address) {
-        SequencerLink link = linksByAddress.get(address);
-        if (link == null || !link.isSilent() || routes == null || !routes.isOwner(nodeId)) {
-            return;
-        }
-        List<SequencerLink> responsiveLinks = linksByAddress.values().stream()
-                .filter(SequencerLink::isResponsive)
-                .toList();
-        if (responsiveLinks.stream().noneMatch(other -> nodeId.equals(other.getNodeId()))) {
-            responsiveLinks.stream()
-                    .filter(SequencerLink::isWritable)
-                    .forEach(other -> other.send(new GatewayMessage.NodeUnreachable(nodeId)));
-        }
     }
 
     private void applyShardMap(SequencerLink source, OwnerMessage.ShardMap map) {

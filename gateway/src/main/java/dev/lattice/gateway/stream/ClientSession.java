@@ -314,6 +314,7 @@ final class ClientSession extends TimerWheel.Task implements ConnectionListener 
         if (open.generation() == 0 && open.seq() != 0) {
             throw new MalformedDataException("resuming from seq=" + open.seq() + " requires a generation");
         }
+        hub.requireAdmission(open.clientId());
         state = State.OPENING;
         openRequest = open;
         clientId = open.clientId();

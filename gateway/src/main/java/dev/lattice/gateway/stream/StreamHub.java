@@ -37,6 +37,9 @@ public final class StreamHub {
     private boolean draining;
     private @Nullable Runnable onDrained;
 
+    /** Null unless the gateway is degraded. */
+    private @Nullable DegradedAdmission degradedAdmission;
+
     public StreamHub(StreamContext context) {
         this.context = context;
         entryBudget = new EntryCacheBudget(MAX_ENTRY_CACHE_BYTES, context.metrics());
@@ -89,6 +92,36 @@ public final class StreamHub {
             }
         }));
         finishDrainIfEmpty();
+    }
+
+    /** Starts or stops sending clients to other gateways. Each is served here until it has resumed elsewhere. */
+    public void setDegraded(boolean degraded) {
+        degradedAdmission = degraded ? new DegradedAdmission() : null;
+        context.metrics().degradedLoops.add(degraded ? 1 : -1);
+        if (!degraded) {
+            return;
+        }
+        for (ClientSession session : List.copyOf(sessions)) {
+            if (session.isOpen()) {
+                // The moves are not paced, because this event loop may get few more turns.
+                context.metrics().moves.increment();
+                session.sendMove();
+            } else {
+                session.fail(createDegradedRefusal());
+            }
+        }
+    }
+
+    public static RefusalException createDegradedRefusal() {
+        return new RefusalException(ErrorCode.UNAVAILABLE, "The gateway is much slower than the others", 0);
+    }
+
+    /** Throws a {@link RefusalException} if the client should try another gateway. */
+    void requireAdmission(String clientId) {
+        if (degradedAdmission != null
+                && !degradedAdmission.tryAdmitClient(clientId, context.loop().getNanoTime())) {
+            throw createDegradedRefusal();
+        }
     }
 
     /** Queues a step of opening a document behind the work for established editors. A session queues one at a time. */

@@ -12,7 +12,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Acquires a shard whose lease nobody holds: a pre-vote, then a compare-and-set. The pre-vote applies the same test as
+ * Acquires a shard that is claimable: a pre-vote, then a compare-and-set. The pre-vote applies the same test as
  * the takeover, so a node that is cut off, or that could not finish, never raises the epoch.
  */
 final class Claim {
@@ -41,7 +41,7 @@ final class Claim {
         attemptCount = 0;
     }
 
-    /** Starts a pre-vote if one is due. Called at every review while nobody holds the lease. */
+    /** Starts a pre-vote if one is due. Called at every review while the shard is claimable. */
     void pursueLease() {
         if (services.directory().findRecovery(shard, getRecord().epoch()) != null) {
             replica.acceptDamagedState();
@@ -81,7 +81,7 @@ final class Claim {
     }
 
     private void claimIfSupported() {
-        if (!canClaim() || services.leases().isHeld(shard)) {
+        if (!canClaim() || !services.isClaimable(shard, context.getNodeId())) {
             return;
         }
         votes.addAnswer(context.getNodeId(), replica.createSummary());

@@ -78,7 +78,7 @@ final class Shard {
         if (!Quorum.isMember(record, services.context().getNodeId())) {
             return removal.review();
         }
-        if (services.leases().isHeld(shard)) {
+        if (!services.isClaimable(shard, services.context().getNodeId())) {
             claim.reset();
             return !services.leases().isRenewed(shard);
         }

@@ -30,8 +30,6 @@ final class ShardEvents implements PeerListener, ShardDirectory.Listener, NodeSt
             link.sendResponse(new PeerResponse.HeartbeatReply(
                     services.get().network().getLocalHello().incarnation(),
                     services.get().health().isEligibleOwner()));
-        } else if (request instanceof PeerRequest.UnreachableReport report) {
-            services.get().health().recordUnreachableReport(report.gatewayId());
         }
     }
 

@@ -3,6 +3,7 @@ package dev.lattice.log.shard;
 import dev.lattice.log.LogSettings;
 import dev.lattice.log.NodeContext;
 import dev.lattice.log.OwnershipListener;
+import dev.lattice.log.cluster.CommitLatency;
 import dev.lattice.log.cluster.NodeHealth;
 import dev.lattice.log.cluster.Registration;
 import dev.lattice.log.cluster.ShardDirectory;
@@ -11,17 +12,20 @@ import dev.lattice.log.storage.Replica;
 import dev.lattice.log.transfer.TransferServer;
 import dev.lattice.log.transfer.Transfers;
 import dev.lattice.log.transport.Hello;
+import dev.lattice.log.transport.Peer;
 import dev.lattice.log.transport.PeerNetwork;
-import dev.lattice.log.transport.PeerRequest;
 import dev.lattice.protocol.cluster.NodeRecord;
 import io.micrometer.core.instrument.Gauge;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** All shards of a registered node, wired to its storage and links. */
 public final class ShardHost {
@@ -34,6 +38,7 @@ public final class ShardHost {
     private final ShardServices services;
     private final ShardEvents events;
     private final TransferServer transferServer;
+    private final CommitLatency commitLatency;
     private boolean closed;
 
     public ShardHost(NodeContext context, Registration.Result registration, OwnershipListener listener) {
@@ -55,6 +60,7 @@ public final class ShardHost {
                 new NodeHealth(context, storage),
                 new ShardScheduler(context.getLoop(), storage.getGroupCommit(), shardCount, this::reviewShard),
                 listener);
+        commitLatency = new CommitLatency(context.getLoop(), storage.getGroupCommit(), network);
         transferServer = new TransferServer(context, storage, hello);
         for (Replica replica : storage.getReplicas()) {
             shards.add(new Shard(services, replica));
@@ -74,6 +80,7 @@ public final class ShardHost {
         registerGauge("shards.serving", () -> countShards(shard -> shard.findServingOwnership() != null));
         registerGauge("shards.unverified", () -> countShards(Shard::isUnverifiedMember));
         registerGauge("unapplied.bytes", storage::getUnappliedBytes);
+        registerGauge("degraded", () -> services.health().isDegraded() ? 1 : 0);
         registerGauge("disk.healthy", () -> services.health().isDiskHealthy() ? 1 : 0);
     }
 
@@ -82,11 +89,11 @@ public final class ShardHost {
     }
 
     public void handleTick() {
-        if (services.health()
-                .updateHealth(!services.leases().getLeaseSet().leases().isEmpty())) {
+        if (services.health().updateHealth()) {
             services.scheduler().activateAllShards();
         }
         services.network().handleTick(services.leases().getLeaseSet());
+        commitLatency.handleTick();
         services.scheduler().handleTick();
         services.transfers().handleTick();
         transferServer.handleTick();
@@ -145,11 +152,23 @@ public final class ShardHost {
         });
     }
 
-    public void reportUnreachableNode(String gatewayId, String nodeId) {
-        // A report about this node, or about one that never linked to it, has no use.
-        if (services.network().findInboundLink(nodeId) != null) {
-            services.network().getPeer(nodeId).sendRequest(new PeerRequest.UnreachableReport(gatewayId));
-        }
+    public Set<String> listLiveNodes() {
+        return Stream.concat(
+                        Stream.of(context.getNodeId()),
+                        services.network().listPeers().stream()
+                                .filter(Peer::isStablyReachable)
+                                .map(Peer::getNodeId))
+                .collect(Collectors.toSet());
+    }
+
+    public long getCommitLatencyNanos() {
+        return commitLatency.getNanos();
+    }
+
+    public void setDegradedNodes(List<String> nodeIds) {
+        services.health().setDegraded(nodeIds.contains(context.getNodeId()));
+        services.network().listPeers().forEach(peer -> peer.setDegraded(nodeIds.contains(peer.getNodeId())));
+        events.onPeerChanged();
     }
 
     public List<Integer> listUnverifiedShards() {

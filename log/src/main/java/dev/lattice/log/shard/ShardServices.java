@@ -34,10 +34,24 @@ record ShardServices(
                 .toList();
     }
 
+    /**
+     * Returns whether {@code claimantId} may claim {@code shard}: nobody holds its lease, or a degraded node does and the
+     * claimant is not one. A degraded node may hardly run, so its shards are claimed rather than handed over.
+     */
+    boolean isClaimable(int shard, String claimantId) {
+        return !leases.isHeld(shard) || (isDegraded(directory.getRecord(shard).owner()) && !isDegraded(claimantId));
+    }
+
     /** Returns whether a quorum of {@code record}, verified or not, has answered within the lease timeout. */
     boolean isQuorumReachable(ShardRecord record) {
         return Quorum.isReached(
                 record,
                 nodeId -> context.isLocalNode(nodeId) || network.getPeer(nodeId).isReachable());
+    }
+
+    private boolean isDegraded(String nodeId) {
+        return context.isLocalNode(nodeId)
+                ? health.isDegraded()
+                : network.getPeer(nodeId).isDegraded();
     }
 }

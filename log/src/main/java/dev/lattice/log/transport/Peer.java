@@ -6,6 +6,7 @@ import dev.lattice.protocol.codec.ByteReader;
 import dev.lattice.runtime.Link;
 import dev.lattice.runtime.LinkListener;
 import dev.lattice.runtime.Network;
+import dev.lattice.runtime.health.LatencyMeter;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,11 +24,14 @@ public final class Peer {
     private long incarnation;
     private long nextConnectNanos;
     private long lastHeardNanos;
+    private long reachableSinceNanos;
     private long eligibleSinceNanos;
+    private LatencyMeter heartbeatMeter = new LatencyMeter();
     private @Nullable PeerRequest sentLeaseSet;
     private boolean connected;
     private boolean reachable;
     private boolean eligible;
+    private boolean degraded;
 
     Peer(NodeContext context, Hello hello, PeerListener listener, int shardCount) {
         this.context = context;
@@ -54,13 +58,36 @@ public final class Peer {
         return reachable;
     }
 
+    /** Returns whether the peer has been reachable for a stable period, in which gateways can link to a new start. */
+    public boolean isStablyReachable() {
+        return reachable
+                && context.clock().getNanosSince(reachableSinceNanos)
+                        >= context.settings().stablePeriodNanos();
+    }
+
+    /** Returns the worst recent round trip of a heartbeat. */
+    public long getRoundTripNanos() {
+        return heartbeatMeter.getLatencyNanos(context.getLoop().getNanoTime());
+    }
+
+    public boolean isDegraded() {
+        return degraded;
+    }
+
+    public void setDegraded(boolean newDegraded) {
+        if (degraded != newDegraded) {
+            degraded = newDegraded;
+            eligibleSinceNanos = context.clock().getNanos();
+        }
+    }
+
     public boolean isEligibleOwner() {
-        return eligible;
+        return eligible && !degraded;
     }
 
     /** Returns whether the peer has been an eligible owner throughout the last {@code stablePeriodCount} stable periods. */
     public boolean isEligibleFor(int stablePeriodCount) {
-        return eligible
+        return isEligibleOwner()
                 && context.clock().getNanosSince(eligibleSinceNanos)
                         >= stablePeriodCount * context.settings().stablePeriodNanos();
     }
@@ -119,12 +146,14 @@ public final class Peer {
             }
             link = context.environment().network().connect(address, Network.Service.REPLICATION, new ResponseReader());
             link.send(hello);
+            heartbeatMeter = new LatencyMeter();
             lastHeardNanos = context.clock().getNanos();
         }
         if (sentLeaseSet != leaseSet) {
             sentLeaseSet = leaseSet;
             requests.addMessage(leaseSet);
         }
+        heartbeatMeter.recordProbe(context.getLoop().getNanoTime());
         requests.addMessage(new PeerRequest.Heartbeat());
         sendQueuedRequests();
     }
@@ -154,6 +183,9 @@ public final class Peer {
         if (reachable == newReachable && eligible == newEligible) {
             return;
         }
+        if (!reachable) {
+            reachableSinceNanos = context.clock().getNanos();
+        }
         reachable = newReachable;
         eligible = newEligible;
         eligibleSinceNanos = context.clock().getNanos();
@@ -168,6 +200,7 @@ public final class Peer {
                 PeerResponse response = PeerResponse.readFrom(frame);
                 if (response instanceof PeerResponse.HeartbeatReply reply) {
                     incarnation = Math.max(incarnation, reply.incarnation());
+                    heartbeatMeter.recordReply(context.getLoop().getNanoTime(), 0);
                     setStatus(true, reply.eligibleOwner());
                     setConnected(true);
                 } else if (response != null) {

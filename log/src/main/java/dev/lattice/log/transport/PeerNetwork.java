@@ -57,6 +57,10 @@ public final class PeerNetwork {
                 nodeId, key -> new Peer(context, localHello.withReceiver(key), listener, shardCount));
     }
 
+    public List<Peer> listPeers() {
+        return List.copyOf(peers.values());
+    }
+
     /** Returns the latest link from {@code nodeId}, which may be closed, or null if there never was one. */
     public @Nullable InboundLink findInboundLink(String nodeId) {
         return latestLinks.get(nodeId);
@@ -70,7 +74,7 @@ public final class PeerNetwork {
     public void handleTick(PeerRequest.LeaseSet leaseSet) {
         acceptedLinks.forEach(InboundLink::handleTick);
         acceptedLinks.removeIf(InboundLink::isClosed);
-        for (Peer peer : List.copyOf(peers.values())) {
+        for (Peer peer : listPeers()) {
             peer.handleTick(leaseSet);
         }
     }
@@ -78,7 +82,7 @@ public final class PeerNetwork {
     public void close() {
         closed = true;
         acceptedLinks.forEach(InboundLink::close);
-        List.copyOf(peers.values()).forEach(Peer::closeLink);
+        listPeers().forEach(Peer::closeLink);
     }
 
     void registerLink(InboundLink link, Hello hello) {

@@ -31,7 +31,7 @@ public sealed interface PeerRequest extends TypedMessage {
                         EntryBatch.readFrom(fields));
             case CatchUp.TYPE -> new CatchUp(fields.readVarint32(), fields.readVarint(), fields.readBoolean());
             case Confirm.TYPE -> new Confirm(fields.readVarint32(), fields.readVarint(), fields.readVarint());
-            case UnreachableReport.TYPE -> new UnreachableReport(fields.readString());
+            // Feature level 1 sends type 9, which is ignored.
             default -> null;
         };
     }
@@ -159,21 +159,6 @@ public sealed interface PeerRequest extends TypedMessage {
         @Override
         public void writeFields(ByteWriter writer) {
             writer.writeVarint(shard).writeVarint(epoch).writeVarint(round);
-        }
-    }
-
-    /** Relays that a gateway cannot reach the receiver. */
-    record UnreachableReport(String gatewayId) implements PeerRequest {
-        static final int TYPE = 9;
-
-        @Override
-        public int getType() {
-            return TYPE;
-        }
-
-        @Override
-        public void writeFields(ByteWriter writer) {
-            writer.writeString(gatewayId);
         }
     }
 }

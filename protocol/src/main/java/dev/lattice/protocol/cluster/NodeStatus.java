@@ -2,6 +2,7 @@ package dev.lattice.protocol.cluster;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 
 /**
  * What a sequencer reports about itself every two seconds, for placement and operators. Never used for safety.
@@ -13,6 +14,8 @@ import java.util.Map;
  * @param unverifiedShards the shards of which it holds a replica that does not count toward a quorum
  * @param shardEditsPerSecond the load of each served shard that has any
  * @param documentEditsPerSecond the load of its ten busiest documents
+ * @param degradedSequencers those that it has judged degraded, possibly including itself
+ * @param degradedGateways those that the gateways linked to it have judged degraded
  */
 public record NodeStatus(
         String nodeId,
@@ -23,4 +26,12 @@ public record NodeStatus(
         List<Integer> servingShards,
         List<Integer> unverifiedShards,
         Map<Integer, Integer> shardEditsPerSecond,
-        Map<String, Integer> documentEditsPerSecond) {}
+        Map<String, Integer> documentEditsPerSecond,
+        List<String> degradedSequencers,
+        List<String> degradedGateways) {
+    /** A node of feature level 1 reports no degraded nodes. */
+    public NodeStatus {
+        degradedSequencers = Objects.requireNonNullElse(degradedSequencers, List.of());
+        degradedGateways = Objects.requireNonNullElse(degradedGateways, List.of());
+    }
+}

@@ -13,7 +13,7 @@ public sealed interface GatewayMessage extends TypedMessage {
         int type = reader.readByte();
         ByteReader fields = reader.readDelimited();
         return switch (type) {
-            case Hello.TYPE -> new Hello(fields.readString());
+            case Hello.TYPE -> new Hello(GatewayIdentity.readFrom(fields));
             case Subscribe.TYPE -> Subscribe.readFields(fields);
             case Unsubscribe.TYPE -> new Unsubscribe(fields.readVarint32());
             case Submit.TYPE ->
@@ -28,14 +28,16 @@ public sealed interface GatewayMessage extends TypedMessage {
                         fields.readBytes(),
                         fields.hasRemaining() && fields.readBoolean());
             case Presence.TYPE -> new Presence(fields.readVarint32(), fields.readList(ByteReader::readBytes));
-            case NodeUnreachable.TYPE -> new NodeUnreachable(fields.readString());
-            case Heartbeat.TYPE -> new Heartbeat();
+            // Feature level 1 sends types 6 and 7, which only show that the gateway is alive.
+            case Probe.TYPE ->
+                new Probe(fields.readList(ByteReader::readString), fields.readList(ByteReader::readString));
+            case ProbeReply.TYPE -> new ProbeReply();
             default -> null;
         };
     }
 
     /** The first message. The event loops of one gateway share its ID. */
-    record Hello(String gatewayId) implements GatewayMessage {
+    record Hello(GatewayIdentity identity) implements GatewayMessage {
         public static final int TYPE = 1;
 
         @Override
@@ -45,7 +47,7 @@ public sealed interface GatewayMessage extends TypedMessage {
 
         @Override
         public void writeFields(ByteWriter writer) {
-            writer.writeString(gatewayId);
+            identity.writeTo(writer);
         }
     }
 
@@ -161,9 +163,14 @@ public sealed interface GatewayMessage extends TypedMessage {
         }
     }
 
-    /** Repeated every 500 ms, to every other sequencer, while a needed owner is silent. */
-    record NodeUnreachable(String nodeId) implements GatewayMessage {
-        public static final int TYPE = 6;
+    /**
+     * Sent every 200 ms, and answered at once. The sequencer closes a link that is silent for 15 s.
+     *
+     * @param outlierSequencers those that this gateway finds much slower than the rest, or silent
+     * @param degradedGateways those that this gateway has judged degraded
+     */
+    record Probe(List<String> outlierSequencers, List<String> degradedGateways) implements GatewayMessage {
+        public static final int TYPE = 30;
 
         @Override
         public int getType() {
@@ -172,13 +179,14 @@ public sealed interface GatewayMessage extends TypedMessage {
 
         @Override
         public void writeFields(ByteWriter writer) {
-            writer.writeString(nodeId);
+            writer.writeList(outlierSequencers, ByteWriter::writeString)
+                    .writeList(degradedGateways, ByteWriter::writeString);
         }
     }
 
-    /** Sent after 1 s without another message. The sequencer closes a link that is silent for 15 s. */
-    record Heartbeat() implements GatewayMessage {
-        public static final int TYPE = 7;
+    /** Answers the sequencer's oldest unanswered probe. */
+    record ProbeReply() implements GatewayMessage {
+        public static final int TYPE = 31;
 
         @Override
         public int getType() {

@@ -24,7 +24,13 @@ public sealed interface OwnerMessage extends TypedMessage {
                         fields.readList(NodeAddress::readFrom),
                         fields.readList(ShardRoute::readFrom),
                         FeatureLevel.readAppended(fields));
-            case Heartbeat.TYPE -> new Heartbeat();
+            // Feature level 1 sends type 2, which only shows that the sequencer is alive.
+            case Probe.TYPE -> new Probe(fields.readList(ByteReader::readString));
+            case ProbeReply.TYPE -> new ProbeReply(fields.readVarint());
+            case Gateways.TYPE ->
+                new Gateways(
+                        fields.readList(list -> GatewayIdentity.readFrom(list.readDelimited())),
+                        fields.readList(ByteReader::readString));
             case Subscribed.TYPE ->
                 new Subscribed(fields.readVarint32(), fields.readVarint(), fields.readVarint(), fields.readVarint());
             case SubscriptionEnded.TYPE ->
@@ -91,9 +97,9 @@ public sealed interface OwnerMessage extends TypedMessage {
         }
     }
 
-    /** Sent after 250 ms without another message. */
-    record Heartbeat() implements OwnerMessage {
-        public static final int TYPE = 2;
+    /** Sent every 250 ms, and answered at once. It names the gateways that are much slower than the rest, or silent. */
+    record Probe(List<String> outlierGateways) implements OwnerMessage {
+        public static final int TYPE = 30;
 
         @Override
         public int getType() {
@@ -101,7 +107,39 @@ public sealed interface OwnerMessage extends TypedMessage {
         }
 
         @Override
-        public void writeFields(ByteWriter writer) {}
+        public void writeFields(ByteWriter writer) {
+            writer.writeList(outlierGateways, ByteWriter::writeString);
+        }
+    }
+
+    /** Answers the gateway's oldest unanswered probe, with the time that this node would add to a commit. */
+    record ProbeReply(long commitMicros) implements OwnerMessage {
+        public static final int TYPE = 31;
+
+        @Override
+        public int getType() {
+            return TYPE;
+        }
+
+        @Override
+        public void writeFields(ByteWriter writer) {
+            writer.writeVarint(commitMicros);
+        }
+    }
+
+    /** The first lists every gateway that the sender hears from; later ones list only changes. */
+    record Gateways(List<GatewayIdentity> added, List<String> removedIds) implements OwnerMessage {
+        public static final int TYPE = 32;
+
+        @Override
+        public int getType() {
+            return TYPE;
+        }
+
+        @Override
+        public void writeFields(ByteWriter writer) {
+            writer.writeList(added, ByteWriter::writeDelimited).writeList(removedIds, ByteWriter::writeString);
+        }
     }
 
     /** Accepts a subscription, whose later entries follow {@code headSeq}. That is linearizable unless the subscription

@@ -1,6 +1,5 @@
 package dev.lattice.sequencer.link;
 
-import dev.lattice.log.ReplicatedLog;
 import dev.lattice.protocol.link.OwnerMessage;
 import dev.lattice.runtime.Network;
 import dev.lattice.sequencer.shard.DocumentLog;
@@ -8,22 +7,21 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 
-/** Accepts the live links of gateways, and keeps them supplied with heartbeats and the shard map. */
+/** Accepts the live links of gateways, and keeps them supplied with probes and the shard map. */
 public final class LiveService {
     static final long TICK_MILLIS = 125;
 
     final ServiceContext context;
-    final ReplicatedLog log;
+    final HealthMonitor health;
     private final Set<LiveSession> sessions = new LinkedHashSet<>();
     private final Map<DocumentLog, Topic> topics = new HashMap<>();
 
-    public LiveService(ServiceContext context, ReplicatedLog log) {
+    public LiveService(ServiceContext context, HealthMonitor health) {
         this.context = context;
-        this.log = log;
+        this.health = health;
     }
 
     public void start(Network network) {
@@ -41,19 +39,7 @@ public final class LiveService {
 
     void removeSession(LiveSession session) {
         sessions.remove(session);
-        reportGatewayCount();
-    }
-
-    void reportGatewayCount() {
-        log.setConnectedGatewayCount(countGateways());
-    }
-
-    public int countGateways() {
-        return (int) sessions.stream()
-                .map(LiveSession::getGatewayId)
-                .filter(Objects::nonNull)
-                .distinct()
-                .count();
+        health.removeSession(session);
     }
 
     Topic getTopic(DocumentLog document) {
@@ -72,6 +58,7 @@ public final class LiveService {
         context.loop().schedule(TimeUnit.MILLISECONDS.toNanos(TICK_MILLIS), () -> {
             context.directory().refreshServedRoutes();
             List.copyOf(sessions).forEach(LiveSession::handleTick);
+            health.handleTick();
             scheduleTick();
         });
     }

@@ -7,6 +7,7 @@ import dev.lattice.protocol.link.GatewayMessage;
 import dev.lattice.protocol.link.OwnerMessage;
 import dev.lattice.runtime.Link;
 import dev.lattice.runtime.LinkListener;
+import dev.lattice.runtime.health.OutlierDetector;
 import dev.lattice.sequencer.document.Submission;
 import dev.lattice.sequencer.shard.DocumentLog;
 import dev.lattice.sequencer.shard.Failures;
@@ -16,16 +17,15 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.agrona.collections.Int2ObjectHashMap;
-import org.jspecify.annotations.Nullable;
 
 /** One live link of a gateway, and its subscriptions. */
 final class LiveSession implements LinkListener {
     /** Silence is counted in ticks, not time, so that a pause of this process is not mistaken for a silent gateway. */
     private static final long SILENCE_TIMEOUT_TICKS = 15_000 / LiveService.TICK_MILLIS;
 
-    private static final long HEARTBEAT_TICKS = 250 / LiveService.TICK_MILLIS;
     private static final int MAX_SUBSCRIPTION_COUNT = 100_000;
 
     private final LiveService service;
@@ -33,9 +33,7 @@ final class LiveSession implements LinkListener {
     private final GatewayLink link;
     private final Int2ObjectHashMap<Subscription> subscriptions = new Int2ObjectHashMap<>();
     private final Set<Subscription> laggingSubscriptions = new LinkedHashSet<>();
-    private @Nullable String gatewayId;
     private int ticksSinceReceive;
-    private int ticksSinceSend;
 
     LiveSession(LiveService service, Link link) {
         this.service = service;
@@ -65,11 +63,8 @@ final class LiveSession implements LinkListener {
             handleSubscribe(subscribe);
         } else if (message instanceof GatewayMessage.Unsubscribe unsubscribe) {
             removeSubscription(unsubscribe.subscriptionId());
-        } else if (message instanceof GatewayMessage.Hello hello) {
-            gatewayId = hello.gatewayId();
-            service.reportGatewayCount();
-        } else if (message instanceof GatewayMessage.NodeUnreachable report && gatewayId != null) {
-            service.log.reportUnreachableNode(gatewayId, report.nodeId());
+        } else if (message != null) {
+            service.health.handleMessage(this, message);
         }
     }
 
@@ -87,9 +82,9 @@ final class LiveSession implements LinkListener {
         releaseState();
     }
 
-    @Nullable
-    String getGatewayId() {
-        return gatewayId;
+    boolean isSilent() {
+        return TimeUnit.MILLISECONDS.toNanos(ticksSinceReceive * LiveService.TICK_MILLIS)
+                >= OutlierDetector.SILENCE_NANOS;
     }
 
     boolean isWritable() {
@@ -97,7 +92,6 @@ final class LiveSession implements LinkListener {
     }
 
     void sendMessage(OwnerMessage message) {
-        ticksSinceSend = 0;
         link.sendFrame(message);
     }
 
@@ -121,8 +115,6 @@ final class LiveSession implements LinkListener {
         if (++ticksSinceReceive > SILENCE_TIMEOUT_TICKS) {
             link.close();
             releaseState();
-        } else if (++ticksSinceSend >= HEARTBEAT_TICKS && link.isWritable()) {
-            sendMessage(new OwnerMessage.Heartbeat());
         }
     }
 

@@ -9,9 +9,11 @@ import dev.lattice.gateway.common.GatewayMetrics;
 import dev.lattice.gateway.stream.UploadStore;
 import dev.lattice.protocol.link.DocumentRequest;
 import dev.lattice.protocol.link.DocumentResponse;
+import dev.lattice.protocol.link.GatewayIdentity;
 import dev.lattice.testkit.SimulatedProcess;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +32,17 @@ public final class GatewayHost extends Host {
 
     public boolean isReady() {
         return isRunning() && getCore().isReady();
+    }
+
+    public boolean isDegraded() {
+        return isRunning() && getCore().getHealth().isDegraded();
+    }
+
+    /** Returns the gateways that this one would recommend. */
+    public List<String> listHealthyGatewayIds() {
+        return getCore().getHealth().listHealthyGateways().stream()
+                .map(GatewayIdentity::gatewayId)
+                .toList();
     }
 
     /** Sends what the HTTP API sends for a request. {@code callback} is never called if the process ends first. */

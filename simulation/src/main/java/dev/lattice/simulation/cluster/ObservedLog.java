@@ -11,6 +11,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Consumer;
 
 /** Stands between a sequencer and its log, and reports each commit to the {@link CommitCheck} before the sequencer. */
@@ -100,13 +101,22 @@ final class ObservedLog implements ReplicatedLog {
     }
 
     @Override
-    public void reportUnreachableNode(String gatewayId, String unreachableNodeId) {
-        log.reportUnreachableNode(gatewayId, unreachableNodeId);
+    public Set<String> listLiveNodes() {
+        return log.listLiveNodes();
     }
 
     @Override
-    public void setConnectedGatewayCount(int gatewayCount) {
-        log.setConnectedGatewayCount(gatewayCount);
+    public long getCommitLatencyNanos() {
+        return log.getCommitLatencyNanos();
+    }
+
+    @Override
+    public void setDegradedNodes(List<String> nodeIds) {
+        if (!nodeIds.isEmpty()) {
+            context.countPath("sequencer.degraded");
+        }
+        context.traceEvent(nodeId + " judges these sequencers degraded: " + nodeIds);
+        log.setDegradedNodes(nodeIds);
     }
 
     @Override

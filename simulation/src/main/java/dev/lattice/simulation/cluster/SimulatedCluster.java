@@ -140,11 +140,11 @@ public final class SimulatedCluster {
         sequencers.remove(host);
     }
 
-    /** Returns whether every node is ready, and every shard is served with all its replicas on active nodes. */
+    /** Returns whether every node is ready or on probation, and every shard is served with all its replicas on active nodes. */
     public boolean isHealthy() {
         return records.size() == settings.shardCount()
                 && sequencers.stream().allMatch(SequencerHost::isReady)
-                && gateways.stream().allMatch(GatewayHost::isReady)
+                && gateways.stream().allMatch(gateway -> gateway.isReady() || gateway.isDegraded())
                 && records.values().stream().allMatch(this::isShardHealthy);
     }
 

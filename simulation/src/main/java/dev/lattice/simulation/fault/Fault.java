@@ -1,5 +1,6 @@
 package dev.lattice.simulation.fault;
 
+import dev.lattice.testkit.SimulatedCoordinator;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
@@ -52,6 +53,20 @@ public enum Fault {
     GATEWAY_PAUSE(Damage.NONE, 10_000, target -> ProcessFaults.pauseHost(target.gateway())),
     GATEWAY_PARTITION(Damage.NONE, 10_000, NetworkFaults::partitionGatewayFromSequencers),
 
+    COORDINATOR_DELAY(Damage.NONE, 200, target -> SlowFaults.delayHost(target, SimulatedCoordinator.HOST)),
+    SEQUENCER_STARVATION(Damage.SLOWNESS, 3_000, target -> SlowFaults.starveHost(target, target.sequencer())),
+    SEQUENCER_DELAY(
+            Damage.SLOWNESS,
+            1_000,
+            target -> SlowFaults.delayHost(target, target.sequencer().getName())),
+    SLOW_DISK(Damage.SLOWNESS, 1_000, SlowFaults::slowDownDisk),
+    GATEWAY_STARVATION(Damage.SLOWNESS, 3_000, target -> SlowFaults.starveHost(target, target.gateway())),
+    GATEWAY_DELAY(
+            Damage.SLOWNESS,
+            1_000,
+            target -> SlowFaults.delayHost(target, target.gateway().getName())),
+    SEQUENCER_PACKET_LOSS(Damage.NONE, 3_000, target -> SlowFaults.dropPackets(target, target.sequencer())),
+    GATEWAY_PACKET_LOSS(Damage.NONE, 3_000, target -> SlowFaults.dropPackets(target, target.gateway())),
     ALL_SEQUENCERS_KILL(Damage.RESTART, 0, ProcessFaults::killAllSequencers),
     TOTAL_POWER_LOSS(Damage.RESTART, 0, ProcessFaults::cutAllPower),
     NETWORK_DELAY(Damage.NONE, 0, NetworkFaults::delayNetwork),
@@ -61,6 +76,8 @@ public enum Fault {
     /** What a fault does to replicas, which decides whether the {@link FailureModel} allows it. */
     enum Damage {
         NONE,
+        /** None, but the node must lose its work. */
+        SLOWNESS,
         /** The node may come back unverified. */
         RESTART,
         DATA_LOSS,
@@ -84,6 +101,11 @@ public enum Fault {
 
     public Duration getMaxDelay() {
         return Duration.ofMillis(maxDelayMillis);
+    }
+
+    /** Returns whether delays must be those of steady state soon after the fault starts, however long it lasts. */
+    public boolean isSlowness() {
+        return damage == Damage.SLOWNESS;
     }
 
     public String getName() {

@@ -1,0 +1,161 @@
+package dev.lattice.gateway.routing;
+
+import dev.lattice.protocol.link.GatewayIdentity;
+import dev.lattice.protocol.link.GatewayMessage;
+import dev.lattice.protocol.link.OwnerMessage;
+import dev.lattice.runtime.EventLoop;
+import dev.lattice.runtime.health.DegradedNodes;
+import dev.lattice.runtime.health.LatencyMeter;
+import dev.lattice.runtime.health.OutlierDetector;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A gateway's part in finding degraded nodes. It observes the sequencers, tells them which of them are outliers, and
+ * judges the gateways of its cell, itself included, by what the sequencers report.
+ */
+public final class HealthMonitor {
+    private static final int PROBE_TICKS = 2;
+    private static final Logger LOGGER = LoggerFactory.getLogger(HealthMonitor.class);
+
+    /** The state of one connection to a sequencer. */
+    private static final class SequencerState {
+        final LatencyMeter meter = new LatencyMeter();
+        final Map<String, GatewayIdentity> liveGateways = new HashMap<>();
+
+        @Nullable
+        List<String> outlierGateways;
+    }
+
+    private final EventLoop loop;
+    private final ShardRouter router;
+    private final GatewayIdentity identity;
+    private final Consumer<Boolean> degradationListener;
+    private final Map<SequencerLink, SequencerState> sequencers = new LinkedHashMap<>();
+    private final OutlierDetector sequencerOutliers = new OutlierDetector();
+    private final DegradedNodes degradedGateways = new DegradedNodes();
+    private final Map<String, GatewayIdentity> liveGateways = new TreeMap<>();
+    private Set<String> cellGatewayIds = Set.of();
+    private boolean directoryChanged;
+    private long tickCount;
+
+    /** Creates a monitor. {@code degradationListener} is told when this gateway becomes degraded, and when it recovers. */
+    public HealthMonitor(
+            EventLoop loop, ShardRouter router, GatewayIdentity identity, Consumer<Boolean> degradationListener) {
+        this.loop = loop;
+        this.router = router;
+        this.identity = identity;
+        this.degradationListener = degradationListener;
+        router.addListener(new RouterEvents());
+    }
+
+    public boolean isDegraded() {
+        return degradedGateways.contains(identity.gatewayId());
+    }
+
+    /** Returns the live gateways that are not degraded, in the order of their IDs. */
+    public List<GatewayIdentity> listHealthyGateways() {
+        return liveGateways.values().stream()
+                .filter(gateway -> !degradedGateways.contains(gateway.gatewayId()))
+                .toList();
+    }
+
+    private SequencerState getState(SequencerLink link) {
+        return sequencers.computeIfAbsent(link, unused -> new SequencerState());
+    }
+
+    private void mergeDirectories() {
+        liveGateways.clear();
+        sequencers.values().forEach(sequencer -> liveGateways.putAll(sequencer.liveGateways));
+        cellGatewayIds = liveGateways.values().stream()
+                .filter(gateway -> gateway.cell().equals(identity.cell()))
+                .map(GatewayIdentity::gatewayId)
+                .collect(Collectors.toSet());
+    }
+
+    private void judgeGateways() {
+        var reports = new TreeMap<String, List<String>>();
+        sequencers.forEach((link, sequencer) -> {
+            if (sequencer.outlierGateways != null && link.getNodeId() != null && link.isResponsive()) {
+                reports.put(link.getNodeId(), sequencer.outlierGateways);
+            }
+        });
+        boolean wasDegraded = isDegraded();
+        if (degradedGateways.updateNodes(loop.getNanoTime(), cellGatewayIds, reports.values())) {
+            LOGGER.warn("The degraded gateways are now {}", degradedGateways.listNodeIds());
+        }
+        if (isDegraded() != wasDegraded) {
+            degradationListener.accept(isDegraded());
+        }
+    }
+
+    private void probeSequencers() {
+        long nowNanos = loop.getNanoTime();
+        var latencies = new TreeMap<String, Long>();
+        router.listSilentNodes(OutlierDetector.SILENCE_NANOS)
+                .forEach(nodeId -> latencies.put(nodeId, OutlierDetector.SILENT));
+        sequencers.forEach((link, sequencer) -> {
+            // A seed address can be a second route to a node.
+            if (link.getNodeId() != null
+                    && sequencer.meter.hasReply()
+                    && !link.isSilentFor(OutlierDetector.SILENCE_NANOS)) {
+                latencies.merge(link.getNodeId(), sequencer.meter.getLatencyNanos(nowNanos), Math::min);
+            }
+        });
+        var probe = new GatewayMessage.Probe(
+                sequencerOutliers.updateOutliers(nowNanos, latencies), degradedGateways.listNodeIds());
+        for (SequencerLink link : router.listConnectedLinks()) {
+            getState(link).meter.recordProbe(nowNanos);
+            link.send(probe);
+        }
+    }
+
+    private final class RouterEvents implements ShardRouter.Listener {
+        @Override
+        public void onRouteChanged(int shard) {}
+
+        @Override
+        public void onMessage(SequencerLink link, OwnerMessage message) {
+            if (message instanceof OwnerMessage.Probe probe) {
+                getState(link).outlierGateways = probe.outlierGateways();
+                link.send(new GatewayMessage.ProbeReply());
+            } else if (message instanceof OwnerMessage.ProbeReply reply) {
+                getState(link)
+                        .meter
+                        .recordReply(loop.getNanoTime(), TimeUnit.MICROSECONDS.toNanos(reply.commitMicros()));
+            } else if (message instanceof OwnerMessage.Gateways change) {
+                Map<String, GatewayIdentity> gateways = getState(link).liveGateways;
+                change.added().forEach(gateway -> gateways.put(gateway.gatewayId(), gateway));
+                change.removedIds().forEach(gateways::remove);
+                directoryChanged = true;
+            }
+        }
+
+        @Override
+        public void onDisconnected(SequencerLink link) {
+            directoryChanged |= sequencers.remove(link) != null;
+        }
+
+        @Override
+        public void onTick() {
+            if (directoryChanged) {
+                directoryChanged = false;
+                mergeDirectories();
+            }
+            judgeGateways();
+            if (++tickCount % PROBE_TICKS == 0) {
+                probeSequencers();
+            }
+        }
+    }
+}

@@ -1,0 +1,83 @@
+package dev.lattice.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.lattice.protocol.client.ClientMessage;
+import dev.lattice.protocol.client.ServerMessage;
+import dev.lattice.protocol.link.GatewayIdentity;
+import dev.lattice.protocol.link.GatewayMessage;
+import dev.lattice.protocol.link.OwnerMessage;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class DegradedGatewayTest {
+    private static final GatewayIdentity SELF = new GatewayIdentity("gateway");
+    private static final GatewayIdentity PEER = new GatewayIdentity("peer", "", "https://peer.example");
+
+    private final GatewayFixture fixture = new GatewayFixture();
+
+    @Test
+    void movesClientsButServesThemUntilTheyLeave() {
+        FakeConnection alice = fixture.openEditor("alice");
+        reportOutlier("gateway", SELF, PEER);
+
+        assertThat(fixture.core.isReady()).isFalse();
+        assertThat(fixture.getGauge("degraded")).isEqualTo(1);
+        assertThat(alice.received.getAll(ServerMessage.Move.class)).hasSize(1);
+        assertThat(fixture.second.messages).contains(new GatewayMessage.Probe(List.of(), List.of("gateway")));
+        alice.submitInsert(1, 1, "x");
+        fixture.runMillis(50);
+        assertThat(alice.received.getText()).isEqualTo("xhello\n");
+    }
+
+    @Test
+    void admitsOnlyClientThatFindsNoOtherGateway() {
+        reportOutlier("gateway", SELF, PEER);
+
+        for (int count = 0; count < 3; count++) {
+            assertThat(tryOpen("returning")).isFalse();
+            fixture.runMillis(30_000);
+        }
+        assertThat(List.of(tryOpen("isolated"), tryOpen("isolated"), tryOpen("isolated")))
+                .containsExactly(false, false, true);
+    }
+
+    @Test
+    void servesAgainOnceItsLastPeerHasGone() {
+        reportOutlier("gateway", SELF, PEER);
+
+        fixture.first.broadcast(new OwnerMessage.Gateways(List.of(), List.of("peer")));
+        fixture.second.broadcast(new OwnerMessage.Gateways(List.of(), List.of("peer")));
+        fixture.runMillis(200);
+
+        assertThat(fixture.core.isReady()).isTrue();
+        assertThat(fixture.getGauge("degraded")).isZero();
+        assertThat(tryOpen("new")).isTrue();
+    }
+
+    @Test
+    void stopsListingDegradedPeer() {
+        reportOutlier("absent", SELF, PEER);
+        assertThat(fixture.core.getHealth().listHealthyGateways()).containsExactly(SELF, PEER);
+
+        reportOutlier("peer", SELF, PEER);
+        assertThat(fixture.core.getHealth().listHealthyGateways()).containsExactly(SELF);
+        assertThat(fixture.core.isReady()).isTrue();
+    }
+
+    private void reportOutlier(String gatewayId, GatewayIdentity... liveGateways) {
+        for (FakeSequencer sequencer : List.of(fixture.first, fixture.second)) {
+            sequencer.broadcast(new OwnerMessage.Gateways(List.of(liveGateways), List.of()));
+            sequencer.outlierGateways = List.of(gatewayId);
+        }
+        fixture.runMillis(700);
+    }
+
+    private boolean tryOpen(String clientId) {
+        var connection = new FakeConnection(fixture.core, GatewayFixture.DOCUMENT, 0);
+        connection.sendToGateway(
+                new ClientMessage.Open(1, fixture.createEditorToken("bob"), clientId, 0, 0, new byte[0], false));
+        fixture.runMillis(50);
+        return !connection.received.getAll(ServerMessage.Opened.class).isEmpty();
+    }
+}

@@ -1,0 +1,48 @@
+package dev.lattice.log.cluster;
+
+import dev.lattice.log.storage.GroupCommit;
+import dev.lattice.log.transport.Peer;
+import dev.lattice.log.transport.PeerNetwork;
+import dev.lattice.runtime.EventLoop;
+import dev.lattice.runtime.health.LatencyMeter;
+
+/**
+ * Estimates this node's share of a commit: a sync of its journal, and a round trip to a typical peer. Real commits would
+ * not do. A node without shards has none, so it would look healthy, and they include the disks of other nodes.
+ */
+public final class CommitLatency {
+    private final EventLoop loop;
+    private final GroupCommit groupCommit;
+    private final PeerNetwork network;
+    private final LatencyMeter syncMeter = new LatencyMeter();
+    private boolean syncPending;
+    private long latencyNanos;
+
+    public CommitLatency(EventLoop loop, GroupCommit groupCommit, PeerNetwork network) {
+        this.loop = loop;
+        this.groupCommit = groupCommit;
+        this.network = network;
+    }
+
+    public long getNanos() {
+        return latencyNanos;
+    }
+
+    public void handleTick() {
+        long[] roundTrips = network.listPeers().stream()
+                .filter(Peer::isReachable)
+                .mapToLong(Peer::getRoundTripNanos)
+                .sorted()
+                .toArray();
+        latencyNanos = syncMeter.getLatencyNanos(loop.getNanoTime())
+                + (roundTrips.length == 0 ? 0 : roundTrips[(roundTrips.length - 1) / 2]);
+        if (!syncPending) {
+            syncPending = true;
+            syncMeter.recordProbe(loop.getNanoTime());
+            groupCommit.runAfterSync(() -> {
+                syncPending = false;
+                syncMeter.recordReply(loop.getNanoTime(), 0);
+            });
+        }
+    }
+}

@@ -1,0 +1,30 @@
+package dev.lattice.protocol.link;
+
+import dev.lattice.protocol.codec.ByteReader;
+import dev.lattice.protocol.codec.ByteWriter;
+import dev.lattice.protocol.codec.Encodable;
+
+/**
+ * What a gateway announces to the sequencers, which pass it on to the other gateways.
+ *
+ * @param cell the group within which its health is judged; empty by default
+ * @param url where clients reach it, or empty if it advertises none
+ */
+public record GatewayIdentity(String gatewayId, String cell, String url) implements Encodable {
+    public GatewayIdentity(String gatewayId) {
+        this(gatewayId, "", "");
+    }
+
+    /** Reads all that remains of {@code reader}. A gateway of feature level 1 sends only its ID. */
+    public static GatewayIdentity readFrom(ByteReader reader) {
+        String gatewayId = reader.readString();
+        return reader.hasRemaining()
+                ? new GatewayIdentity(gatewayId, reader.readString(), reader.readString())
+                : new GatewayIdentity(gatewayId);
+    }
+
+    @Override
+    public void writeTo(ByteWriter writer) {
+        writer.writeString(gatewayId).writeString(cell).writeString(url);
+    }
+}
