@@ -3,6 +3,7 @@ package dev.lattice.cli.node;
 import dev.lattice.log.disk.MappedCrashMarker;
 import dev.lattice.log.disk.SegmentJournal;
 import dev.lattice.log.rocksdb.RocksDbStore;
+import dev.lattice.runtime.disk.FileOperations;
 import dev.lattice.runtime.storage.CrashMarker;
 import dev.lattice.runtime.storage.Journal;
 import dev.lattice.runtime.storage.StorageException;
@@ -16,14 +17,16 @@ import org.slf4j.LoggerFactory;
 final class SequencerDisk {
     private static final Logger LOGGER = LoggerFactory.getLogger(SequencerDisk.class);
     private static final String REPLICA_DIRECTORY = "replicas";
+    private static final String STORE_DIRECTORY = "store";
+    private static final String JOURNAL_DIRECTORY = "journal";
 
     final RocksDbStore store;
     final Journal journal;
     final CrashMarker crashMarker;
 
     private SequencerDisk(Path replicaDirectory) throws IOException {
-        store = RocksDbStore.open(replicaDirectory.resolve("store"));
-        journal = new SegmentJournal(replicaDirectory.resolve("journal"));
+        store = RocksDbStore.open(replicaDirectory.resolve(STORE_DIRECTORY));
+        journal = new SegmentJournal(replicaDirectory.resolve(JOURNAL_DIRECTORY));
         crashMarker = new MappedCrashMarker(CrashMarkerFiles.prepareMarkerFile(replicaDirectory.toRealPath()));
     }
 
@@ -31,7 +34,10 @@ final class SequencerDisk {
         return Files.isDirectory(dataDirectory.resolve(REPLICA_DIRECTORY));
     }
 
-    /** Opens the files. If they are too damaged to open, it moves them aside, and the node starts as an empty replica. */
+    /**
+     * Opens the files. A store that is too damaged to open is moved aside. The journal stays, because it holds the
+     * replicas' promises and tells which entries they have lost.
+     */
     static SequencerDisk open(Path dataDirectory) throws IOException {
         Path replicaDirectory = dataDirectory.resolve(REPLICA_DIRECTORY);
         try {
@@ -42,8 +48,14 @@ final class SequencerDisk {
             }
             Path damagedDirectory = dataDirectory.resolve("damaged-" + System.currentTimeMillis());
             LOGGER.error(
-                    "Moving damaged data to {}; the replicas will be copied from peers", damagedDirectory, exception);
-            Files.move(replicaDirectory, damagedDirectory);
+                    "Moving the damaged store to {}; the replicas will be copied from peers",
+                    damagedDirectory,
+                    exception);
+            Files.createDirectory(damagedDirectory);
+            // A manual repair of the store needs the journal's entries, which the next checkpoints discard.
+            FileOperations.copyTree(
+                    replicaDirectory.resolve(JOURNAL_DIRECTORY), damagedDirectory.resolve(JOURNAL_DIRECTORY));
+            Files.move(replicaDirectory.resolve(STORE_DIRECTORY), damagedDirectory.resolve(STORE_DIRECTORY));
             return new SequencerDisk(replicaDirectory);
         }
     }

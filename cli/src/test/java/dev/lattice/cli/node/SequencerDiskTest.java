@@ -2,10 +2,13 @@ package dev.lattice.cli.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.lattice.log.disk.SegmentJournal;
 import dev.lattice.runtime.disk.FileOperations;
+import dev.lattice.runtime.storage.WriteBatch;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
@@ -14,6 +17,30 @@ import org.junit.jupiter.api.io.TempDir;
 class SequencerDiskTest {
     @TempDir
     Path directory;
+
+    @Test
+    void keepsJournalWhenStoreIsMovedAside() throws IOException {
+        SequencerDisk disk = SequencerDisk.open(directory);
+        disk.journal.appendRecord(7, new byte[] {1});
+        disk.store.write(new WriteBatch().put(new byte[] {1}, new byte[] {2}), true);
+        closeDisk(disk);
+        Files.writeString(directory.resolve("replicas/store/CURRENT"), "damaged");
+
+        disk = SequencerDisk.open(directory);
+        var recordNumbers = new ArrayList<Long>();
+        disk.journal.replayRecords((recordNumber, record) -> recordNumbers.add(recordNumber));
+        byte[] value = disk.store.get(new byte[] {1});
+        closeDisk(disk);
+        assertThat(recordNumbers).containsExactly(7L);
+        assertThat(value).isNull();
+        assertThat(directory).isDirectoryRecursivelyContaining("glob:**/damaged-*/store/CURRENT");
+    }
+
+    private static void closeDisk(SequencerDisk disk) {
+        disk.store.close();
+        ((SegmentJournal) disk.journal).close();
+        disk.crashMarker.delete();
+    }
 
     @Test
     @EnabledOnOs(OS.LINUX)

@@ -1,5 +1,6 @@
 package dev.lattice.log.rocksdb;
 
+import dev.lattice.runtime.RestartRequiredException;
 import dev.lattice.runtime.storage.KeyValueStore;
 import dev.lattice.runtime.storage.StorageException;
 import dev.lattice.runtime.storage.WriteBatch;
@@ -14,6 +15,7 @@ import org.rocksdb.CompactRangeOptions;
 import org.rocksdb.CompressionOptions;
 import org.rocksdb.CompressionType;
 import org.rocksdb.Env;
+import org.rocksdb.FlushOptions;
 import org.rocksdb.InfoLogLevel;
 import org.rocksdb.LRUCache;
 import org.rocksdb.NativeLibraryLoader;
@@ -22,10 +24,15 @@ import org.rocksdb.Priority;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
+import org.rocksdb.Status;
 import org.rocksdb.WALRecoveryMode;
 import org.rocksdb.WriteOptions;
 
-/** A {@link KeyValueStore} in one RocksDB directory. */
+/**
+ * A {@link KeyValueStore} in one RocksDB directory, without RocksDB's WAL: after a power loss, each of its recovery modes
+ * can skip a write and keep later ones. A sync flushes the memtables instead, so a crash leaves a prefix of the writes,
+ * and the log applies the others again from its journal (journal/store-without-wal.md).
+ */
 public final class RocksDbStore extends RocksDbReader implements KeyValueStore, AutoCloseable {
     /** Small, because active documents are in the heap and the page cache holds the compressed blocks. */
     private static final long BLOCK_CACHE_BYTES = 8 << 20;
@@ -37,8 +44,9 @@ public final class RocksDbStore extends RocksDbReader implements KeyValueStore, 
 
     private final Path directory;
     private final Options options;
-    private final WriteOptions syncedWrite = new WriteOptions().setSync(true);
-    private final WriteOptions unsyncedWrite = new WriteOptions();
+    private final WriteOptions writeOptions = new WriteOptions().setDisableWAL(true);
+    private final FlushOptions flushOptions =
+            new FlushOptions().setWaitForFlush(true).setAllowWriteStall(true);
 
     private RocksDbStore(Path directory, RocksDB database, Options options) {
         super(database, new ReadOptions());
@@ -72,8 +80,8 @@ public final class RocksDbStore extends RocksDbReader implements KeyValueStore, 
         Env.getDefault().lowerThreadPoolCPUPriority(Priority.LOW);
         return new Options()
                 .setCreateIfMissing(true)
-                // The default mode silently drops everything after a damaged record, synced writes included.
-                .setWalRecoveryMode(WALRecoveryMode.TolerateCorruptedTailRecords)
+                // Only a directory of an earlier release has a WAL.
+                .setWalRecoveryMode(WALRecoveryMode.PointInTimeRecovery)
                 .setWriteBufferSize(MEMTABLE_BYTES)
                 .setMaxWriteBufferNumber(4)
                 .setCompressionType(CompressionType.LZ4_COMPRESSION)
@@ -114,10 +122,21 @@ public final class RocksDbStore extends RocksDbReader implements KeyValueStore, 
                     nativeBatch.deleteRange(range.startKey(), range.endKey());
                 }
             }
-            database.write(sync ? syncedWrite : unsyncedWrite, nativeBatch);
+            database.write(writeOptions, nativeBatch);
+            if (sync) {
+                database.flush(flushOptions);
+            }
         } catch (RocksDBException exception) {
             StorageException failure = translateException("write", exception);
-            throw failure.isCorruption() ? markDamaged(failure) : failure;
+            if (failure.isCorruption()) {
+                throw markDamaged(failure);
+            }
+            // RocksDB resumes by itself once a full disk has room. After any other error it refuses every write.
+            if (exception.getStatus() != null && exception.getStatus().getSubCode() == Status.SubCode.NoSpace) {
+                throw failure;
+            }
+            throw new RestartRequiredException(
+                    "The store in directory=" + directory + " has failed; the next start recovers it", failure);
         }
     }
 
@@ -138,8 +157,8 @@ public final class RocksDbStore extends RocksDbReader implements KeyValueStore, 
     public void close() {
         database.close();
         readOptions.close();
-        syncedWrite.close();
-        unsyncedWrite.close();
+        writeOptions.close();
+        flushOptions.close();
         options.close();
     }
 
@@ -153,7 +172,7 @@ public final class RocksDbStore extends RocksDbReader implements KeyValueStore, 
         } catch (IOException exception) {
             return new UncheckedIOException("Cannot mark directory=" + directory + " as damaged", exception);
         }
-        return new IllegalStateException(
+        return new RestartRequiredException(
                 "The store in directory=" + directory + " is damaged; the next start replaces it from its peers",
                 cause);
     }

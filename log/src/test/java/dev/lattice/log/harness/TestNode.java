@@ -9,6 +9,8 @@ import dev.lattice.log.storage.DiskRecovery;
 import dev.lattice.protocol.cluster.ClusterConfig;
 import dev.lattice.protocol.cluster.MetadataTable;
 import dev.lattice.runtime.storage.CrashMarker;
+import dev.lattice.runtime.storage.Journal;
+import dev.lattice.runtime.storage.KeyValueStore;
 import dev.lattice.runtime.storage.StorageException;
 import dev.lattice.testkit.SimulatedCrashMarker;
 import dev.lattice.testkit.SimulatedDisk;
@@ -27,6 +29,8 @@ public final class TestNode {
     private final LogCluster cluster;
     private final String nodeId;
     private final SimulatedDisk disk;
+    private Journal journal;
+    private KeyValueStore store;
     private MeterRegistry metrics = new SimpleMeterRegistry();
     private SimulatedCrashMarker crashMarker = new SimulatedCrashMarker();
     private @Nullable RunningNode running;
@@ -36,6 +40,14 @@ public final class TestNode {
         this.cluster = cluster;
         this.nodeId = nodeId;
         this.disk = new SimulatedDisk(cluster.getSimulation());
+        this.journal = disk.getJournal();
+        this.store = disk.getStore();
+    }
+
+    /** Makes later starts use these instead of the simulated disk's contents. */
+    public void replaceStorage(Journal newJournal, KeyValueStore newStore) {
+        journal = newJournal;
+        store = newStore;
     }
 
     public String getNodeId() {
@@ -96,15 +108,15 @@ public final class TestNode {
                 process,
                 cluster.getNetwork().attachProcess(process),
                 cluster.getCoordinator().attachProcess(process),
-                disk.getJournal(),
-                disk.getStore(),
+                journal,
+                store,
                 crashMarker,
                 disk.createSerialExecutor(process),
                 disk.createSerialExecutor(process),
                 disk.createParallelExecutor(process),
                 metrics);
         var log = new LogNode(environment, cluster.getSettings(), new RecordingApplier());
-        running = new RunningNode(process, environment, log, new LogUser(cluster, log, disk.getStore()));
+        running = new RunningNode(process, environment, log, new LogUser(cluster, log, store));
         log.start(running.user());
     }
 
@@ -158,7 +170,7 @@ public final class TestNode {
     }
 
     public List<RecordedEntry> readStoredEntries(int shard) {
-        return RecordingApplier.readEntries(disk.getStore(), shard);
+        return RecordingApplier.readEntries(store, shard);
     }
 
     /** Reads every stored value of {@code shard}, reports damage to the log, and returns whether there was none. */
@@ -169,7 +181,7 @@ public final class TestNode {
                 byte[] endKey = EntryApplier.createKeyPrefix(shard + 1);
                 startKey[0] = tag;
                 endKey[0] = tag;
-                disk.getStore().scanRange(startKey, endKey, item -> true);
+                store.scanRange(startKey, endKey, item -> true);
             }
             return true;
         } catch (StorageException exception) {

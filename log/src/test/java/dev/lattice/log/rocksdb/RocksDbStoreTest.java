@@ -3,6 +3,8 @@ package dev.lattice.log.rocksdb;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.lattice.runtime.RestartRequiredException;
+import dev.lattice.runtime.disk.FileOperations;
 import dev.lattice.runtime.storage.KeyValueReader;
 import dev.lattice.runtime.storage.KeyValueReader.KeyValue;
 import dev.lattice.runtime.storage.StorageException;
@@ -18,7 +20,6 @@ import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.rocksdb.RocksDBException;
 
 class RocksDbStoreTest {
     @TempDir
@@ -44,15 +45,15 @@ class RocksDbStoreTest {
 
     /** The journal is discarded after such a write. */
     @Test
-    void syncedEmptyWriteSyncsEarlierWrites() throws RocksDBException {
+    void syncedEmptyWriteSyncsEarlierWrites() throws IOException {
         try (var store = openStore()) {
             store.write(new WriteBatch().put(toBytes(1), toBytes(10)), false);
-            assertThat(store.database.getProperty("rocksdb.dbstats")).contains("Cumulative WAL: 1 writes, 0 syncs");
-
             store.write(new WriteBatch(), true);
-
-            assertThat(store.database.getProperty("rocksdb.dbstats"))
-                    .containsPattern("Cumulative WAL: \\d writes, 1 syncs");
+            store.write(new WriteBatch().put(toBytes(2), toBytes(20)), false);
+            FileOperations.copyTree(directory.resolve("store"), directory.resolve("crashed"));
+        }
+        try (var store = RocksDbStore.open(directory.resolve("crashed"))) {
+            assertThat(scanValues(store, 0, 9)).containsExactly(10);
         }
     }
 
@@ -95,6 +96,24 @@ class RocksDbStoreTest {
                 .isInstanceOfSatisfying(
                         StorageException.class,
                         exception -> assertThat(exception.isCorruption()).isTrue());
+    }
+
+    @Test
+    void requiresRestartAfterInputOutputErrorAndLosesNothing() throws IOException {
+        Path storeDirectory = directory.resolve("store");
+        Path movedDirectory = directory.resolve("moved");
+        try (var store = openStore()) {
+            store.write(new WriteBatch().put(toBytes(1), toBytes(10)), true);
+            // The flush cannot create its files while the directory is gone.
+            Files.move(storeDirectory, movedDirectory);
+            assertThatThrownBy(() -> store.write(new WriteBatch().put(toBytes(2), toBytes(20)), true))
+                    .isInstanceOf(RestartRequiredException.class);
+            Files.move(movedDirectory, storeDirectory);
+        }
+        try (var store = openStore()) {
+            store.write(new WriteBatch().put(toBytes(2), toBytes(20)), true);
+            assertThat(scanValues(store, 0, 9)).containsExactly(10, 20);
+        }
     }
 
     private void createDamagedStore() throws IOException {

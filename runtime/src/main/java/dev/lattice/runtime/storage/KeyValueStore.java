@@ -12,7 +12,7 @@ public interface KeyValueStore extends KeyValueReader {
 
     /**
      * Applies {@code batch} atomically. With {@code sync}, this batch and all earlier ones are durable on return.
-     * Without, a power loss may drop a suffix of the batches.
+     * Without, any end of the process may drop a suffix of the batches.
      */
     void write(WriteBatch batch, boolean sync);
 

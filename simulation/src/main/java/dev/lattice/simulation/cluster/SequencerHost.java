@@ -57,10 +57,9 @@ public final class SequencerHost extends Host {
         getStoredReplicas().listDamagedShards().forEach(getProgram().log()::reportCorruption);
     }
 
-    /** Ends the process, and loses the shared memory and some unsynced writes. */
+    /** Ends the process, and loses the shared memory. */
     public void cutPower() {
         kill();
-        disk.dropUnsyncedWrites();
         crashMarker = new SimulatedCrashMarker();
     }
 
@@ -82,6 +81,8 @@ public final class SequencerHost extends Host {
 
     @Override
     void startProgram(SimulatedProcess process) {
+        // The store keeps its unsynced writes in the memory of the process.
+        process.addExitListener(disk::dropUnsyncedWrites);
         var environment = new LogEnvironment(
                 getName(),
                 getName(),
