@@ -6,9 +6,10 @@ import dev.lattice.log.storage.NodeStorage;
 import dev.lattice.protocol.cluster.MetadataTable;
 import dev.lattice.protocol.cluster.NodeRecord;
 import dev.lattice.runtime.MetadataStore;
+import dev.lattice.runtime.storage.WriteBatch;
 
 /**
- * Stops a registered node: hands over its shards, closes its links, and records its last group commit in the
+ * Stops a registered node: hands over its shards, closes its links, syncs its store, and records its last group commit in the
  * coordinators, which proves the disk current at the next start. Each phase has a timeout, and none is required.
  */
 final class Shutdown {
@@ -22,6 +23,10 @@ final class Shutdown {
     private final Registration.Result registration;
     private final Runnable onStopped;
     private long phaseStartNanos;
+
+    /** The sync of the store, and the record in the coordinators. */
+    private int pendingWriteCount = 2;
+
     private boolean hostClosed;
     private boolean finished;
 
@@ -54,6 +59,8 @@ final class Shutdown {
 
     private void recordCleanShutdown() {
         NodeStorage storage = registration.storage();
+        // The next start then has fewer entries to apply again.
+        storage.getStoreWriter().writeBatch(new WriteBatch(), true, this::completeWrite, this::completeWrite);
         storage.close();
         NodeRecord node = registration.nodeRecord().value();
         long writeCounter = storage.getGroupCommit().getWriteCounter();
@@ -68,8 +75,14 @@ final class Shutdown {
                             if (outcome == MetadataStore.Outcome.APPLIED) {
                                 context.environment().crashMarker().delete();
                             }
-                            finish();
+                            completeWrite();
                         });
+    }
+
+    private void completeWrite() {
+        if (--pendingWriteCount == 0) {
+            finish();
+        }
     }
 
     private void finish() {
