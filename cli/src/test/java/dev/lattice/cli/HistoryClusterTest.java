@@ -48,15 +48,15 @@ class HistoryClusterTest {
                 .isEqualTo("Pay 100\n");
         assertThat(call("GET", "past/redline?from=1", "")).hasToString("""
                 {"from":1,"to":2,"passages":[{"type":"unchanged","content":{"ops":[{"insert":"Pay "}]}},\
-                {"type":"deleted","user":"tester","content":{"ops":[{"insert":"1"}]}},\
-                {"type":"inserted","user":"tester","content":{"ops":[{"insert":"<2"}]}},\
-                {"type":"unchanged","content":{"ops":[{"insert":"00\\n"}]}}]}""");
+                {"type":"deleted","user":"tester","content":{"ops":[{"insert":"100"}]}},\
+                {"type":"inserted","user":"tester","content":{"ops":[{"insert":"<200"}]}},\
+                {"type":"unchanged","content":{"ops":[{"insert":"\\n"}]}}]}""");
         String token = createToken(Role.VIEWER, true);
         assertThat(cluster.sendRequestAs(token, "GET", "past/export?seq=1", "").body())
                 .isEqualTo("Pay 100\n");
         HttpResponse<String> html =
                 cluster.sendRequestAs(createToken(Role.VIEWER, false), "GET", "past/export?format=html", "");
-        assertThat(html.body()).contains("<p>Pay &lt;200</p>");
+        assertThat(html.body()).contains(">Pay &lt;200</p>");
         assertThat(html.headers().firstValue("Content-Disposition")).contains("attachment; filename=\"past-v2.html\"");
         call("DELETE", "past/versions/1/name", "");
         assertThat(call("GET", "past/versions?named=true", "").path("versions")).isEmpty();
@@ -104,6 +104,17 @@ class HistoryClusterTest {
         String file = cluster.sendRequestAs(createToken(Role.VIEWER, false), "GET", "latest/export?format=json", "")
                 .body();
         assertThat(computeSha256(file)).isEqualTo(freeze.path("sha256").asText());
+    }
+
+    @Test
+    void redlineHasBothFormatsOfFormattedPassage() throws Exception {
+        createEditedDocument("formatted");
+        cluster.submitEdit("formatted", "a", 2, 2, "[{\"retain\":8},{\"retain\":1,\"attributes\":{\"block\":\"h1\"}}]");
+
+        assertThat(call("GET", "formatted/redline?from=1", "").at("/passages/3"))
+                .hasToString("""
+                {"type":"formatted","user":"tester","content":{"ops":[{"insert":"\\n","attributes":{"block":"h1"}}]},\
+                "previousContent":{"ops":[{"insert":"\\n"}]}}""");
     }
 
     @Test

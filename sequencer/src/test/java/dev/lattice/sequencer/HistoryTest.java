@@ -52,8 +52,7 @@ class HistoryTest {
 
     @Test
     void listsRunsOfEditsInPages() {
-        long quarterHourMillis = 900_000;
-        fixture.process.stepWallClock(quarterHourMillis - fixture.process.getWallClockMillis() % quarterHourMillis);
+        stepToQuarterHour();
         submitEdit("alice", Delta.insertAt(0, "a"));
         submitEdit("bob", Delta.insertAt(0, "b"));
         fixture.process.stepWallClock(180_000);
@@ -61,10 +60,60 @@ class HistoryTest {
         submitEdit("carol", Delta.insertAt(0, "d"));
 
         assertThat(listVersions(Long.MAX_VALUE, 10, false))
-                .containsExactly("5  [carol]", "3  [alice, bob]", "1  [user]");
+                .containsExactly("5  [carol]", "3  [bob]", "2  [alice]", "1  [user]");
         assertThat(listVersions(Long.MAX_VALUE, 1, false)).containsExactly("5  [carol]");
-        assertThat(listVersions(5, 1, false)).containsExactly("3  [alice, bob]");
+        assertThat(listVersions(5, 1, false)).containsExactly("3  [bob]");
         assertThat(listVersions(1, 1, false)).isEmpty();
+    }
+
+    @Test
+    void listsDraftThatRestoreOrLargeDeletionReplaces() {
+        stepToQuarterHour();
+        submitEdit("alice", Delta.insertAt(0, "a"));
+        submitEdit("alice", Delta.insertAt(0, "b"));
+        assertThat(call(createRestore("alice", 1, 3))).isEqualTo(new Committed(++headSeq));
+        submitEdit("alice", Delta.insertAt(0, "c".repeat(300)));
+        submitEdit("alice", Delta.deleteAt(0, 300));
+        submitEdit("alice", Delta.insertAt(0, "d"));
+
+        assertThat(listVersions(Long.MAX_VALUE, 10, false))
+                .containsExactly("7  [alice]", "5  [alice]", "4  [alice]", "3  [alice]", "1  [user]");
+        assertThat(listVersions(4, 1, false)).containsExactly("3  [alice]");
+    }
+
+    @Test
+    void separatesTurnsButNotSimultaneousTyping() {
+        stepToQuarterHour();
+        for (String user : List.of("alice", "alice", "bob", "alice", "bob")) {
+            submitEdit(user, Delta.insertAt(0, "x"));
+        }
+        fixture.process.stepWallClock(30_000);
+        submitEdit("alice", Delta.insertAt(0, "x"));
+        fixture.process.stepWallClock(30_000);
+        submitEdit("alice", Delta.insertAt(0, "x"));
+
+        assertThat(listVersions(Long.MAX_VALUE, 10, false))
+                .containsExactly("8  [alice]", "6  [bob, alice]", "3  [alice]", "1  [user]");
+    }
+
+    @Test
+    void redlineCreditsRestoredWordsToTheirAuthors() {
+        submitEdit("alice", Delta.insertAt(11, " in cash"));
+        submitEdit("bob", Delta.insertAt(19, " only"));
+        submitEdit("bob", Delta.deleteAt(3, 21));
+        submitEdit("dave", Delta.insertAt(0, "Buyer: "));
+        assertThat(call(createRestore("carol", 3, 4))).isEqualTo(new Committed(6));
+
+        assertThat(readRedline(1, 0))
+                .containsExactly(
+                        "INSERTED dave Buyer: ",
+                        "UNCHANGED  Pay 100 now",
+                        "INSERTED alice  in cash",
+                        "INSERTED bob  only",
+                        "UNCHANGED  \n");
+        assertThat(readRedline(5, 0))
+                .as("only the restore lies between these versions")
+                .containsExactly("UNCHANGED  Buyer: Pay", "INSERTED carol  100 now in cash only", "UNCHANGED  \n");
     }
 
     @ParameterizedTest
@@ -108,7 +157,7 @@ class HistoryTest {
                         "INSERTED alice 0",
                         "UNCHANGED  \n");
         assertThat(readRedline(2, 3))
-                .containsExactly("UNCHANGED  Pay 2", "DELETED bob 5", "INSERTED bob 0", "UNCHANGED  0 now\n");
+                .containsExactly("UNCHANGED  Pay ", "DELETED bob 250", "INSERTED bob 200", "UNCHANGED   now\n");
         assertThat(readRedline(1, 1)).containsExactly("UNCHANGED  Pay 100 now\n");
         assertThat(getErrorCode(call(new DocumentRequest.ReadRedline(3, 2)))).isEqualTo(ErrorCode.MALFORMED_REQUEST);
         assertThat(getErrorCode(call(new DocumentRequest.ReadRedline(6, 0)))).isEqualTo(ErrorCode.FUTURE_SEQ);
@@ -162,6 +211,11 @@ class HistoryTest {
 
         assertThat(getErrorCode(call(createRestore("bob", 1, 3)))).isEqualTo(ErrorCode.SEQ_MISMATCH);
         assertThat(gateway.readText(DOCUMENT_ID)).isEqualTo("Buyer: Pay 100 now\n");
+    }
+
+    private void stepToQuarterHour() {
+        long quarterHourMillis = 900_000;
+        fixture.process.stepWallClock(quarterHourMillis - fixture.process.getWallClockMillis() % quarterHourMillis);
     }
 
     private DocumentRequest createRestore(String user, long seq, long baseSeq) {

@@ -22,7 +22,7 @@ public final class DocumentExport {
             <title>%s</title>
             <style>
             body { max-width: 46em; margin: 2em auto; font-family: Georgia, serif; line-height: 1.5; }
-            body > * { white-space: pre-wrap; overflow-wrap: break-word; unicode-bidi: plaintext; }
+            body > * { overflow-wrap: break-word; }
             .marker { display: inline-block; min-width: 2em; }
             </style>
             </head>
@@ -57,14 +57,19 @@ public final class DocumentExport {
             case "quote" -> "blockquote";
             default -> "p";
         };
-        String style = (line.indent() == 0 ? "" : "margin-inline-start:" + 2 * line.indent() + "em;")
-                + (line.align().isEmpty() ? "" : "text-align:" + line.align() + ";");
+        // Inline, because Firefox copies no style sheet.
+        String style =
+                "white-space:pre-wrap;" + (line.indent() == 0 ? "" : "margin-inline-start:" + 2 * line.indent() + "em;")
+                        + (line.align().isEmpty() ? "" : "text-align:" + line.align() + ";");
         // The editor reads the data attributes of pasted HTML, and drops the marker's text.
         html.append('<')
                 .append(tag)
                 .append(line.marker().isEmpty() ? "" : " data-block=\"" + line.block() + "\"")
                 .append(line.indent() == 0 ? "" : " data-indent=\"" + line.indent() + "\"")
-                .append(style.isEmpty() ? ">" : " style=\"" + style + "\">");
+                .append(line.isRightToLeft() ? " dir=\"rtl\"" : "")
+                .append(" style=\"")
+                .append(style)
+                .append("\">");
         if (!line.marker().isEmpty()) {
             html.append("<span class=\"marker\" data-clause-number>")
                     .append(line.marker())

@@ -38,6 +38,20 @@ record Line(List<Component> runs, String block, int indent, String align, String
         }
     }
 
+    /** Returns whether most letters are of a right-to-left script. The first letter may belong to a foreign name. */
+    boolean isRightToLeft() {
+        return runs.stream()
+                        .flatMapToInt(run -> run.text().codePoints())
+                        .map(codePoint -> switch (Character.getDirectionality(codePoint)) {
+                            case Character.DIRECTIONALITY_RIGHT_TO_LEFT,
+                                    Character.DIRECTIONALITY_RIGHT_TO_LEFT_ARABIC -> 1;
+                            case Character.DIRECTIONALITY_LEFT_TO_RIGHT -> -1;
+                            default -> 0;
+                        })
+                        .sum()
+                > 0;
+    }
+
     private static Line createLine(List<Component> runs, Attributes attributes, ClauseCounter counter) {
         Map<String, @Nullable Object> format = attributes.toMap();
         String block = Objects.toString(format.get("block"), "");

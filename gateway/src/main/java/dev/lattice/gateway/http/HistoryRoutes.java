@@ -2,8 +2,10 @@ package dev.lattice.gateway.http;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import dev.lattice.gateway.auth.Role;
+import dev.lattice.ot.Document;
 import dev.lattice.protocol.Limits;
 import dev.lattice.protocol.RestoreClientId;
+import dev.lattice.protocol.codec.DeltaCodec;
 import dev.lattice.protocol.codec.DeltaJson;
 import dev.lattice.protocol.history.Passage;
 import dev.lattice.protocol.history.Version;
@@ -138,15 +140,32 @@ final class HistoryRoutes {
         long toSeq = call.findQueryNumber("to", 1).orElse(0);
         return call.requestOwner(new DocumentRequest.ReadRedline(fromSeq, toSeq), DocumentResponse.Redline.class)
                 .thenCompose(redline -> call.convert(
-                        redline.passages().length,
-                        () -> ApiResponse.createJson(200, json -> {
-                            json.writeNumberField("from", fromSeq);
-                            json.writeNumberField("to", redline.toSeq());
-                            writePassages(json, Passage.decodeAll(redline.passages()));
-                        })));
+                                redline.passages().length, () -> Passage.decodeAll(redline.passages()))
+                        .thenCompose(passages -> readEarlierFormats(call, fromSeq, passages)
+                                .thenCompose(earlier -> call.convert(
+                                        redline.passages().length,
+                                        () -> ApiResponse.createJson(200, json -> {
+                                            json.writeNumberField("from", fromSeq);
+                                            json.writeNumberField("to", redline.toSeq());
+                                            writePassages(json, passages, earlier);
+                                        })))));
     }
 
-    private static void writePassages(JsonGenerator json, List<Passage> passages) throws IOException {
+    /** A passage has one set of formats, so version {@code fromSeq} supplies the others, if any passage needs them. */
+    private static CompletableFuture<Optional<Document>> readEarlierFormats(
+            ApiCall call, long fromSeq, List<Passage> passages) {
+        if (passages.stream().noneMatch(passage -> passage.type() == Passage.Type.FORMATTED)) {
+            return CompletableFuture.completedFuture(Optional.empty());
+        }
+        return readVersion(call, fromSeq)
+                .thenCompose(version -> call.convert(
+                        version.chunks().size(),
+                        () -> Optional.of(Document.fromContent(DeltaCodec.decode(version.content())))));
+    }
+
+    private static void writePassages(JsonGenerator json, List<Passage> passages, Optional<Document> earlier)
+            throws IOException {
+        int earlierIndex = 0;
         json.writeArrayFieldStart("passages");
         for (Passage passage : passages) {
             json.writeStartObject();
@@ -156,6 +175,14 @@ final class HistoryRoutes {
             }
             json.writeFieldName("content");
             DeltaJson.writeDelta(json, passage.content());
+            int earlierLength = passage.type() == Passage.Type.INSERTED
+                    ? 0
+                    : passage.content().getInsertedLength();
+            if (passage.type() == Passage.Type.FORMATTED) {
+                json.writeFieldName("previousContent");
+                DeltaJson.writeDelta(json, earlier.orElseThrow().getSlice(earlierIndex, earlierIndex + earlierLength));
+            }
+            earlierIndex += earlierLength;
             json.writeEndObject();
         }
         json.writeEndArray();

@@ -56,11 +56,11 @@ class DocumentExportTest {
 
         assertThat(DocumentExport.renderHtml("deal", content)).endsWith("""
                 <body>
-                <p data-block="ordered" data-indent="1" style="margin-inline-start:2em;text-align:right;">\
+                <p data-block="ordered" data-indent="1" style="white-space:pre-wrap;margin-inline-start:2em;text-align:right;">\
                 <span class="marker" data-clause-number>1.1 </span>\
                 <strong>&lt;script&gt;&amp;amp;\u00A0$1</strong>\
                 <a href="https://example.com/?a=&quot;&gt;&lt;b&gt;&amp;">link</a></p>
-                <p><br></p>
+                <p style="white-space:pre-wrap;"><br></p>
                 </body>
                 </html>
                 """);
@@ -90,6 +90,16 @@ class DocumentExportTest {
 
         assertThat(DocumentExport.renderText(content))
                 .isEqualTo("shall [struck: not 10³] pay 10⁻⁶ for CO₂ on the 1^(st) at P_(max)\n");
+    }
+
+    @Test
+    void htmlGivesEachLineTheDirectionOfMostOfItsText() {
+        String html = DocumentExport.renderHtml("deal", Delta.insertAt(0, "Acme תשלם את התמורה\nThe buyer is דוד\n"));
+
+        assertThat(html.lines().filter(line -> line.contains("dir=\"rtl\"")))
+                .singleElement()
+                .asString()
+                .contains("Acme");
     }
 
     @Test

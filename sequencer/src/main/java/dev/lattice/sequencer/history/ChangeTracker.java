@@ -1,11 +1,16 @@
 package dev.lattice.sequencer.history;
 
 import dev.lattice.ot.Delta;
+import dev.lattice.protocol.codec.DeltaCodec;
+import dev.lattice.sequencer.store.DocumentReader;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
 
 /**
  * Composes consecutive edits into one {@link ChangeList}. Only lists that cover equally many edits are composed, as in a
@@ -20,12 +25,44 @@ final class ChangeTracker {
 
     private long editCount;
 
-    void addEdit(String user, Delta edit) {
-        int author = authorsByUser.computeIfAbsent(user, newUser -> {
+    private ChangeTracker() {}
+
+    /** Reads the entries in {@code (fromSeq, toSeq]}. {@code reinsertions} has entries' seqs as keys. */
+    static ChangeTracker trackEdits(
+            DocumentReader reader, long fromSeq, long toSeq, Map<Long, Reinsertion> reinsertions) {
+        var tracker = new ChangeTracker();
+        Set<Long> sourceSeqs =
+                reinsertions.values().stream().map(Reinsertion::sourceSeq).collect(Collectors.toSet());
+        Map<Long, ChangeList> changesBySourceSeq = new HashMap<>();
+        reader.visitEntries(fromSeq, toSeq, (seq, entry) -> {
+            Delta edit = DeltaCodec.decode(entry.delta());
+            int author = tracker.registerUser(entry.user());
+            Reinsertion reinsertion = reinsertions.get(seq);
+            tracker.addChanges(
+                    reinsertion == null
+                            ? ChangeList.fromEdit(edit, author)
+                            : reinsertion.creditEdit(
+                                    reader,
+                                    Objects.requireNonNull(changesBySourceSeq.get(reinsertion.sourceSeq())),
+                                    edit,
+                                    author));
+            if (sourceSeqs.contains(seq)) {
+                changesBySourceSeq.put(seq, tracker.composeEdits());
+            }
+            return true;
+        });
+        return tracker;
+    }
+
+    private int registerUser(String user) {
+        return authorsByUser.computeIfAbsent(user, newUser -> {
             users.add(newUser);
             return users.size() - 1;
         });
-        ChangeList changes = ChangeList.fromEdit(edit, author);
+    }
+
+    private void addChanges(ChangeList editChanges) {
+        ChangeList changes = editChanges;
         for (int level = Long.numberOfTrailingZeros(++editCount); level > 0; level--) {
             changes = partialLists.pop().compose(changes);
         }

@@ -1,5 +1,6 @@
 package dev.lattice.sequencer.history;
 
+import dev.lattice.ot.Attributes;
 import dev.lattice.ot.Component;
 import dev.lattice.ot.Delta;
 import dev.lattice.ot.DeltaBuilder;
@@ -22,6 +23,10 @@ final class ContentCursor {
     /** Returns the length of the text ahead that has the same attributes. */
     int getRunLength() {
         return runs.get(runIndex).length() - offset;
+    }
+
+    Attributes getAttributes() {
+        return runs.get(runIndex).attributes();
     }
 
     /** {@code length} must not exceed {@link #getRunLength}. */

@@ -10,49 +10,53 @@ import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /** Builds the edit that turns the later version of a comparison into the earlier one. */
-public final class RestoringEdit implements VersionComparison.Visitor {
-    private final DeltaBuilder edit = Delta.builder();
-
+public final class RestoringEdit {
     private RestoringEdit() {}
 
-    /** Text that both versions share is retained, so it keeps its authorship, and carets and concurrent edits in it stay. */
+    /** Text that no edit deleted is retained, so it keeps its authorship, and carets and concurrent edits in it stay. */
     public static Delta createEdit(VersionComparison comparison) {
-        var visitor = new RestoringEdit();
-        comparison.visitChanges(visitor);
-        Delta edit = visitor.edit.build();
-        return edit.getComponentCount() <= Schema.MAX_EDIT_COMPONENT_COUNT ? edit : createReplacement(comparison);
+        Delta edit = invertChanges(comparison, comparison.composeEdits());
+        if (edit.getComponentCount() <= Schema.MAX_EDIT_COMPONENT_COUNT) {
+            return edit;
+        }
+        // Replaces everything but the final newline, which no edit may delete.
+        var replacement = new ChangeList(2);
+        replacement.addSpan(
+                ChangeList.DELETE,
+                ChangeList.NO_AUTHOR,
+                comparison.getEarlierContent().getLength() - 1);
+        replacement.addSpan(
+                ChangeList.INSERT,
+                ChangeList.NO_AUTHOR,
+                comparison.getLaterContent().getLength() - 1);
+        return invertChanges(comparison, replacement);
     }
 
-    /** Replaces everything but the final newline, which no edit may delete. */
-    private static Delta createReplacement(VersionComparison comparison) {
+    private static Delta invertChanges(VersionComparison comparison, ChangeList changes) {
         var earlier = new ContentCursor(comparison.getEarlierContent().toDelta());
         var later = new ContentCursor(comparison.getLaterContent().toDelta());
-        var visitor = new RestoringEdit();
-        visitor.visitDeletion(
-                "", earlier.readSlice(comparison.getEarlierContent().getLength() - 1));
-        visitor.visitInsertion("", later.readSlice(comparison.getLaterContent().getLength() - 1));
-        visitor.visitRetainedText(
-                "", "\n", earlier.readRun(1).attributes(), later.readRun(1).attributes());
-        return visitor.edit.build();
+        DeltaBuilder edit = Delta.builder();
+        for (int index = 0; index <= changes.getSpanCount(); index++) {
+            int length = changes.getLength(index);
+            switch (changes.getKind(index)) {
+                case ChangeList.DELETE ->
+                    earlier.readSlice(length).getComponents().forEach(edit::append);
+                case ChangeList.INSERT -> edit.delete(later.readSlice(length).getInsertedLength());
+                default -> restoreFormats(edit, earlier, later, length);
+            }
+        }
+        return edit.build();
     }
 
-    @Override
-    public void visitDeletion(String user, Delta content) {
-        content.getComponents().forEach(edit::append);
-    }
-
-    @Override
-    public void visitInsertion(String user, Delta content) {
-        edit.delete(content.getInsertedLength());
-    }
-
-    @Override
-    public void visitRetainedText(String user, String text, Attributes earlierAttributes, Attributes laterAttributes) {
-        edit.retain(
-                text.length(),
-                earlierAttributes.equals(laterAttributes)
-                        ? Attributes.NONE
-                        : computeChange(laterAttributes, earlierAttributes));
+    private static void restoreFormats(DeltaBuilder edit, ContentCursor earlier, ContentCursor later, int maxLength) {
+        int remainingLength = maxLength;
+        while (remainingLength > 0 && later.hasRemaining()) {
+            int length = Math.min(remainingLength, Math.min(earlier.getRunLength(), later.getRunLength()));
+            Attributes target = earlier.readRun(length).attributes();
+            Attributes current = later.readRun(length).attributes();
+            edit.retain(length, target.equals(current) ? Attributes.NONE : computeChange(current, target));
+            remainingLength -= length;
+        }
     }
 
     private static Attributes computeChange(Attributes current, Attributes target) {

@@ -1,6 +1,9 @@
 package dev.lattice.sequencer.history;
 
+import dev.lattice.ot.Delta;
 import dev.lattice.protocol.Entry;
+import dev.lattice.protocol.RestoreClientId;
+import dev.lattice.protocol.codec.DeltaCodec;
 import dev.lattice.protocol.history.Version;
 import dev.lattice.protocol.link.DocumentRequest;
 import dev.lattice.sequencer.store.DocumentReader;
@@ -20,11 +23,23 @@ public final class Timeline {
     private static final long MAX_RUN_MILLIS = TimeUnit.MINUTES.toMillis(15);
     private static final int MAX_USER_COUNT = 8;
 
+    /** Users who alternate faster than this are typing together. */
+    private static final long MAX_TURN_PAUSE_MILLIS = TimeUnit.SECONDS.toMillis(10);
+
+    /** About a clause. */
+    private static final int MIN_LARGE_DELETION_LENGTH = 200;
+
     private final Map<Long, String> names;
     private final DocumentRequest.ListVersions request;
     private final ArrayDeque<Version> versions = new ArrayDeque<>();
     private final List<String> runUsers = new ArrayList<>();
+
+    /** The first users since the last long pause. */
+    private final List<String> sessionUsers = new ArrayList<>();
+
     private long previousTimeMillis;
+    private String previousUser = "";
+    private boolean isAfterRestore;
 
     private Timeline(Map<Long, String> names, DocumentRequest.ListVersions request) {
         this.names = names;
@@ -63,17 +78,35 @@ public final class Timeline {
 
     private void addEntry(long seq, Entry entry) {
         long timeMillis = entry.timeMillis();
+        long pauseMillis = Math.abs(timeMillis - previousTimeMillis);
+        boolean isRestore = RestoreClientId.isRestore(entry.clientId());
+        if (pauseMillis > MAX_PAUSE_MILLIS) {
+            sessionUsers.clear();
+        }
+        boolean joinsSession = addUser(sessionUsers, entry.user());
         boolean startsRun = seq == 2
-                || Math.abs(timeMillis - previousTimeMillis) > MAX_PAUSE_MILLIS
+                || joinsSession
+                || (pauseMillis > MAX_TURN_PAUSE_MILLIS && !entry.user().equals(previousUser))
                 || timeMillis / MAX_RUN_MILLIS != previousTimeMillis / MAX_RUN_MILLIS
-                || names.containsKey(seq - 1);
-        if (seq > 1 && startsRun) {
+                || names.containsKey(seq - 1)
+                || isRestore
+                || isAfterRestore;
+        if (seq > 1 && (startsRun || isLargeDeletion(entry))) {
             finishRun(seq - 1);
         }
-        if (runUsers.size() < MAX_USER_COUNT && !runUsers.contains(entry.user())) {
-            runUsers.add(entry.user());
-        }
+        addUser(runUsers, entry.user());
         previousTimeMillis = timeMillis;
+        previousUser = entry.user();
+        isAfterRestore = isRestore;
+    }
+
+    private static boolean addUser(List<String> users, String user) {
+        return users.size() < MAX_USER_COUNT && !users.contains(user) && users.add(user);
+    }
+
+    private static boolean isLargeDeletion(Entry entry) {
+        Delta edit = DeltaCodec.decode(entry.delta());
+        return edit.getInsertedLength() - edit.getLengthChange() >= MIN_LARGE_DELETION_LENGTH;
     }
 
     private void finishRun(long seq) {

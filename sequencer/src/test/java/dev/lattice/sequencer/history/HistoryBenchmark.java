@@ -5,17 +5,25 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.lattice.log.rocksdb.RocksDbStore;
 import dev.lattice.ot.Attributes;
 import dev.lattice.ot.Delta;
+import dev.lattice.ot.Document;
+import dev.lattice.protocol.history.Passage;
 import dev.lattice.protocol.link.DocumentRequest;
+import dev.lattice.runtime.storage.KeyValueStore;
 import dev.lattice.sequencer.store.DocumentReader;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
 import java.util.Objects;
+import java.util.Random;
 import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.zip.GZIPInputStream;
 
@@ -23,7 +31,7 @@ import java.util.zip.GZIPInputStream;
  * Times the owner's work for each history operation on a million edits in RocksDB. Arguments: an empty data directory, and
  * a gzipped editing trace ({@code txns[].patches} of {@code [index, deleteCount, text]}) that is repeated, or else {@code
  * scattered} for 300 users who type every keystroke at a random position, or {@code room} for 300 who type at their
- * carets and sometimes paste.
+ * carets and sometimes paste. For a contract as a {@code .txt} file, it times redlines of a negotiation instead.
  */
 public final class HistoryBenchmark {
     private static final int EDIT_COUNT = 1_000_000;
@@ -33,6 +41,10 @@ public final class HistoryBenchmark {
 
     public static void main(String[] arguments) throws IOException {
         try (var store = RocksDbStore.open(Path.of(arguments[0], "store"))) {
+            if (arguments[1].endsWith(".txt")) {
+                measureContract(store, Files.readString(Path.of(arguments[1])));
+                return;
+            }
             var history = new StoredHistory(store, Delta.insertAt(0, "\n"));
             if (arguments[1].equals("scattered")) {
                 addScatteredEdits(history);
@@ -45,6 +57,50 @@ public final class HistoryBenchmark {
             store.compactRange(new byte[] {0}, new byte[] {-1});
             measureOperations(reader, history.getSeq());
         }
+    }
+
+    /** Retypes a word in every 500 characters, then pastes a copy with every 20th word changed, then one with all words shuffled. */
+    private static void measureContract(KeyValueStore store, String text) {
+        var random = new SplittableRandom(1);
+        Document content = Document.fromText(text);
+        var history = new StoredHistory(store, content.toDelta());
+        Consumer<Delta> addEdit = edit -> {
+            content.apply(edit);
+            history.addEdit("user-" + history.getSeq() / 40 % 3, history.getSeq(), edit);
+        };
+        for (int count = text.length() / 500; count > 0; count--) {
+            int index = random.nextInt(content.getLength() - 9);
+            addEdit.accept(Delta.deleteAt(index, 8));
+            for (int offset = 0; offset < 8; offset++) {
+                addEdit.accept(Delta.insertAt(index + offset, "amended ".substring(offset, offset + 1)));
+            }
+        }
+        long typedSeq = history.getSeq();
+        List<String> words = new ArrayList<>(List.of(content.getText().strip().split(" ", -1)));
+        words.replaceAll(word -> random.nextInt(20) == 0 && !word.contains("\n") ? "the" : word);
+        for (int round = 0; round < 2; round++) {
+            addEdit.accept(Delta.builder()
+                    .insert(String.join(" ", words))
+                    .delete(content.getLength() - 1)
+                    .build());
+            Collections.shuffle(words, new Random(1));
+        }
+        DocumentReader reader = history.createReader();
+        measureRedline("typed changes", reader, 1, typedSeq);
+        measureRedline("pasted revision", reader, typedSeq, typedSeq + 1);
+        measureRedline("shuffled words", reader, typedSeq + 1, typedSeq + 2);
+    }
+
+    private static void measureRedline(String name, DocumentReader reader, long fromSeq, long toSeq) {
+        Function<Integer, Object> operation =
+                run -> RedlineWriter.encodePassages(new VersionComparison(reader, fromSeq, toSeq))
+                        .orElseThrow();
+        measureOperation(name, operation);
+        System.out.println("  inserted characters: "
+                + Passage.decodeAll((byte[]) operation.apply(0)).stream()
+                        .filter(passage -> passage.type() == Passage.Type.INSERTED)
+                        .mapToInt(passage -> passage.content().getInsertedLength())
+                        .sum());
     }
 
     private static void measureOperations(DocumentReader reader, long headSeq) {

@@ -1,0 +1,84 @@
+package dev.lattice.sequencer.history;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.regex.Pattern;
+
+/** Chooses, among equivalent differences, the one that reads as a person would mark it. */
+final class HunkCleanup {
+    private static final Pattern SHORT_WORD = Pattern.compile(" \\p{L}{1,3} ");
+
+    private HunkCleanup() {}
+
+    static List<Hunk> cleanHunks(String earlier, String later, List<Hunk> hunks) {
+        List<Hunk> result = new ArrayList<>();
+        for (int index = 0; index < hunks.size(); index++) {
+            Hunk previous = result.isEmpty() ? null : result.get(result.size() - 1);
+            int nextStart = index + 1 < hunks.size() ? hunks.get(index + 1).earlierStart() : earlier.length();
+            Hunk hunk = alignWithLines(
+                    earlier, later, hunks.get(index), previous == null ? 0 : previous.earlierEnd(), nextStart);
+            if (previous != null && isOneChange(earlier, previous, hunk)) {
+                result.set(result.size() - 1, previous.extendThrough(hunk));
+            } else {
+                result.add(hunk);
+            }
+        }
+        return result;
+    }
+
+    /**
+     * Shifts an insertion or a deletion to whole lines, if an equal one covers them. Enter at the end of a clause inserts
+     * before that clause's newline, which would otherwise pass, with its number and format, to the new clause.
+     */
+    private static Hunk alignWithLines(
+            String earlier, String later, Hunk hunk, int minEarlierStart, int maxEarlierEnd) {
+        if (hunk.isReplacement()) {
+            return hunk;
+        }
+        boolean isInsertion = hunk.getLaterLength() > 0;
+        String text = isInsertion ? later : earlier;
+        int start = isInsertion ? hunk.laterStart() : hunk.earlierStart();
+        int end = isInsertion ? hunk.laterEnd() : hunk.earlierEnd();
+        for (int offset = 0; ; offset++) {
+            if (coversWholeLines(text, start + offset, end + offset)) {
+                return hunk.shiftBy(offset);
+            }
+            if (hunk.earlierEnd() + offset == maxEarlierEnd
+                    || text.charAt(start + offset) != text.charAt(end + offset)) {
+                break;
+            }
+        }
+        for (int offset = -1;
+                hunk.earlierStart() + offset >= minEarlierStart
+                        && text.charAt(start + offset) == text.charAt(end + offset);
+                offset--) {
+            if (coversWholeLines(text, start + offset, end + offset)) {
+                return hunk.shiftBy(offset);
+            }
+        }
+        return hunk;
+    }
+
+    private static boolean coversWholeLines(String text, int start, int end) {
+        return (start == 0 || text.charAt(start - 1) == '\n') && text.charAt(end - 1) == '\n';
+    }
+
+    /** A rewritten phrase is one change, although both wordings have a space or an "of" in the middle. */
+    private static boolean isOneChange(String earlier, Hunk first, Hunk second) {
+        int gapLength = second.earlierStart() - first.earlierEnd();
+        if (gapLength == 0) {
+            return true;
+        }
+        if (!first.isReplacement() || !second.isReplacement()) {
+            return false;
+        }
+        if (gapLength == 1) {
+            return earlier.charAt(first.earlierEnd()) == ' ';
+        }
+        return Math.min(first.getLaterLength(), second.getLaterLength()) > 2 * gapLength
+                && SHORT_WORD
+                        .matcher(earlier)
+                        .region(first.earlierEnd(), second.earlierStart())
+                        .matches();
+    }
+}
