@@ -133,6 +133,11 @@ export interface LatticeDocument {
    * @throws LatticeError if `submit` would refuse the edit
    */
   prepareEdit(delta: DeltaLike): Delta;
+  /**
+   * Whether the character before `index` is from this client's current run of typing. An insert there precedes other
+   * users' concurrent inserts, so a caret there should stay before them. Any other caret should move after them.
+   */
+  followsOwnTyping(index: number): boolean;
   /** Resolves when all edits made so far are saved. Rejects if one is refused, or if the document stops first. */
   waitUntilSaved(): Promise<void>;
   /** Returns the edits that are not known to be saved, in order. */

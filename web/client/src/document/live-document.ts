@@ -126,6 +126,10 @@ export class LiveDocument extends Emitter<Api.DocumentEvents> implements Api.Lat
     }
   }
 
+  followsOwnTyping(index: number): boolean {
+    return this.#state.typingRun.precedesIndex(index);
+  }
+
   async waitUntilSaved(): Promise<void> {
     // Edits are saved in order, and a rejection covers every later edit, so the last promise stands for all.
     await Promise.all([this.#state.pendingEdits.at(-1)?.saved.promise, this.#recovery?.waitUntilDone()]);

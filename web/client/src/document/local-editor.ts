@@ -37,7 +37,7 @@ export class LocalEditor {
     const edit = this.#listener.validateEdit(delta);
     if (undo === "none" || !this.history.isEnabled) this.history.transformSteps(edit);
     else this.history.recordEdit(edit, edit.invert(this.#copy.readRange), undo);
-    return this.#queueEdit(edit, !startsEntry);
+    return this.#queueEdit(edit, { mayCompose: !startsEntry, isTyped: true });
   }
 
   applyHistoryStep(direction: UndoDirection): Delta | null {
@@ -46,12 +46,12 @@ export class LocalEditor {
     const edit = this.#listener.validateEdit({ ops: step.edit.toOps() });
     this.history.completeStep(direction, edit.invert(this.#copy.readRange));
     if (edit.isEmpty) return new Delta();
-    void this.#queueEdit(edit, true);
+    void this.#queueEdit(edit, { mayCompose: true, isTyped: false });
     return edit.toDelta();
   }
 
-  #queueEdit(edit: Edit, mayCompose: boolean): Promise<number> {
-    const { saved } = this.#state.addLocalEdit(edit, mayCompose);
+  #queueEdit(edit: Edit, { mayCompose, isTyped }: Record<"mayCompose" | "isTyped", boolean>): Promise<number> {
+    const { saved } = this.#state.addLocalEdit(edit, mayCompose, isTyped);
     this.#listener.handleLocalEdit(edit);
     return saved.promise;
   }

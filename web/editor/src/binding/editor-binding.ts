@@ -1,11 +1,12 @@
-import { type Change, type Delta, type LatticeDocument, LatticeError } from "@lattice-docs/client";
+import { type Change, Delta, type LatticeDocument, LatticeError } from "@lattice-docs/client";
 import { keymap } from "prosemirror-keymap";
-import { AllSelection, EditorState, Plugin, TextSelection, type Transaction } from "prosemirror-state";
+import { EditorState, Plugin, TextSelection, type Transaction } from "prosemirror-state";
 import { EditorView } from "prosemirror-view";
 import { composeDeltas, convertDeltaToNode, convertIndexToPosition, convertPositionToIndex } from "./conversion.js";
 import { applyDelta } from "./delta-to-transaction.js";
 import { createLineViewPlugin } from "./line-view-plugin.js";
 import { OverlapDetector } from "./overlap-detector.js";
+import { createRemoteTransaction } from "./remote-transaction.js";
 import { RenderBuffer } from "./render-buffer.js";
 import { convertTransformToDelta } from "./transaction-to-delta.js";
 import { findCaretAfterUndo } from "./undo-caret.js";
@@ -125,7 +126,8 @@ export class EditorBinding {
   }
 
   #submitEdit(screenEdit: Delta, transaction: Transaction): void {
-    this.#buffer.rebase(screenEdit, (rebasedEdit) => {
+    const insertIndex = findFirstInsertIndex(screenEdit);
+    this.#buffer.rebase(screenEdit, insertIndex === null || this.#followsOwnTyping(insertIndex), (rebasedEdit) => {
       if (rebasedEdit.ops.length === 0) return;
       const edit = this.#liveDocument.prepareEdit(rebasedEdit);
       const undo = this.#undoGrouping.classifyEdit(transaction, !this.view.state.selection.empty);
@@ -135,6 +137,10 @@ export class EditorBinding {
     // An input method replaces its own text with each key.
     if (this.view.composing) this.#overlapDetector.reset();
     else this.#overlapDetector.recordLocalEdit(screenEdit);
+  }
+
+  #followsOwnTyping(screenIndex: number): boolean {
+    return this.#liveDocument.followsOwnTyping(this.#buffer.transformIndex(screenIndex));
   }
 
   /** Returns false if the SDK refused `operation`. */
@@ -190,7 +196,9 @@ export class EditorBinding {
     const { state } = this.view;
     const delta = this.view.composing ? this.#takeEditsOutsideComposition() : this.#buffer.takeAll();
     if (delta.ops.length === 0) return;
-    this.#applyWithoutSubmitting(createRemoteTransaction(state, delta));
+    this.#applyWithoutSubmitting(createRemoteTransaction(state, delta, (index) => this.#followsOwnTyping(index)));
+    // The SDK keeps the published selection before remote inserts, so it must hear of a caret that moved after one.
+    if (this.view.state.selection.empty) this.#publishSelection();
     if (this.#overlapDetector.recordRemoteEdit(delta)) this.#options.onOverlap?.();
   }
 
@@ -225,23 +233,8 @@ export class EditorBinding {
   }
 }
 
-function createRemoteTransaction(state: EditorState, delta: Delta): Transaction {
-  const transaction = state.tr;
-  applyDelta(transaction, delta);
-  const { selection } = state;
-  if (!(selection instanceof AllSelection)) {
-    const mapPosition = (position: number) => {
-      // A caret stays before a remote insert, or two users' typing would interleave. The start of
-      // a selection moves after it, so that the selection does not grow to include it.
-      const staysBefore = position === selection.to;
-      const index = delta.transformPosition(convertPositionToIndex(state.doc, position), staysBefore);
-      return convertIndexToPosition(transaction.doc, index);
-    };
-    const to = mapPosition(selection.to);
-    const from = Math.min(mapPosition(selection.from), to);
-    const [anchor, head] = selection.anchor === selection.from ? [from, to] : [to, from];
-    transaction.setSelection(TextSelection.create(transaction.doc, anchor, head));
-  }
-  // Any step clears the stored marks, such as bold chosen for the next keystroke.
-  return transaction.setStoredMarks(state.storedMarks);
+/** Returns the index, before `edit`, of its first insert. */
+function findFirstInsertIndex(edit: Delta): number | null {
+  const opIndex = edit.ops.findIndex((op) => op.insert !== undefined);
+  return opIndex < 0 ? null : new Delta(edit.ops.slice(0, opIndex)).length();
 }

@@ -16,12 +16,13 @@ export class RenderBuffer {
   /**
    * Transforms `localEdit`, made on screen, and the buffer against each other, and passes the
    * result to `submit`. The buffer stays as it was if `submit` throws.
+   *
+   * @param hasPriority whether the local edit's insert comes first at one index, and its formats win
    */
-  rebase(localEdit: Delta, submit: (edit: Delta) => void): void {
+  rebase(localEdit: Delta, hasPriority: boolean, submit: (edit: Delta) => void): void {
     const buffered = composeDeltas(this.#edits);
-    // At one index the local insert comes first, as the caret stays before remote inserts.
-    submit(buffered.transform(localEdit, false));
-    this.#replaceEdits(localEdit.transform(buffered, true));
+    submit(buffered.transform(localEdit, !hasPriority));
+    this.#replaceEdits(localEdit.transform(buffered, hasPriority));
   }
 
   /** Converts an index on screen to an index in the SDK's copy. */

@@ -13,10 +13,10 @@ function createBuffer(edit: Delta): RenderBuffer {
 test("the screen and the SDK's copy converge after a local edit overtakes a buffered one", () => {
   const cases = contents.chain((screen) => fc.tuple(fc.constant(screen), generateEdit(screen), generateEdit(screen)));
   fc.assert(
-    fc.property(cases, ([screen, remoteEdit, localEdit]) => {
+    fc.property(cases, fc.boolean(), ([screen, remoteEdit, localEdit], hasPriority) => {
       const buffer = createBuffer(remoteEdit);
       let copy = screen.compose(remoteEdit);
-      buffer.rebase(localEdit, (edit) => (copy = copy.compose(edit)));
+      buffer.rebase(localEdit, hasPriority, (edit) => (copy = copy.compose(edit)));
       expect(screen.compose(localEdit).compose(buffer.takeAll())).toEqual(copy);
     }),
     PROPERTY_OPTIONS,
@@ -28,7 +28,7 @@ test("a refused local edit leaves the buffer unchanged", () => {
   const refuse = () => {
     throw new Error("refused");
   };
-  expect(() => buffer.rebase(new Delta().insert("X"), refuse)).toThrow("refused");
+  expect(() => buffer.rebase(new Delta().insert("X"), true, refuse)).toThrow("refused");
   expect(buffer.takeAll()).toEqual(new Delta().retain(1).insert("R"));
 });
 

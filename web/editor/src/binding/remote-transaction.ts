@@ -1,0 +1,36 @@
+import type { Delta } from "@lattice-docs/client";
+import { AllSelection, type EditorState, TextSelection, type Transaction } from "prosemirror-state";
+import { convertIndexToPosition, convertPositionToIndex } from "./conversion.js";
+import { applyDelta } from "./delta-to-transaction.js";
+
+/**
+ * Returns the transaction that applies remote edits and maps the selection through them.
+ *
+ * @param followsOwnTyping takes an index after `delta`
+ */
+export function createRemoteTransaction(
+  state: EditorState,
+  delta: Delta,
+  followsOwnTyping: (index: number) => boolean,
+): Transaction {
+  const transaction = state.tr;
+  applyDelta(transaction, delta);
+  const { selection } = state;
+  if (!(selection instanceof AllSelection)) {
+    const mapPosition = (position: number, staysBefore: boolean) =>
+      delta.transformPosition(convertPositionToIndex(state.doc, position), staysBefore);
+    // A selection does not grow to include an insert at either end. A caret stays before an insert only to continue
+    // its own run. Any other moves after it, or its next key would land inside the other user's run.
+    const indexBeforeInsert = mapPosition(selection.to, true);
+    const toIndex =
+      !selection.empty || followsOwnTyping(indexBeforeInsert) ? indexBeforeInsert : mapPosition(selection.to, false);
+    const to = convertIndexToPosition(transaction.doc, toIndex);
+    const from = selection.empty
+      ? to
+      : Math.min(convertIndexToPosition(transaction.doc, mapPosition(selection.from, false)), to);
+    const [anchor, head] = selection.anchor === selection.from ? [from, to] : [to, from];
+    transaction.setSelection(TextSelection.create(transaction.doc, anchor, head));
+  }
+  // Any step clears the stored marks, such as bold chosen for the next keystroke.
+  return transaction.setStoredMarks(state.storedMarks);
+}

@@ -1,0 +1,106 @@
+import { setTimeout as sleep } from "node:timers/promises";
+import { Delta } from "@lattice-docs/client";
+import { expect } from "vitest";
+import { type EditorWindow, POLL_OPTIONS } from "../support/editor-window.js";
+import { FaultyNetwork } from "../support/faulty-network.js";
+import { type Scenario, test } from "../support/scenario.js";
+
+const KEY_DELAY_MILLIS = 70;
+const START_INTERVAL_MILLIS = 45;
+const ROUND_TRIP_MILLIS = { alice: 30, bob: 150, carol: 300 } as const;
+
+/** Opens three windows over delayed links, each with its caret at `index`. */
+async function openWindows(scenario: Scenario, text: string, index: number): Promise<EditorWindow[]> {
+  await scenario.createDocument(text);
+  return Promise.all(
+    (["alice", "bob", "carol"] as const).map(async (user) => {
+      const network = new FaultyNetwork({ roundTripMillis: ROUND_TRIP_MILLIS[user] });
+      const editor = await scenario.openWindow({ user, network });
+      await editor.select(index);
+      return editor;
+    }),
+  );
+}
+
+function typeSlowly({ page }: EditorWindow, text: string): Promise<void> {
+  return page.keyboard.type(text, { delay: KEY_DELAY_MILLIS });
+}
+
+async function runTypists(editors: EditorWindow[], typists: ((editor: EditorWindow) => Promise<void>)[]) {
+  await Promise.all(
+    typists.map((type, index) => sleep(index * START_INTERVAL_MILLIS).then(() => type(editors[index]!))),
+  );
+}
+
+/** Expects the stored text and every screen to be `prefix`, the three `runs` in any order, and `suffix`. */
+async function expectRuns(scenario: Scenario, editors: EditorWindow[], prefix: string, runs: string[], suffix: string) {
+  for (const editor of editors) await editor.waitForStatus("Saved");
+  const expectedTexts = ["012", "021", "102", "120", "201", "210"].map(
+    (order) => prefix + Array.from(order, (index) => runs[Number(index)]).join("") + suffix,
+  );
+  await expect.poll(() => scenario.readText(), POLL_OPTIONS).toBeOneOf(expectedTexts);
+  const storedText = await scenario.readText();
+  for (const editor of editors) await editor.waitForText(storedText);
+}
+
+test("three windows that type at one index each keep their text contiguous", async ({ scenario }) => {
+  const runs = [" unless waived", " SAVE FOR FRAUD", " 1234567890123"];
+  const editors = await openWindows(scenario, "Liable.\n", 6);
+  await runTypists(
+    editors,
+    runs.map((run) => (editor) => typeSlowly(editor, run)),
+  );
+  await expectRuns(scenario, editors, "Liable", runs, ".\n");
+});
+
+test("backspaces, pastes and Enter keep each window's text contiguous", async ({ scenario }) => {
+  const editors = await openWindows(scenario, "[]\n", 1);
+  await runTypists(editors, [
+    async (editor) => {
+      await typeSlowly(editor, "abcx");
+      await editor.press("Backspace");
+      await typeSlowly(editor, "defg");
+    },
+    async (editor) => {
+      await typeSlowly(editor, "ABC");
+      await editor.paste({ "text/plain": "PASTE" });
+      await typeSlowly(editor, "DEFG");
+    },
+    (editor) => typeSlowly(editor, "123\n4567"),
+  ]);
+  await expectRuns(scenario, editors, "[", ["abcdefg", "ABCPASTEDEFG", "123\n4567"], "]\n");
+});
+
+test("new lines that three windows start at the end of one line each keep their text", async ({ scenario }) => {
+  const runs = ["\nfirst clause", "\nSECOND CLAUSE", "\n3333 333333"];
+  const editors = await openWindows(scenario, "Terms\nEnd\n", 5);
+  await runTypists(
+    editors,
+    runs.map((run) => (editor) => typeSlowly(editor, run)),
+  );
+  await expectRuns(scenario, editors, "Terms", runs, "\nEnd\n");
+});
+
+test("undo removes only one window's run, and typing after it stays contiguous", async ({ scenario }) => {
+  const editors = await openWindows(scenario, "[]\n", 1);
+  await runTypists(editors, [
+    (editor) => typeSlowly(editor, "abcdefghijkl"),
+    async (editor) => {
+      await editor.paste({ "text/plain": "WRONG" });
+      await sleep(KEY_DELAY_MILLIS);
+      await editor.press("Mod+z");
+      await typeSlowly(editor, "ABCDEFGH");
+    },
+    (editor) => typeSlowly(editor, "1234567890"),
+  ]);
+  await expectRuns(scenario, editors, "[", ["abcdefghijkl", "ABCDEFGH", "1234567890"], "]\n");
+});
+
+test("a caret that does not follow its own typing moves after a remote insert", async ({ scenario }) => {
+  const { editor, remote } = await scenario.start("[]\n");
+  await editor.select(1);
+  await remote.submit(new Delta().retain(1).insert("R"));
+  await editor.waitForText("[R]\n");
+  await editor.type("x");
+  await scenario.expectConvergence(editor, "[Rx]\n");
+});
