@@ -13,6 +13,7 @@ const ATTEMPT_TIMEOUT_MILLIS = 12_000;
 interface Attempt {
   readonly result: Response | LatticeError;
   readonly transferMillis: number;
+  readonly isFromApi?: boolean;
 }
 
 /**
@@ -37,10 +38,18 @@ export async function sendRequest(
       deadlineMillis - performance.now(),
       isIdempotent ? ATTEMPT_TIMEOUT_MILLIS : Infinity,
     );
-    const { result, transferMillis } = await fetchResponse(url, { method, headers, body: json }, signal, timeoutMillis);
+    const { result, transferMillis, isFromApi } = await fetchResponse(
+      url,
+      { method, headers, body: json },
+      signal,
+      timeoutMillis,
+    );
     if (result instanceof Response && result.ok) {
-      if (path.startsWith("/v1/")) requireApiResponse(url, result);
-      return result;
+      if (isFromApi || !path.startsWith("/v1/")) return result;
+      throw new LatticeError(
+        "http_error",
+        `${url} answered ${result.status}, but not as a Lattice gateway. The network may require a sign-in`,
+      );
     }
 
     deadlineMillis += transferMillis;
@@ -67,7 +76,7 @@ async function fetchResponse(
   try {
     const response = await fetch(url, { ...request, signal: AbortSignal.any([signal, timeout.signal]) });
     const startMillis = performance.now();
-    const reader = (response.body as ReadableStream<Uint8Array<ArrayBuffer>> | null)?.getReader();
+    const reader = response.body?.getReader();
     const parts: Uint8Array<ArrayBuffer>[] = [];
     while (reader !== undefined) {
       timer.setDelay(timeoutMillis);
@@ -76,7 +85,8 @@ async function fetchResponse(
       parts.push(value);
       transferMillis = performance.now() - startMillis;
     }
-    return { result: new Response(parts.length > 0 ? new Blob(parts) : null, response), transferMillis };
+    const result = new Response(parts.length > 0 ? new Blob(parts) : null, response);
+    return { result, transferMillis, isFromApi: isApiResponse(response) };
   } catch (cause) {
     signal.throwIfAborted();
     // Node.js reports every network failure as "fetch failed" or "terminated", with the reason in `cause`.
@@ -88,14 +98,11 @@ async function fetchResponse(
   }
 }
 
-/** A captive portal or a proxy's sign-in page also answers 200. The API's responses are JSON or name a generation. */
-function requireApiResponse(url: string, { status, headers }: Response): void {
-  const contentType = headers.get("content-type");
-  if (contentType?.startsWith("application/json") || headers.has("lattice-generation")) return;
-  throw new LatticeError(
-    "http_error",
-    `${url} answered ${status} with Content-Type ${contentType ?? "(none)"}, which is not a Lattice gateway's response. The network may require a sign-in`,
-  );
+/** A captive portal or a proxy's sign-in page also answers 200. The API's responses are JSON or attachments. */
+function isApiResponse({ headers, type, redirected }: Response): boolean {
+  // A browser hides Content-Disposition across origins, but there the server has had to allow this page's token.
+  if (type === "cors" && !redirected) return true;
+  return /^application\/json/.test(headers.get("content-type") ?? "") || headers.has("content-disposition");
 }
 
 async function readProblem(url: string, response: Response): Promise<LatticeError> {

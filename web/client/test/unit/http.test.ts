@@ -7,7 +7,7 @@ import { expect, it, onTestFinished } from "vitest";
 import { Delta, LatticeClient } from "../../src/node.js";
 
 const JSON_HEADERS = { "content-type": "application/json" };
-const EXPORT_HEADERS = { "content-type": "text/plain", "lattice-generation": "1" };
+const EXPORT_HEADERS = { "content-type": "text/plain", "content-disposition": "attachment" };
 
 type Responder = (response: ServerResponse) => void;
 
