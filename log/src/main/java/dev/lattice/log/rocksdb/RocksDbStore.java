@@ -67,11 +67,23 @@ public final class RocksDbStore extends RocksDbReader implements KeyValueStore, 
                             Objects.requireNonNull(directory.toAbsolutePath().getParent())
                                     .toString());
             Options options = createOptions();
-            return new RocksDbStore(directory, RocksDB.open(options, directory.toString()), options);
+            return new RocksDbStore(directory, openDatabase(options, directory), options);
         } catch (RocksDBException exception) {
             throw translateException("open of " + directory, exception);
         } catch (IOException exception) {
-            throw new StorageException("Cannot create directory=" + directory + ": " + exception, false, exception);
+            throw new StorageException("Cannot open directory=" + directory + ": " + exception, false, exception);
+        }
+    }
+
+    private static RocksDB openDatabase(Options options, Path directory) throws RocksDBException, IOException {
+        try {
+            return RocksDB.open(options, directory.toString());
+        } catch (RocksDBException exception) {
+            if (!translateException("open", exception).isCorruption()
+                    || !ManifestRepair.truncateTornRecord(directory)) {
+                throw exception;
+            }
+            return RocksDB.open(options, directory.toString());
         }
     }
 

@@ -117,7 +117,9 @@ public final class PowerLossStore implements KeyValueStore, AutoCloseable {
 
     @Override
     public void close() {
-        closeStore();
+        if (store.database.isOwningHandle()) {
+            closeStore();
+        }
     }
 
     /** Closing flushes the memtables, which needs the background threads. */

@@ -116,6 +116,21 @@ class RocksDbStoreTest {
         }
     }
 
+    @Test
+    void opensWithoutFlushWhoseManifestRecordIsTorn() throws IOException {
+        try (var store = openStore()) {
+            store.write(new WriteBatch().put(toBytes(1), toBytes(10)), true);
+            store.write(new WriteBatch().put(toBytes(2), toBytes(20)), true);
+        }
+        try (var manifests = Files.newDirectoryStream(directory.resolve("store"), "MANIFEST-*");
+                var channel = FileChannel.open(manifests.iterator().next(), StandardOpenOption.WRITE)) {
+            channel.write(ByteBuffer.allocate(40), channel.size() - 40);
+        }
+        try (var store = openStore()) {
+            assertThat(scanValues(store, 0, 9)).containsExactly(10);
+        }
+    }
+
     private void createDamagedStore() throws IOException {
         var value = new byte[100_000];
         new SplittableRandom(1).nextBytes(value);
