@@ -1,6 +1,7 @@
 #!/usr/bin/env bash
-# Starts a local cluster on an earlier commit and upgrades it node by node, as docs/runbook.md describes. Clients of the
-# earlier commit edit throughout, and the benchmark's checker compares what they saw with the stored logs.
+# Starts a local cluster on an earlier commit and upgrades it node by node, as docs/runbook.md describes, through the
+# rise of the feature level. Clients of the earlier commit edit throughout, and the benchmark's checker compares what
+# they saw with the stored logs.
 set -euo pipefail
 
 if (($# != 1)); then
@@ -56,11 +57,34 @@ has_exited() {
   [[ $(ps -o state= -p "$1") != *[RSD]* ]]
 }
 
-upgrade_node() {
+# Prints the JavaScript expression $1 over the variable `status`, which holds the output of `admin status`.
+read_status() {
+  node -p "const status = JSON.parse(process.argv[1]); $1" "$("$current" admin status --json --data-dir "$cluster" || true)"
+}
+
+# Succeeds if the log of the node $1 matches the pattern $2.
+has_logged() {
+  grep -Eq "$2" "$cluster/logs/$1.log"
+}
+
+stop_node() {
   local pid
   pid=$(read_node_field "$1" pid)
-  kill -TERM "$pid"
+  kill -TERM "$pid" 2>/dev/null || true
   wait_until has_exited "$pid"
+}
+
+# Requires raise-level to fail because of the node $1.
+require_refusal() {
+  local output
+  if output=$("$current" admin raise-level "$level" --data-dir "$cluster" 2>&1) || [[ $output != *"$1 runs release"* ]]; then
+    echo "raise-level was not refused because of $1: $output" >&2
+    exit 1
+  fi
+}
+
+upgrade_node() {
+  stop_node "$1"
   "$current" cluster start-node "$1" --data-dir "$cluster"
   wait_until has_response "$1" /readyz '^ready'
   echo "Upgraded $1 after $SECONDS s."
@@ -75,16 +99,42 @@ git -C "$source_directory" archive "$1" | tar -x -C "$work_directory/earlier"
 bench_pid=$!
 wait_until has_response gateway-1 /metrics '^lattice_gateway_submits_total [1-9][0-9]{2}'
 
+earlier_level=$(read_status status.featureLevel)
 load_start_seconds=$SECONDS
 for node_id in coordinator-{1..3} sequencer-{1..3} gateway-{1..2}; do
+  if [[ $node_id == sequencer-1 ]]; then
+    level=$(read_status 'Math.max(...status.releases.map((node) => node.maxFeatureLevel))')
+  fi
+  if [[ $node_id == @(sequencer-3|gateway-2) ]] && ((level > earlier_level)); then
+    require_refusal "$node_id"
+  fi
   upgrade_node "$node_id"
   "$current" admin revoke "after-$node_id" --data-dir "$cluster"
 done
+wait_until "$current" admin raise-level "$level" --data-dir "$cluster"
 if ((SECONDS - load_start_seconds > LOAD_SECONDS)); then
   echo "The upgrade outlasted the load of $LOAD_SECONDS s." >&2
   exit 1
 fi
 
 wait "$bench_pid"
+
+if ((level > earlier_level)); then
+  stop_node sequencer-3
+  "$earlier" cluster start-node sequencer-3 --data-dir "$cluster"
+  wait_until has_logged sequencer-3 "journal format version=$level|featureLevel=$level, but this release"
+  upgrade_node sequencer-3
+  stop_node gateway-2
+  "$earlier" cluster start-node gateway-2 --data-dir "$cluster"
+  wait_until has_logged sequencer-1 "featureLevel=$level, but the peer supports"
+  if has_response gateway-2 /readyz '^ready'; then
+    echo "A gateway of $1 became ready at feature level $level." >&2
+    exit 1
+  fi
+  upgrade_node gateway-2
+  echo "A sequencer and a gateway of $1 were refused at feature level $level."
+fi
+"$current" bench same-position --data-dir "$cluster" --rooms 10
+wait_until "$current" admin status --data-dir "$cluster"
 "$current" admin verify --data-dir "$cluster"
 echo "The upgrade from $1 passed in $SECONDS s."

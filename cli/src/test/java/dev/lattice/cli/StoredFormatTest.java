@@ -42,6 +42,25 @@ class StoredFormatTest {
     }
 
     @Test
+    void raisesFeatureLevelOfStoredClusterOnlyOnRequest() throws Exception {
+        extractFixture(DATA_PATHS);
+
+        try (var cluster = new TestCluster(directory, 1, SHARD_COUNT, StoredFormatTest::replaceStoredAddresses)) {
+            assertThat(cluster.runAdmin("status").output())
+                    .contains("Feature level: 1")
+                    .containsPattern("gateway +gateway-1 +\\S+ +2");
+
+            cluster.runAdmin("raise-level", "2").assertSuccess("The feature level is 2.");
+            cluster.runAdmin("raise-level", "1").assertFailure("cannot fall");
+            cluster.getCluster().stop();
+            cluster.getCluster().start();
+
+            assertThat(cluster.runAdmin("status").output()).contains("Feature level: 2");
+            assertFixtureContent(cluster);
+        }
+    }
+
+    @Test
     void restoresBackupOfFormatVersion1() throws Exception {
         extractFixture(List.of("backup"));
         try (var cluster = new TestCluster(directory, 1, SHARD_COUNT)) {

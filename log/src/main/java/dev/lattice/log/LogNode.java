@@ -1,6 +1,5 @@
 package dev.lattice.log;
 
-import dev.lattice.log.cluster.FeatureLevelWatcher;
 import dev.lattice.log.cluster.Registration;
 import dev.lattice.log.shard.ShardHost;
 import java.util.List;
@@ -126,7 +125,7 @@ public final class LogNode implements ReplicatedLog {
     }
 
     private void joinCluster(Registration.Result result, OwnershipListener listener) {
-        new FeatureLevelWatcher(context.environment()).start(result.config());
+
         var host = new ShardHost(context, result, listener);
         joined = new JoinedNode(host, result);
         listener.onClusterJoined(result.config());

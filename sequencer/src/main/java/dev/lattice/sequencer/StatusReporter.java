@@ -3,6 +3,7 @@ package dev.lattice.sequencer;
 import dev.lattice.log.LogEnvironment;
 import dev.lattice.log.ReplicatedLog;
 import dev.lattice.protocol.cluster.MetadataTable;
+import dev.lattice.protocol.cluster.NodeRelease;
 import dev.lattice.protocol.cluster.NodeStatus;
 import dev.lattice.runtime.MetadataStore;
 import dev.lattice.runtime.MetadataStore.Outcome;
@@ -146,7 +147,9 @@ final class StatusReporter {
                 shardEditsPerSecond,
                 documentEditsPerSecond,
                 healthMonitor.listDegradedSequencers(),
-                healthMonitor.listDegradedGateways());
+                healthMonitor.listDegradedGateways(),
+                NodeRelease.CURRENT,
+                healthMonitor.getGatewayReleases());
         environment
                 .metadata()
                 .compareAndSet(MetadataTable.STATUSES, environment.nodeId(), expectedVersion, status, outcome -> {

@@ -27,7 +27,9 @@ class SeedSearchTest {
                         .map(fault -> "fault." + fault.getName())
                         .toList())
                 .contains(
+                        "check.contiguity",
                         "client.edit.composed",
+                        "client.edit.continuation",
                         "client.edit.pipelined",
                         "client.rejection",
                         "lattice.gateway.entries.fetched",

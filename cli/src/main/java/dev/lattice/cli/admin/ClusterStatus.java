@@ -22,10 +22,13 @@ import org.jspecify.annotations.Nullable;
  * The output of {@code admin status}; the component names are its JSON fields.
  *
  * @param problems one sentence for each reason why the cluster is not healthy
+ * @param featureLevel 0 if the coordinators could not be read
  */
 record ClusterStatus(
         boolean healthy,
         List<String> problems,
+        int featureLevel,
+        List<ClusterReleases.Node> releases,
         List<Coordinator> coordinators,
         List<Sequencer> sequencers,
         List<String> degradedGateways,
@@ -53,6 +56,7 @@ record ClusterStatus(
             List<MemberAddress> members,
             Map<MemberAddress, MemberReport> reports,
             ClusterView cluster,
+            int featureLevel,
             @Nullable String readFailure) {
         var problems = new ArrayList<String>();
         if (readFailure != null) {
@@ -86,6 +90,8 @@ record ClusterStatus(
         return new ClusterStatus(
                 problems.isEmpty(),
                 problems,
+                featureLevel,
+                ClusterReleases.collectReleases(members, reports, cluster).nodes(),
                 coordinators,
                 cluster.nodes().values().stream()
                         .filter(node ->

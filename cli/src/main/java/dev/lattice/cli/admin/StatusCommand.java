@@ -24,7 +24,8 @@ import picocli.CommandLine.Option;
 
 @Command(
         name = "status",
-        description = "Shows the cluster's health, nodes and hot documents. Exits with 1 unless it is healthy.")
+        description =
+                "Shows the cluster's health, feature level, nodes and hot documents. Exits with 1 unless it is healthy.")
 final class StatusCommand implements Callable<Integer> {
     @Mixin
     private ClusterOptions cluster;
@@ -52,13 +53,18 @@ final class StatusCommand implements Callable<Integer> {
         String readFailure = "No coordinator quorum can be reached, so the state of the sequencers is unknown";
         if (reports.values().stream().anyMatch(report -> report.state().isServing())) {
             try (var admin = new ClusterAdmin(ensemble)) {
-                return ClusterStatus.summarize(ensemble.members(), reports, admin.observeCluster(), null);
+                return ClusterStatus.summarize(
+                        ensemble.members(),
+                        reports,
+                        admin.observeCluster(),
+                        admin.readConfig().featureLevel(),
+                        null);
             } catch (AdminException exception) {
                 readFailure = exception.getMessage();
             }
         }
         return ClusterStatus.summarize(
-                ensemble.members(), reports, new ClusterView(new TreeMap<>(), List.of()), readFailure);
+                ensemble.members(), reports, new ClusterView(new TreeMap<>(), List.of()), 0, readFailure);
     }
 
     private static void printStatus(ClusterStatus status) {
@@ -73,6 +79,9 @@ final class StatusCommand implements Callable<Integer> {
                     status.underReplicatedShards().size(),
                     status.movingShards().size());
         }
+        if (status.featureLevel() > 0) {
+            System.out.println("Feature level: " + status.featureLevel());
+        }
         printTable(List.of("COORDINATOR", "STATE"), status.coordinators(), row -> List.of(row.address(), row.state()));
         printTable(
                 List.of("SEQUENCER", "ADDRESS", "ZONE", "STATE", "SERVES", "REPLICAS", "EDITS/S"),
@@ -85,6 +94,10 @@ final class StatusCommand implements Callable<Integer> {
                         row.servedShards(),
                         row.replicas(),
                         row.editsPerSecond()));
+        printTable(
+                List.of("ROLE", "NODE", "RELEASE", "MAX LEVEL"),
+                status.releases(),
+                row -> List.of(row.role(), row.id(), row.release(), row.maxFeatureLevel()));
         printTable(
                 List.of("HOT DOCUMENT", "OWNER", "EDITS/S"),
                 status.hotDocuments(),

@@ -10,9 +10,11 @@ import dev.lattice.coordination.NodeView.Liveness;
 import dev.lattice.coordination.zookeeper.MemberAddress;
 import dev.lattice.coordination.zookeeper.MemberReport;
 import dev.lattice.coordination.zookeeper.MemberReport.State;
+import dev.lattice.protocol.FeatureLevel;
 import dev.lattice.protocol.cluster.ForcedRecovery;
 import dev.lattice.protocol.cluster.NodeIntent.Action;
 import dev.lattice.protocol.cluster.NodeRecord;
+import dev.lattice.protocol.cluster.NodeRelease;
 import dev.lattice.protocol.cluster.NodeStatus;
 import dev.lattice.protocol.cluster.ShardPlan;
 import dev.lattice.protocol.cluster.ShardRecord;
@@ -66,7 +68,19 @@ class AdminDecisionsTest {
         addLiveNode("a", List.of(0), List.of());
         addLiveNode("b", List.of(), List.of());
         var report = new NodeStatus(
-                "c", 1, 0, false, true, List.of(), List.of(), Map.of(), Map.of(), List.of("b"), List.of("g"));
+                "c",
+                1,
+                0,
+                false,
+                true,
+                List.of(),
+                List.of(),
+                Map.of(),
+                Map.of(),
+                List.of("b"),
+                List.of("g"),
+                NodeRelease.CURRENT,
+                Map.of());
         nodes.add(new NodeView(new NodeRecord("c", "c", "c", 1, -1), report, Action.ACTIVE, Liveness.STABLE));
 
         ClusterStatus status = summarizeCluster();
@@ -118,7 +132,19 @@ class AdminDecisionsTest {
 
     private void addLiveNode(String nodeId, List<Integer> servingShards, List<Integer> unverifiedShards) {
         var status = new NodeStatus(
-                nodeId, 1, 0, false, true, servingShards, unverifiedShards, Map.of(), Map.of(), List.of(), List.of());
+                nodeId,
+                1,
+                0,
+                false,
+                true,
+                servingShards,
+                unverifiedShards,
+                Map.of(),
+                Map.of(),
+                List.of(),
+                List.of(),
+                NodeRelease.CURRENT,
+                Map.of());
         nodes.add(new NodeView(new NodeRecord(nodeId, nodeId, nodeId, 1, -1), status, Action.ACTIVE, Liveness.STABLE));
     }
 
@@ -132,6 +158,7 @@ class AdminDecisionsTest {
 
     private ClusterStatus summarizeCluster() {
         var report = new MemberReport(List.of(COORDINATOR), State.LEADING, null, "");
-        return ClusterStatus.summarize(List.of(COORDINATOR), Map.of(COORDINATOR, report), createView(), null);
+        return ClusterStatus.summarize(
+                List.of(COORDINATOR), Map.of(COORDINATOR, report), createView(), FeatureLevel.HIGHEST, null);
     }
 }

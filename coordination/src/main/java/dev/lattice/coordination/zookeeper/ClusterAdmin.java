@@ -81,6 +81,25 @@ public final class ClusterAdmin implements AutoCloseable {
         return config.value();
     }
 
+    /** Raises the feature level to {@code level}, unless it is already that high. The caller checks the nodes. */
+    public void raiseFeatureLevel(int level) {
+        var deadline = new Deadline(REQUEST_TIMEOUT);
+        while (true) {
+            Versioned<ClusterConfig> stored =
+                    Objects.requireNonNull(readTable(MetadataTable.CLUSTER).get(ClusterConfig.KEY));
+            if (stored.value().featureLevel() >= level
+                    || blockingStore.compareAndSet(
+                                    MetadataTable.CLUSTER,
+                                    ClusterConfig.KEY,
+                                    stored.version(),
+                                    stored.value().withFeatureLevel(level))
+                            == Outcome.APPLIED) {
+                return;
+            }
+            deadline.pauseOrFail("cannot write featureLevel=" + level);
+        }
+    }
+
     /** Returns the cluster's state. It waits for each sequencer's next status, which shows that the node is alive. */
     public ClusterView observeCluster() {
         readConfig();

@@ -1,6 +1,8 @@
 package dev.lattice.coordination.zookeeper;
 
+import dev.lattice.protocol.cluster.NodeRelease;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,7 +13,16 @@ import org.jspecify.annotations.Nullable;
  * @param detail what it is waiting for, if anything
  */
 public record MemberReport(
-        List<MemberAddress> members, State state, @Nullable Position position, String detail) {
+        List<MemberAddress> members, State state, @Nullable Position position, String detail, NodeRelease release) {
+    /** A coordinator of feature level 1 reports no release. */
+    public MemberReport {
+        release = Objects.requireNonNullElse(release, NodeRelease.INITIAL);
+    }
+
+    /** The report of this process. */
+    public MemberReport(List<MemberAddress> members, State state, @Nullable Position position, String detail) {
+        this(members, state, position, detail, NodeRelease.CURRENT);
+    }
 
     /** The member's part in the ensemble. */
     public enum State {

@@ -6,6 +6,7 @@ import dev.lattice.coordination.ClusterCreator;
 import dev.lattice.protocol.cluster.MetadataTable;
 import dev.lattice.protocol.cluster.NodeIntent;
 import dev.lattice.protocol.cluster.NodeRecord;
+import dev.lattice.protocol.cluster.NodeRelease;
 import dev.lattice.protocol.cluster.NodeStatus;
 import dev.lattice.protocol.cluster.ShardPlan;
 import dev.lattice.protocol.cluster.ShardRecord;
@@ -215,7 +216,9 @@ final class ModelCluster {
                         loads,
                         Map.of(),
                         List.copyOf(degradedNodes),
-                        List.of()));
+                        List.of(),
+                        NodeRelease.CURRENT,
+                        Map.of()));
     }
 
     private boolean hasQuorum(ShardRecord shard) {

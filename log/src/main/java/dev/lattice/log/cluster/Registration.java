@@ -63,6 +63,7 @@ public final class Registration {
             if (config == null) {
                 announceNode();
             } else {
+                new FeatureLevelWatcher(environment).start(config.value());
                 readDisk(config.value());
             }
         });

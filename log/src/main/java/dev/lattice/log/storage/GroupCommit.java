@@ -113,7 +113,9 @@ public final class GroupCommit {
     ByteWriter beginOperation() {
         operationCount++;
         requestFlush();
-        return openRecord.size() == 0 ? openRecord.writeByte(JournalFormat.VERSION) : openRecord;
+        return openRecord.size() == 0
+                ? openRecord.writeByte(context.environment().getClusterLevel().getLevel())
+                : openRecord;
     }
 
     /** Writes the crash marker, now and after each sync. The disk must already hold {@code confirmedIncarnation}. */

@@ -1,15 +1,16 @@
 package dev.lattice.log.storage;
 
+import dev.lattice.protocol.FeatureLevel;
 import dev.lattice.protocol.codec.ByteReader;
 import dev.lattice.protocol.codec.ByteWriter;
 import dev.lattice.protocol.codec.MalformedDataException;
 
 /**
- * The content of a journal record: a version byte, then operations. Each operation overwrites state, so replaying a
+ * The content of a journal record: a version byte, then operations. The version is the cluster's feature level, so that
+ * a release which does not support that level refuses the disk. Each operation overwrites state, so replaying a
  * record twice, or starting from any record before the second-last checkpoint, gives the same result.
  */
 public final class JournalFormat {
-    static final int VERSION = 1;
 
     private static final int IDENTITY = 1;
     private static final int STATE = 2;
@@ -42,9 +43,9 @@ public final class JournalFormat {
     public static void readRecord(byte[] record, Visitor visitor) {
         var reader = new ByteReader(record);
         int version = reader.readByte();
-        if (version != VERSION) {
-            throw new IllegalStateException(
-                    "Cannot read journal format version=%d: this release reads version=%d".formatted(version, VERSION));
+        if (version < FeatureLevel.INITIAL || version > FeatureLevel.HIGHEST) {
+            throw new IllegalStateException("Cannot read journal format version=%d: this release reads up to version=%d"
+                    .formatted(version, FeatureLevel.HIGHEST));
         }
         while (reader.hasRemaining()) {
             int operation = reader.readByte();

@@ -5,6 +5,7 @@ import dev.lattice.log.transfer.TransferRequest;
 import dev.lattice.log.transfer.TransferResponse;
 import dev.lattice.log.transport.PeerRequest;
 import dev.lattice.log.transport.PeerResponse;
+import dev.lattice.protocol.FeatureLevel;
 import dev.lattice.protocol.cluster.ShardRecord;
 import dev.lattice.protocol.codec.ByteReader;
 import dev.lattice.protocol.codec.ByteWriter;
@@ -79,7 +80,7 @@ class DecoderFuzzTest {
                 operations.toByteArray(),
                 input -> JournalFormat.readRecord(
                         new ByteWriter()
-                                .writeByte(JournalFormat.VERSION)
+                                .writeByte(FeatureLevel.HIGHEST)
                                 .writeRaw(input)
                                 .toByteArray(),
                         visitor),

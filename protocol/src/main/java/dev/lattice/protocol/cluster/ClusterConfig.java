@@ -24,6 +24,10 @@ public record ClusterConfig(long clusterId, int shardCount, int featureLevel) {
         this(clusterId, shardCount, FeatureLevel.HIGHEST);
     }
 
+    public ClusterConfig withFeatureLevel(int level) {
+        return new ClusterConfig(clusterId, shardCount, level);
+    }
+
     /** Returns the shard whose hash range holds {@code documentId}. Stored data depends on this function. */
     public static int getShard(String documentId, int shardCount) {
         var checksum = new CRC32C();

@@ -16,6 +16,7 @@ import java.util.Objects;
  * @param documentEditsPerSecond the load of its ten busiest documents
  * @param degradedSequencers those that it has judged degraded, possibly including itself
  * @param degradedGateways those that the gateways linked to it have judged degraded
+ * @param gatewayReleases the release of each gateway that has a link to it, by ID
  */
 public record NodeStatus(
         String nodeId,
@@ -28,10 +29,14 @@ public record NodeStatus(
         Map<Integer, Integer> shardEditsPerSecond,
         Map<String, Integer> documentEditsPerSecond,
         List<String> degradedSequencers,
-        List<String> degradedGateways) {
-    /** A node of feature level 1 reports no degraded nodes. */
+        List<String> degradedGateways,
+        NodeRelease release,
+        Map<String, NodeRelease> gatewayReleases) {
+    /** A node of feature level 1 reports no degraded nodes and no releases. */
     public NodeStatus {
         degradedSequencers = Objects.requireNonNullElse(degradedSequencers, List.of());
         degradedGateways = Objects.requireNonNullElse(degradedGateways, List.of());
+        release = Objects.requireNonNullElse(release, NodeRelease.INITIAL);
+        gatewayReleases = Objects.requireNonNullElse(gatewayReleases, Map.of());
     }
 }

@@ -1,5 +1,6 @@
 package dev.lattice.protocol.link;
 
+import dev.lattice.protocol.cluster.NodeRelease;
 import dev.lattice.protocol.codec.ByteReader;
 import dev.lattice.protocol.codec.ByteWriter;
 import dev.lattice.protocol.codec.Encodable;
@@ -10,7 +11,11 @@ import dev.lattice.protocol.codec.Encodable;
  * @param cell the group within which its health is judged; empty by default
  * @param url where clients reach it, or empty if it advertises none
  */
-public record GatewayIdentity(String gatewayId, String cell, String url) implements Encodable {
+public record GatewayIdentity(String gatewayId, String cell, String url, NodeRelease release) implements Encodable {
+    public GatewayIdentity(String gatewayId, String cell, String url) {
+        this(gatewayId, cell, url, NodeRelease.CURRENT);
+    }
+
     public GatewayIdentity(String gatewayId) {
         this(gatewayId, "", "");
     }
@@ -19,12 +24,13 @@ public record GatewayIdentity(String gatewayId, String cell, String url) impleme
     public static GatewayIdentity readFrom(ByteReader reader) {
         String gatewayId = reader.readString();
         return reader.hasRemaining()
-                ? new GatewayIdentity(gatewayId, reader.readString(), reader.readString())
-                : new GatewayIdentity(gatewayId);
+                ? new GatewayIdentity(gatewayId, reader.readString(), reader.readString(), NodeRelease.readFrom(reader))
+                : new GatewayIdentity(gatewayId, "", "", NodeRelease.INITIAL);
     }
 
     @Override
     public void writeTo(ByteWriter writer) {
         writer.writeString(gatewayId).writeString(cell).writeString(url);
+        release.writeTo(writer);
     }
 }

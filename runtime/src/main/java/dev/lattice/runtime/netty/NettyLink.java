@@ -81,6 +81,10 @@ final class NettyLink extends ChannelInboundHandlerAdapter implements Link {
         }
     }
 
+    boolean isClosed() {
+        return closed;
+    }
+
     /** Hands an accepted link to its service. */
     void acceptLink(LinkListener serviceListener) {
         listener = serviceListener;

@@ -1,5 +1,6 @@
 package dev.lattice.runtime.netty;
 
+import dev.lattice.protocol.FeatureLevel;
 import dev.lattice.protocol.codec.ByteReader;
 import dev.lattice.protocol.codec.MalformedDataException;
 import dev.lattice.runtime.BackgroundExecutor;
@@ -14,6 +15,7 @@ import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.handler.ssl.SslContext;
+import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -24,10 +26,10 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Cluster links over TCP, with mutual TLS if there are credentials. The first frame of a link names its service. */
+/** Cluster links over TCP, with mutual TLS if there are credentials. The first frame of a link has the sender's feature level, which the receiver must support, then the service, then the highest level that the sender supports. */
 public final class NettyNetwork implements Network {
     private static final int MAGIC = 0x4C415454;
-    private static final int LINK_VERSION = 1;
+
     private static final int CONNECT_TIMEOUT_MILLIS = 1500;
 
     /** Without this limit, retransmission backoff would keep a link silent for long after a partition has healed. */
@@ -40,11 +42,15 @@ public final class NettyNetwork implements Network {
     private final Map<String, Function<Link, LinkListener>> acceptors = new HashMap<>();
     private final ClusterLevel clusterLevel = new ClusterLevel();
 
+    /** The accepted links of older releases, with the level that each supports. */
+    private final Map<NettyLink, Integer> olderLinks = new HashMap<>();
+
     public NettyNetwork(NettyEventLoop loop, @Nullable ClusterCredentials credentials) {
         this.loop = loop;
         this.resolverExecutor = loop.createExecutor("resolver", 2);
         this.clientContext = credentials == null ? null : credentials.createClientContext();
         this.serverContext = credentials == null ? null : credentials.createServerContext();
+        clusterLevel.addListener(this::closeOutdatedLinks);
     }
 
     /** Starts accepting connections, and returns the bound port. Call it from outside the event loop. */
@@ -63,7 +69,10 @@ public final class NettyNetwork implements Network {
     @Override
     public Link connect(String address, Service service, LinkListener listener) {
         var link = new NettyLink(loop, listener, Link.MAX_FRAME_BYTES);
-        link.send(writer -> writer.writeInt32(MAGIC).writeVarint(LINK_VERSION).writeString(service.name()));
+        link.send(writer -> writer.writeInt32(MAGIC)
+                .writeVarint(clusterLevel.getLevel())
+                .writeString(service.name())
+                .writeVarint(FeatureLevel.HIGHEST));
         resolverExecutor.submit(
                 () -> resolveAddress(address), socketAddress -> connectChannel(link, socketAddress), link::failLink);
         return link;
@@ -108,10 +117,12 @@ public final class NettyNetwork implements Network {
         var greetingListener = new LinkListener() {
             @Override
             public void onFrame(Link link, ByteReader frame) {
-                if (frame.readInt32() != MAGIC || frame.readVarint() != LINK_VERSION) {
-                    throw new MalformedDataException("The peer does not use cluster link version=" + LINK_VERSION);
+                if (frame.readInt32() != MAGIC) {
+                    throw new MalformedDataException("The peer does not use the cluster link protocol");
                 }
+                int peerLevel = frame.readVarint32();
                 var acceptor = acceptors.get(frame.readString());
+                admitPeer((NettyLink) link, peerLevel, FeatureLevel.readAppended(frame));
                 if (acceptor == null) {
                     link.close();
                 } else {
@@ -123,6 +134,28 @@ public final class NettyNetwork implements Network {
             public void onClose(Link link) {}
         };
         return new NettyLink(loop, greetingListener, 64);
+    }
+
+    private void admitPeer(NettyLink link, int peerLevel, int peerMaxLevel) {
+        int level = Math.max(peerLevel, clusterLevel.getLevel());
+        if (level > Math.min(peerMaxLevel, FeatureLevel.HIGHEST)) {
+            throw new MalformedDataException(
+                    "The cluster has featureLevel=%d, but the peer supports maxFeatureLevel=%d and this node %d"
+                            .formatted(level, peerMaxLevel, FeatureLevel.HIGHEST));
+        }
+        if (peerMaxLevel < FeatureLevel.HIGHEST) {
+            olderLinks.keySet().removeIf(NettyLink::isClosed);
+            olderLinks.put(link, peerMaxLevel);
+        }
+    }
+
+    /** A node of an older release may have connected between the operator's check and the rise of the level. */
+    private void closeOutdatedLinks() {
+        olderLinks.forEach((link, peerMaxLevel) -> {
+            if (peerMaxLevel < clusterLevel.getLevel()) {
+                link.failLink(new IOException("The peer supports only maxFeatureLevel=" + peerMaxLevel));
+            }
+        });
     }
 
     private static ChannelInitializer<Channel> createInitializer(

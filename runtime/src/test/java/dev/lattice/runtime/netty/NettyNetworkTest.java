@@ -3,6 +3,7 @@ package dev.lattice.runtime.netty;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lattice.protocol.codec.ByteReader;
+import dev.lattice.protocol.codec.ByteWriter;
 import dev.lattice.runtime.Link;
 import dev.lattice.runtime.LinkListener;
 import dev.lattice.runtime.Network.Service;
@@ -12,6 +13,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
@@ -100,6 +102,38 @@ class NettyNetworkTest {
         loop.execute(() -> network.connect(address, Service.REQUEST, recordingListener));
 
         assertThat(events.poll(20, TimeUnit.SECONDS)).isEqualTo("closed");
+    }
+
+    @Test
+    void closesLinksOfOlderReleaseOnceLevelRises() throws IOException, InterruptedException {
+        int port = network.bind("127.0.0.1", 0);
+        CompletableFuture.runAsync(() -> network.listen(Service.LIVE, link -> recordingListener), loop::execute)
+                .join();
+        try (Socket socket = connectAsInitialRelease(port)) {
+            assertThat(events.poll(20, TimeUnit.SECONDS)).isEqualTo(new byte[] {7});
+
+            loop.execute(() -> network.getClusterLevel().raiseTo(2));
+
+            assertThat(socket.getInputStream().read()).isEqualTo(-1);
+            assertThat(events.poll(20, TimeUnit.SECONDS)).isEqualTo("closed");
+        }
+        try (Socket socket = connectAsInitialRelease(port)) {
+            assertThat(socket.getInputStream().read()).isEqualTo(-1);
+            assertThat(events).isEmpty();
+        }
+    }
+
+    /** Sends the greeting of a release that knows no levels, then one frame. */
+    private static Socket connectAsInitialRelease(int port) throws IOException {
+        var socket = new Socket("127.0.0.1", port);
+        socket.setSoTimeout(20_000);
+        socket.getOutputStream()
+                .write(new ByteWriter()
+                        .writeDelimited(writer ->
+                                writer.writeInt32(0x4C415454).writeVarint(1).writeString("LIVE"))
+                        .writeBytes(new byte[] {7})
+                        .toByteArray());
+        return socket;
     }
 
     @Test

@@ -1,6 +1,7 @@
 package dev.lattice.sequencer.link;
 
 import dev.lattice.log.ReplicatedLog;
+import dev.lattice.protocol.cluster.NodeRelease;
 import dev.lattice.protocol.link.GatewayIdentity;
 import dev.lattice.protocol.link.GatewayMessage;
 import dev.lattice.protocol.link.OwnerMessage;
@@ -8,11 +9,13 @@ import dev.lattice.runtime.EventLoop;
 import dev.lattice.runtime.health.DegradedNodes;
 import dev.lattice.runtime.health.LatencyMeter;
 import dev.lattice.runtime.health.OutlierDetector;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BinaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -71,6 +74,17 @@ public final class HealthMonitor {
                 .map(gateway -> gateway.identity.gatewayId())
                 .distinct()
                 .count();
+    }
+
+    /** Returns the release of each gateway that has a link to this node. Of two under one ID, the older counts. */
+    public Map<String, NodeRelease> getGatewayReleases() {
+        var releases = new TreeMap<String, NodeRelease>();
+        gateways.values()
+                .forEach(gateway -> releases.merge(
+                        gateway.identity.gatewayId(),
+                        gateway.identity.release(),
+                        BinaryOperator.minBy(Comparator.comparingInt(NodeRelease::maxFeatureLevel))));
+        return releases;
     }
 
     void handleMessage(LiveSession session, GatewayMessage message) {
