@@ -1,6 +1,7 @@
 import type { Node } from "prosemirror-model";
 import { TextSelection } from "prosemirror-state";
 import { findHeadingType, getLineFormat } from "../binding/schema.js";
+import { getTextDirection } from "../binding/text-direction.js";
 import { computeClauseNumbers } from "../editing/clause-numbers.js";
 import type { EditorContext } from "./context.js";
 import { createElement, throttleCalls } from "./dom.js";
@@ -29,31 +30,57 @@ function collectEntries(doc: Node): OutlineEntry[] {
   return entries;
 }
 
+/** Returns the start of the line that contains `position`. */
+function getLineStart(doc: Node, position: number): number {
+  return TextSelection.near(doc.resolve(position)).$from.start();
+}
+
+/** Each button stays with its line through all edits, although the list itself is updated only periodically. */
 export function createOutline({ binding }: EditorContext): HTMLElement {
   const { view } = binding;
   const list = createElement("div");
+  const positionsByButton = new Map<HTMLElement, number>();
 
-  const moveToEntry = (entryIndex: number) => {
-    const { doc } = view.state;
-    const entry = collectEntries(doc)[entryIndex];
-    if (!entry) return;
-    view.dispatch(view.state.tr.setSelection(TextSelection.create(doc, entry.position)));
+  const moveToLine = (button: HTMLElement) => {
+    const { doc, tr } = view.state;
+    const selection = TextSelection.create(doc, getLineStart(doc, positionsByButton.get(button)!));
+    view.dispatch(tr.setSelection(selection));
     view.focus();
-    view.dom.children[doc.resolve(entry.position).index(0)]?.scrollIntoView();
+    view.dom.children[selection.$from.index(0)]?.scrollIntoView();
   };
-  // Buttons are reused, so that a remote edit does not take the focus from one.
+  const createEntryButton = () => {
+    const button = createElement("button", { type: "button", onclick: () => moveToLine(button) });
+    return button;
+  };
   const updateList = () => {
-    const entries = collectEntries(view.state.doc);
-    while (list.children.length > entries.length) list.lastElementChild!.remove();
-    entries.forEach(({ clauseNumber, title }, entryIndex) => {
-      const button =
-        list.children[entryIndex] ??
-        list.appendChild(createElement("button", { type: "button", onclick: () => moveToEntry(entryIndex) }));
-      if (button.textContent !== title) button.textContent = title;
-      if (button.getAttribute("data-clause") !== clauseNumber) button.setAttribute("data-clause", clauseNumber);
-    });
+    // A button that moved between the press and the release of the mouse button would not be clicked.
+    if (list.matches(":active")) return scheduleUpdate();
+    const { doc } = view.state;
+    const oldButtons = new Map(
+      [...positionsByButton].map(([button, position]) => [getLineStart(doc, position), button]),
+    );
+    positionsByButton.clear();
+    for (const { position, clauseNumber, title } of collectEntries(doc)) {
+      const button = oldButtons.get(position) ?? createEntryButton();
+      if (button.textContent !== title) Object.assign(button, { textContent: title, dir: getTextDirection(title) });
+      if (button.dataset.clause !== clauseNumber) button.dataset.clause = clauseNumber;
+      positionsByButton.set(button, position);
+    }
+    for (const button of list.querySelectorAll("button")) if (!positionsByButton.has(button)) button.remove();
+    // Only new buttons are inserted, since moving a button takes the focus from it.
+    let nextButton = list.firstElementChild;
+    for (const button of positionsByButton.keys()) {
+      if (button === nextButton) nextButton = button.nextElementSibling;
+      else list.insertBefore(button, nextButton);
+    }
   };
-  binding.onUpdate(throttleCalls(updateList, UPDATE_DELAY_MILLIS));
+  const scheduleUpdate = throttleCalls(updateList, UPDATE_DELAY_MILLIS);
+  binding.onUpdate((transactions) => {
+    for (const { mapping } of transactions) {
+      for (const [button, position] of positionsByButton) positionsByButton.set(button, mapping.map(position));
+    }
+    scheduleUpdate();
+  });
   updateList();
   return createElement("nav", { className: "outline", ariaLabel: "Outline" }, createElement("h2", {}, "Outline"), list);
 }

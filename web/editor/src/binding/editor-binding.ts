@@ -4,8 +4,11 @@ import { EditorState, Plugin, TextSelection, type Transaction } from "prosemirro
 import { EditorView } from "prosemirror-view";
 import { composeDeltas, convertDeltaToNode, convertIndexToPosition, convertPositionToIndex } from "./conversion.js";
 import { applyDelta } from "./delta-to-transaction.js";
+import { LineFormatRepair } from "./line-format-repair.js";
 import { createLineViewPlugin } from "./line-view-plugin.js";
 import { OverlapDetector } from "./overlap-detector.js";
+import { PointerTracker } from "./pointer-tracker.js";
+import { ReadOnlyGuard } from "./read-only-guard.js";
 import { createRemoteTransaction } from "./remote-transaction.js";
 import { RenderBuffer } from "./render-buffer.js";
 import { convertTransformToDelta } from "./transaction-to-delta.js";
@@ -14,6 +17,8 @@ import { isTyping, UndoGrouping } from "./undo-grouping.js";
 
 /** A hidden tab gets no animation frames, so a buffer of this many edits is rendered without one. */
 const MAX_BUFFERED_EDITS = 500;
+
+type UpdateListener = (transactions: readonly Transaction[]) => void;
 
 export interface BindingOptions {
   /** Further plugins. None may filter or amend remote edits, or keep an undo history of its own. */
@@ -40,7 +45,10 @@ export class EditorBinding {
   readonly #buffer = new RenderBuffer();
   readonly #overlapDetector = new OverlapDetector();
   readonly #undoGrouping = new UndoGrouping();
-  readonly #updateListeners = new Set<() => void>();
+  readonly #lineFormatRepair = new LineFormatRepair();
+  readonly #pointerTracker: PointerTracker;
+  readonly #readOnlyGuard: ReadOnlyGuard;
+  readonly #updateListeners = new Set<UpdateListener>();
   readonly #unsubscribers: (() => void)[];
   #frameRequestId: number | null = null;
 
@@ -63,7 +71,9 @@ export class EditorBinding {
       }),
       dispatchTransaction: (transaction) => this.#handleLocalTransaction(transaction),
     });
-    const refreshEditable = () => this.#updateState(this.view.state);
+    this.#pointerTracker = new PointerTracker(this.view.dom);
+    this.#readOnlyGuard = new ReadOnlyGuard(this.view);
+    const refreshEditable = () => this.#updateState(this.view.state, []);
     this.#unsubscribers = [
       liveDocument.on("change", (change) => this.#handleChange(change)),
       liveDocument.on("role", refreshEditable),
@@ -73,8 +83,8 @@ export class EditorBinding {
     this.#publishSelection();
   }
 
-  /** Calls `listener` after each update of the view. Returns a function that removes it. */
-  onUpdate(listener: () => void): () => void {
+  /** Calls `listener` after each update of the view, with its local or remote transactions. Returns a function that removes it. */
+  onUpdate(listener: UpdateListener): () => void {
     this.#updateListeners.add(listener);
     return () => this.#updateListeners.delete(listener);
   }
@@ -91,6 +101,8 @@ export class EditorBinding {
   destroy(): void {
     for (const unsubscribe of this.#unsubscribers) unsubscribe();
     if (this.#frameRequestId !== null) cancelAnimationFrame(this.#frameRequestId);
+    this.#pointerTracker.destroy();
+    this.#readOnlyGuard.destroy();
     this.view.destroy();
   }
 
@@ -120,7 +132,7 @@ export class EditorBinding {
     const hasEdit = edit.ops.length > 0;
     if (hasEdit && !this.#runEditOperation(() => this.#submitEdit(edit, rootTransaction))) return;
     const hasMovedSelection = !state.selection.eq(this.view.state.selection);
-    this.#updateState(state);
+    this.#updateState(state, transactions);
     // Other clients derive a typist's cursor from its edits.
     if (hasEdit ? !isTyping(rootTransaction) : hasMovedSelection) this.#publishSelection();
   }
@@ -132,7 +144,10 @@ export class EditorBinding {
       const edit = this.#liveDocument.prepareEdit(rebasedEdit);
       const undo = this.#undoGrouping.classifyEdit(transaction, !this.view.state.selection.empty);
       // The document's "rejected" and "error" events report an edit that is not saved.
-      this.#liveDocument.submit(edit, { undo }).catch(() => {});
+      const completion = this.#liveDocument.submit(edit, { undo }).catch(() => {});
+      const endTracking = this.#lineFormatRepair.recordLocalEdit(screenEdit, this.view.state.doc);
+      // Concurrent edits that precede the acknowledgement may still await a frame.
+      if (endTracking) void completion.then(() => this.#renderUnlessSelecting()).then(endTracking);
     });
     // An input method replaces its own text with each key.
     if (this.view.composing) this.#overlapDetector.reset();
@@ -162,6 +177,7 @@ export class EditorBinding {
       const edit = takeStep();
       if (edit === null || edit.ops.length === 0) return;
       this.#overlapDetector.reset();
+      this.#lineFormatRepair.transformIndexes(edit);
       const transaction = this.view.state.tr;
       applyDelta(transaction, edit);
       const changeEnd = findCaretAfterUndo(edit, (index) => this.#liveDocument.getText(index, index + 1));
@@ -176,16 +192,21 @@ export class EditorBinding {
   #handleChange(change: Change): void {
     this.#buffer.append(change.delta);
     if (change.source !== "remote") this.#overlapDetector.reset();
-    if (this.#buffer.editCount >= MAX_BUFFERED_EDITS) this.#render();
+    if (this.#buffer.editCount >= MAX_BUFFERED_EDITS) this.#renderUnlessSelecting();
     this.#scheduleRender();
   }
 
   #scheduleRender(): void {
     this.#frameRequestId ??= requestAnimationFrame(() => {
       this.#frameRequestId = null;
-      this.#render();
+      this.#renderUnlessSelecting();
       if (this.#buffer.editCount > 0) this.#scheduleRender();
     });
+  }
+
+  #renderUnlessSelecting(): void {
+    if (this.#pointerTracker.isSelecting) this.#buffer.composeEdits();
+    else if (!this.view.isDestroyed) this.#render();
   }
 
   #render(): void {
@@ -200,6 +221,14 @@ export class EditorBinding {
     // The SDK keeps the published selection before remote inserts, so it must hear of a caret that moved after one.
     if (this.view.state.selection.empty) this.#publishSelection();
     if (this.#overlapDetector.recordRemoteEdit(delta)) this.#options.onOverlap?.();
+    this.#submitRepair(this.#lineFormatRepair.recordRemoteEdit(delta, state.doc, this.view.state.doc));
+  }
+
+  #submitRepair(edit: Delta): void {
+    if (edit.ops.length === 0 || !this.#isEditable()) return;
+    const { tr: transaction, storedMarks } = this.view.state;
+    applyDelta(transaction, edit);
+    this.#handleLocalTransaction(transaction.setStoredMarks(storedMarks));
   }
 
   /** Redrawing the line that an input method is composing in can end or corrupt the composition. */
@@ -216,12 +245,12 @@ export class EditorBinding {
     if (state.doc !== transaction.doc) {
       throw new Error("A plugin filtered or amended a transaction that the LatticeDocument has already applied");
     }
-    this.#updateState(state);
+    this.#updateState(state, [transaction]);
   }
 
-  #updateState(state: EditorState): void {
-    this.view.updateState(state);
-    for (const listener of this.#updateListeners) listener();
+  #updateState(state: EditorState, transactions: readonly Transaction[]): void {
+    this.#readOnlyGuard.runUpdate(() => this.view.updateState(state));
+    for (const listener of this.#updateListeners) listener(transactions);
   }
 
   #publishSelection(): void {

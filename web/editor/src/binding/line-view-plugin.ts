@@ -1,16 +1,28 @@
 import { DOMSerializer } from "prosemirror-model";
 import { Plugin } from "prosemirror-state";
 import type { EditorView, NodeViewConstructor } from "prosemirror-view";
+import { getTextDirection } from "./text-direction.js";
 
 /** More lines than Page Up and Page Down pass on a tall screen. */
 const NEAR_CARET_LINE_COUNT = 100;
 const NEAR_CARET_ATTRIBUTE = "data-near-caret";
+const CARET_ATTRIBUTE = "data-caret";
 
 /** Renders a line as the schema does, but does not treat a changed attribute as user input. */
-const createLineView: NodeViewConstructor = (line, view) => ({
-  ...DOMSerializer.renderSpec(view.dom.ownerDocument, line.type.spec.toDOM!(line)),
-  ignoreMutation: (mutation) => mutation.type === "attributes",
-});
+const createLineView: NodeViewConstructor = (line, view) => {
+  const { dom, contentDOM } = DOMSerializer.renderSpec(view.dom.ownerDocument, line.type.spec.toDOM!(line));
+  return {
+    dom,
+    contentDOM,
+    ignoreMutation: (mutation) => mutation.type === "attributes",
+    update(updatedLine) {
+      if (!updatedLine.sameMarkup(line)) return false;
+      const direction = getTextDirection(updatedLine.textContent);
+      if (dom.dir !== direction) dom.dir = direction;
+      return true;
+    },
+  };
+};
 
 /**
  * Exempts the lines around a caret from `content-visibility` while a key moves it. The browser
@@ -37,14 +49,29 @@ function bindCaretKeys(view: EditorView, signal: AbortSignal): void {
   view.dom.addEventListener("keyup", unmarkLines, { signal });
 }
 
-/** Lets plugins set presentational attributes on line elements, and keeps caret keys working on skipped lines. */
+/**
+ * Returns a function that exempts the caret's line from `content-visibility`. The browser skips a
+ * new line until its next frame, and leaves the caret before a letter that is typed there meanwhile.
+ */
+function createCaretLineMarker(view: EditorView): () => void {
+  let markedLine: Element | undefined;
+  return () => {
+    const line = view.dom.children[view.state.selection.$head.index(0)];
+    if (line === markedLine) return;
+    markedLine?.removeAttribute(CARET_ATTRIBUTE);
+    line?.setAttribute(CARET_ATTRIBUTE, "");
+    markedLine = line;
+  };
+}
+
+/** Lets plugins set presentational attributes on line elements, and keeps the caret working on skipped lines. */
 export function createLineViewPlugin(): Plugin {
   return new Plugin({
     props: { nodeViews: { line: createLineView } },
     view(view) {
       const listeners = new AbortController();
       bindCaretKeys(view, listeners.signal);
-      return { destroy: () => listeners.abort() };
+      return { update: createCaretLineMarker(view), destroy: () => listeners.abort() };
     },
   });
 }

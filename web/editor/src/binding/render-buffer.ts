@@ -30,6 +30,11 @@ export class RenderBuffer {
     return this.#edits.reduce((result, edit) => edit.transformPosition(result, true), index);
   }
 
+  /** Bounds a buffer that cannot be rendered yet. */
+  composeEdits(): void {
+    this.#replaceEdits(composeDeltas(this.#edits));
+  }
+
   takeAll(): Delta {
     const buffered = composeDeltas(this.#edits);
     this.#edits = [];

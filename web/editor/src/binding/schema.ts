@@ -1,5 +1,6 @@
 import { isValidAttribute } from "@lattice-docs/client";
 import { type MarkSpec, type Node, Schema } from "prosemirror-model";
+import { getTextDirection } from "./text-direction.js";
 
 export const HEADING_TYPES = ["h1", "h2", "h3", "h4", "h5", "h6"] as const;
 export const BLOCK_TYPES = [...HEADING_TYPES, "quote", "ordered", "bullet"] as const;
@@ -71,7 +72,8 @@ export const schema = new Schema({
       toDOM(line) {
         const { block, indent, align } = getLineFormat(line);
         const tag = findHeadingType(block) ?? (block === "quote" ? "blockquote" : "p");
-        return [tag, { "data-block": block, "data-indent": indent, "data-align": align }, 0];
+        const dir = getTextDirection(line.textContent);
+        return [tag, { dir, "data-block": block, "data-indent": indent, "data-align": align }, 0];
       },
     },
     text: {},

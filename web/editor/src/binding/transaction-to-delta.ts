@@ -1,5 +1,6 @@
 import { Delta } from "@lattice-docs/client";
 import type { Node } from "prosemirror-model";
+import { Transaction } from "prosemirror-state";
 import { ReplaceStep, type Step, type Transform } from "prosemirror-transform";
 import {
   composeDeltas,
@@ -9,6 +10,7 @@ import {
   getDeltaLength,
   getLineAttributes,
 } from "./conversion.js";
+import { diffWords, replaceChangedText } from "./word-diff.js";
 
 /** `[from, oldEnd)` of the old document became `[from, newEnd)` of the new one. */
 interface ChangedRange {
@@ -20,18 +22,19 @@ interface ChangedRange {
 /** Returns the edit that `transform` makes. The edit never deletes or follows the final newline. */
 export function convertTransformToDelta(transform: Transform): Delta {
   const docs = [...transform.docs, transform.doc];
-  return composeDeltas(transform.steps.map((step, index) => convertStep(step, docs[index]!, docs[index + 1]!)));
+  // ProseMirror reads all changes of one DOM mutation, such as two corrected typos, as one replacement.
+  const isDomChange = transform instanceof Transaction && transform.getMeta("uiEvent") === "input";
+  const diff = isDomChange ? diffWords : replaceChangedText;
+  return composeDeltas(transform.steps.map((step, index) => convertStep(step, docs[index]!, docs[index + 1]!, diff)));
 }
 
-function convertStep(step: Step, before: Node, after: Node): Delta {
+function convertStep(step: Step, before: Node, after: Node, diff: typeof diffWords): Delta {
   const positions = findChangedPositions(step, before, after);
   if (positions === null) return new Delta();
   const { from, oldEnd, newEnd } = convertToIndexes(positions, before, after);
   const removed = convertNodeToDelta(before, from, oldEnd);
   const inserted = convertNodeToDelta(after, from, newEnd);
-  // Retaining unchanged text keeps other users' concurrent edits and cursors inside it.
-  const edit = getText(removed) === getText(inserted) ? removed.diff(inserted) : inserted.delete(oldEnd - from);
-  const delta = new Delta().retain(from).concat(edit);
+  const delta = new Delta().retain(from).concat(diff(removed, inserted));
   return delta.compose(diffFollowingNewline(before, oldEnd, after, newEnd));
 }
 
@@ -69,8 +72,4 @@ function diffFollowingNewline(before: Node, oldEnd: number, after: Node, newEnd:
     .diff(new Delta().insert("\n", getLineAttributes(newLine)));
   const newlineIndex = newEnd + newLine.content.size - parentOffset;
   return new Delta().retain(newlineIndex).concat(formatChange).chop();
-}
-
-function getText(inserts: Delta): string {
-  return inserts.ops.map(({ insert }) => insert as string).join("");
 }

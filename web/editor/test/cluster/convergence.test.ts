@@ -2,7 +2,7 @@ import { Delta } from "@lattice-docs/client";
 import fc from "fast-check";
 import { expect } from "vitest";
 import sampleContract from "../../sample-contract.json" with { type: "json" };
-import { POLL_OPTIONS } from "../support/editor-window.js";
+import { type EditorWindow, POLL_OPTIONS } from "../support/editor-window.js";
 import { test } from "../support/scenario.js";
 
 const LONG_LINE = `${"The Supplier shall provide the Services. ".repeat(8)}\n`;
@@ -30,9 +30,10 @@ test("two windows under random keys end with the markup of a freshly opened wind
     }),
   );
 
-  const expectedMarkup = await (await scenario.openWindow({ user: "bob" })).getMarkup();
+  const readMarkup = async (editor: EditorWindow) => (await editor.getMarkup()).replace(' data-caret=""', "");
+  const expectedMarkup = await readMarkup(await scenario.openWindow({ user: "bob" }));
   for (const editor of editors) {
-    await expect.poll(() => editor.getMarkup(), POLL_OPTIONS).toBe(expectedMarkup);
+    await expect.poll(() => readMarkup(editor), POLL_OPTIONS).toBe(expectedMarkup);
     expect(await editor.page.getByText("was not made").count()).toBe(0);
   }
 });

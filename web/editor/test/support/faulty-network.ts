@@ -9,6 +9,7 @@ type Direction = "toServer" | "toPage";
 export class FaultyNetwork {
   readonly #blockedDirections = new Set<Direction>();
   readonly #oneWayDelayMillis: number;
+  #heldDeliveries: (() => void)[] | null = null;
 
   constructor({ roundTripMillis = 0 } = {}) {
     this.#oneWayDelayMillis = roundTripMillis / 2;
@@ -26,16 +27,26 @@ export class FaultyNetwork {
     for (const direction of directions) this.#blockedDirections.add(direction);
   }
 
+  /** Queues the messages of both directions until `restore`, so that the edits made meanwhile are concurrent. */
+  holdMessages(): void {
+    this.#heldDeliveries ??= [];
+  }
+
   restore(): void {
     this.#blockedDirections.clear();
+    for (const deliver of this.#heldDeliveries ?? []) deliver();
+    this.#heldDeliveries = null;
   }
 
   #forwardMessages(source: WebSocketRoute, target: WebSocketRoute, direction: Direction): void {
     let hasLostMessage = false;
     source.onMessage((message) => {
       hasLostMessage ||= this.#blockedDirections.has(direction);
+      if (hasLostMessage) return;
       // Timers of equal duration fire in the order of their creation.
-      if (!hasLostMessage) setTimeout(() => target.send(message), this.#oneWayDelayMillis);
+      const deliver = () => setTimeout(() => target.send(message), this.#oneWayDelayMillis);
+      if (this.#heldDeliveries) this.#heldDeliveries.push(deliver);
+      else deliver();
     });
   }
 }

@@ -1,0 +1,76 @@
+import { Delta } from "@lattice-docs/client";
+
+/** Bounds the time of a diff, which is quadratic in the worst case. Also keeps codes below the surrogates. */
+const MAX_WORD_COUNT = 10_000;
+const segmenter = new Intl.Segmenter(undefined, { granularity: "word" });
+
+function getText(inserts: Delta): string {
+  return inserts.ops.map(({ insert }) => insert as string).join("");
+}
+
+/** Returns the edit that replaces all of `removed` by `inserted`, or only formats it if their text is equal. */
+export function replaceChangedText(removed: Delta, inserted: Delta): Delta {
+  if (getText(removed) === getText(inserted)) return removed.diff(inserted);
+  return inserted.concat(new Delta().delete(removed.length()));
+}
+
+/**
+ * Returns the edit that changes `removed` into `inserted` and retains the unchanged words, so that
+ * other users' concurrent edits of them apply. It retains no part of a changed word: 100 to 250 and
+ * 100 to 300 must not share a 0.
+ */
+export function diffWords(removed: Delta, inserted: Delta): Delta {
+  if (removed.ops.length === 0 || inserted.ops.length === 0) return replaceChangedText(removed, inserted);
+  const [oldLines, newLines] = [splitLines(getText(removed)), splitLines(getText(inserted))];
+  const ranges =
+    oldLines.length === newLines.length
+      ? oldLines.flatMap((line, index) => alignWords(line, newLines[index]!))
+      : alignWords(getText(removed), getText(inserted));
+  const [readRemoved, readInserted] = [createReader(removed), createReader(inserted)];
+  const edit = new Delta();
+  for (const { oldLength, newLength } of ranges) {
+    const change = replaceChangedText(readRemoved(oldLength), readInserted(newLength));
+    for (const operation of change.ops) edit.push(operation);
+    // `diff` omits a trailing retain.
+    if (change.ops.every((operation) => operation.retain)) edit.retain(oldLength - change.length());
+  }
+  return edit.chop();
+}
+
+function splitLines(text: string): string[] {
+  return text.split(/(?<=\n)/);
+}
+
+/** Returns a function that returns the next `length` code units of `inserts`. */
+function createReader(inserts: Delta): (length: number) => Delta {
+  const iterator = new Delta.OpIterator(inserts.ops);
+  return (length) => {
+    const part = new Delta();
+    for (let remaining = length; remaining > 0;) {
+      const operation = iterator.next(remaining);
+      part.push(operation);
+      remaining -= Delta.Op.length(operation);
+    }
+    return part;
+  };
+}
+
+/** Splits both texts into consecutive ranges, each of which is unchanged, inserted or deleted as a whole. */
+function alignWords(oldText: string, newText: string): { oldLength: number; newLength: number }[] {
+  const wholeRange = { oldLength: oldText.length, newLength: newText.length };
+  if (oldText === newText) return [wholeRange];
+  const splitWords = (text: string) => Array.from(segmenter.segment(text), ({ segment }) => segment);
+  const [oldWords, newWords] = [splitWords(oldText), splitWords(newText)];
+  if (oldWords.length + newWords.length > MAX_WORD_COUNT) return [wholeRange];
+  // `Delta.diff` compares code units, so each distinct word becomes one.
+  const codes = new Map([...oldWords, ...newWords].map((word, index) => [word, String.fromCharCode(index + 1)]));
+  const encodeWords = (words: string[]) => new Delta().insert(words.map((word) => codes.get(word)).join(""));
+  const takeLength = (words: string[], wordCount: number) => words.splice(0, wordCount).join("").length;
+  const ranges = encodeWords(oldWords)
+    .diff(encodeWords(newWords))
+    .map((operation) => ({
+      oldLength: operation.insert ? 0 : takeLength(oldWords, Delta.Op.length(operation)),
+      newLength: operation.delete ? 0 : takeLength(newWords, Delta.Op.length(operation)),
+    }));
+  return [...ranges, { oldLength: oldWords.join("").length, newLength: newWords.join("").length }];
+}

@@ -1,0 +1,27 @@
+import type { EditorWindow } from "./editor-window.js";
+
+/** Moves the mouse to the boundary `offset` code units into the first occurrence of `text`, within one line. */
+export async function moveMouseToText(editor: EditorWindow, text: string, offset = 0): Promise<void> {
+  const { x, y } = await findTextPoint(editor, text, offset);
+  await editor.page.mouse.move(x, y, { steps: 5 });
+}
+
+/** Returns the viewport coordinates of the boundary `offset` code units into the first occurrence of `text`. */
+export function findTextPoint(editor: EditorWindow, text: string, offset = 0): Promise<{ x: number; y: number }> {
+  return editor.textbox.evaluate(
+    (root, target) => {
+      const walker = document.createTreeWalker(root, NodeFilter.SHOW_TEXT);
+      for (let node = walker.nextNode() as Text | null; node; node = walker.nextNode() as Text | null) {
+        const index = node.data.indexOf(target.text);
+        if (index < 0) continue;
+        const range = new Range();
+        range.setStart(node, index + target.offset);
+        range.collapse(true);
+        const { left, top, height } = range.getBoundingClientRect();
+        return { x: left, y: top + height / 2 };
+      }
+      throw new Error(`No text node contains text=${target.text}`);
+    },
+    { text, offset },
+  );
+}

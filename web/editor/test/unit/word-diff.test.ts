@@ -1,0 +1,40 @@
+import { Delta } from "@lattice-docs/client";
+import fc from "fast-check";
+import { expect, test } from "vitest";
+import { diffWords } from "../../src/binding/word-diff.js";
+import { contents, PROPERTY_OPTIONS } from "../support/arbitraries.js";
+
+function diffTexts(oldText: string, newText: string): Delta {
+  return diffWords(new Delta().insert(oldText), new Delta().insert(newText));
+}
+
+test("the edit gives the new content", () => {
+  fc.assert(
+    fc.property(contents, contents, (removed, inserted) => {
+      expect(removed.compose(diffWords(removed, inserted))).toEqual(inserted);
+    }),
+    PROPERTY_OPTIONS,
+  );
+});
+
+test("words between two corrections are retained, and changed words are replaced as a whole", () => {
+  expect(diffTexts("Supplier pays 100 to 🐈", "Vendor pays 250 to 😎")).toEqual(
+    new Delta().insert("Vendor").delete(8).retain(6).insert("250").delete(3).retain(4).insert("😎").delete(2),
+  );
+});
+
+test("a rewritten passage does not retain the spaces between its words", () => {
+  expect(diffTexts("one two three", "four five six")).toEqual(new Delta().insert("four five six").delete(13));
+});
+
+test("corrections at both ends of a long contract retain everything between them", () => {
+  const middle = "The Supplier shall provide the Services.\n".repeat(20_000);
+  expect(diffTexts(`teh\n${middle}ned`, `the\n${middle}end`)).toEqual(
+    new Delta()
+      .insert("the")
+      .delete(3)
+      .retain(middle.length + 1)
+      .insert("end")
+      .delete(3),
+  );
+});
