@@ -14,6 +14,7 @@ import { createNewDocumentButton } from "./new-document.js";
 import { NoticeList } from "./notices.js";
 import { createOutline } from "./outline.js";
 import { createParticipantList } from "./participant-list.js";
+import { reportPaste } from "./paste-notice.js";
 import { createSaveStatus } from "./save-status.js";
 import { createToolbar } from "./toolbar.js";
 
@@ -25,7 +26,7 @@ export function mountEditorPage(client: Client, liveDocument: LatticeDocument): 
     label: `Text of ${liveDocument.id}`,
     plugins: [
       ...createKeymapPlugins(),
-      createClipboardPlugin(),
+      createClipboardPlugin({ onPaste: (messages) => reportPaste(notices, messages) }),
       createClauseNumberPlugin(),
       createLinkClickPlugin(),
       createRemoteCursorPlugin(liveDocument),

@@ -1,21 +1,28 @@
+import type { EditorState } from "prosemirror-state";
 import type { EditorView } from "prosemirror-view";
-import { normalizeLink } from "../binding/schema.js";
-import { findLink, setLink } from "../editing/commands.js";
+import { findLink, parseAddress, setLink } from "../editing/links.js";
 import { createField, showDialog } from "./dialog.js";
 import { createElement } from "./dom.js";
 
-/** Completes a bare host name or email address, and returns null for an empty `address`. */
-function parseAddress(address: string): string | null {
-  if (address === "") return null;
-  const hasProtocol = /^[a-z][a-z0-9+-]*:(?!\d)/i.test(address);
-  const defaultProtocol = /^[^/]+@/.test(address) ? "mailto:" : "https://";
-  const url = normalizeLink(hasProtocol ? address : defaultProtocol + address);
-  if (url === null) throw new Error("Enter an http:, https: or mailto: address of up to 2,048 characters.");
-  return url;
+/** Reads the view's state only now, because remote edits may have moved the selection. */
+function applyAddress(view: EditorView, address: string, hadTarget: boolean): void {
+  const url = address === "" ? null : parseAddress(address);
+  if (url === null && address !== "") {
+    throw new Error(
+      "Enter an http:, https: or mailto: address of up to 2,048 characters, such as https://example.com/terms.",
+    );
+  }
+  if (hadTarget && !hasTarget(view.state)) throw new Error("Someone else has deleted the text to link.");
+  setLink(url)(view.state, view.dispatch);
+}
+
+function hasTarget(state: EditorState): boolean {
+  return !state.selection.empty || findLink(state) !== null;
 }
 
 export function showLinkDialog(view: EditorView): void {
   const currentUrl = findLink(view.state)?.url ?? "";
+  const hadTarget = hasTarget(view.state);
   const address = createElement("input", { value: currentUrl, placeholder: "https://", autocomplete: "off" });
   const content: HTMLElement[] = [createField("Address", address)];
   if (currentUrl !== "") {
@@ -25,8 +32,7 @@ export function showLinkDialog(view: EditorView): void {
   showDialog({
     title: "Link",
     content,
-    // The state is read on submission, because remote edits may have moved the selection.
-    submit: { label: "Apply", run: () => void setLink(parseAddress(address.value.trim()))(view.state, view.dispatch) },
+    submit: { label: "Apply", run: () => applyAddress(view, address.value.trim(), hadTarget) },
     onClose: () => view.focus(),
   });
 }

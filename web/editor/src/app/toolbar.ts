@@ -159,10 +159,12 @@ function bindKeyboard(toolbar: HTMLElement, elements: readonly HTMLElement[], vi
     // Every edit is saved as it is made, so the browser's dialog would only mislead.
     "Mod-s": () => true,
   });
-  // ProseMirror passes no keys to its plugins while it is read-only.
-  view.dom.addEventListener("keydown", (event) => {
+  // ProseMirror passes no keys to its plugins while it is read-only. It also ignores a key that was
+  // handled in the capture phase, so a key runs one command: on a German layout, "/" is Shift+7.
+  const handleKeyDown = (event: KeyboardEvent) => {
     if (!event.isComposing && handleTextKey(view, event)) event.preventDefault();
-  });
+  };
+  view.dom.addEventListener("keydown", handleKeyDown, { capture: true });
 }
 
 export function createToolbar(context: EditorContext): HTMLElement {

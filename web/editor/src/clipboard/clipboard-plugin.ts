@@ -1,90 +1,142 @@
 import { normalizeText } from "@lattice-docs/client";
-import { DOMSerializer, Fragment, type ResolvedPos, Slice } from "prosemirror-model";
-import { type EditorState, Plugin } from "prosemirror-state";
+import { DOMSerializer, Fragment, type Node, type ResolvedPos, Slice } from "prosemirror-model";
+import { Plugin, TextSelection, type Transaction } from "prosemirror-state";
 import type { EditorView } from "prosemirror-view";
 import { parseLines } from "../binding/conversion.js";
-import { DEFAULT_LINE_FORMAT, getLineFormat, schema } from "../binding/schema.js";
+import { DEFAULT_LINE_FORMAT, schema } from "../binding/schema.js";
 import { computeClauseNumbers } from "../editing/clause-numbers.js";
-import { convertHtmlToDelta } from "./html-to-delta.js";
+import {
+  clampToText,
+  createTypedLines,
+  dropLines,
+  replaceWithLines,
+  replaceWithText,
+} from "../editing/replace-lines.js";
+import { NumberingSerializer, serializeText } from "./copy.js";
+import { type ConvertedHtml, convertHtmlToDelta } from "./html-to-delta.js";
+import { describeRenumbering, DROPPED_FILES } from "./paste-conversions.js";
 
-const serializer = DOMSerializer.fromSchema(schema);
+export interface ClipboardOptions {
+  /** Called after each paste or drop, with a sentence for each thing that it omitted, converted or renumbered. */
+  onPaste?: (messages: readonly string[]) => void;
+}
 
-/** Rewrites foreign HTML as the schema's own, which ProseMirror then parses without loss. */
-function rewriteHtml(html: string): string {
-  const lines = parseLines(convertHtmlToDelta(html).ops, DEFAULT_LINE_FORMAT).slice(0, -1);
+/** Serializes converted HTML as the schema's own, which ProseMirror then parses without loss. */
+function serializeHtml({ contents }: ConvertedHtml): string {
+  const lines = parseLines(contents.ops, DEFAULT_LINE_FORMAT).slice(0, -1);
   const container = document.createElement("div");
-  serializer.serializeFragment(Fragment.from(lines), {}, container);
-  // This attribute makes ProseMirror keep white space, and merge the first and last lines.
+  DOMSerializer.fromSchema(schema).serializeFragment(Fragment.from(lines), {}, container);
+  // This attribute makes ProseMirror keep white space.
   container.firstElementChild?.setAttribute("data-pm-slice", "1 1 []");
   return container.innerHTML;
 }
 
-/** Plain text takes the formats at the caret. */
-function parseText(text: string, context: ResolvedPos): Slice {
-  const format = context.depth > 0 ? context.parent.attrs : null;
-  const lines = normalizeText(text)
-    .split("\n")
-    .map((line) => schema.nodes.line.create(format, line === "" ? null : schema.text(line, context.marks())));
-  return new Slice(Fragment.from(lines), 1, 1);
+/** Plain text takes the formats that typing would. */
+function parseText(text: string, { pos }: ResolvedPos, _isPlain: boolean, { state }: EditorView): Slice {
+  const range = pos === state.selection.from ? state.selection : { from: pos, to: pos };
+  return new Slice(Fragment.from(createTypedLines(state, range, normalizeText(text))), 1, 1);
 }
 
-/** Text from within one ordinary paragraph must not replace the format of an empty clause. */
-function unwrapSingleParagraph(slice: Slice): Slice {
-  const line = slice.content.firstChild;
-  const isSingleParagraph = slice.content.childCount === 1 && line?.isTextblock && getLineFormat(line).block === null;
-  return isSingleParagraph ? new Slice(line.content, 0, 0) : slice;
+function getLines({ content }: Slice): readonly Node[] {
+  return content.firstChild?.isTextblock ? content.content : [schema.nodes.line.create(null, content)];
 }
 
-/** Returns the numbers to copy with the selected lines: none for a part of a clause. */
-function getCopiedNumbers({ doc, selection: { $from, $to } }: EditorState): (string | null)[] {
-  const numbers = computeClauseNumbers(doc).slice($from.index(0), $to.index(0) + 1);
-  if ($from.parentOffset > 0 || numbers.length === 1) numbers[0] = null;
-  if ($to.depth > 0 && $to.parentOffset === 0) numbers[numbers.length - 1] = null;
-  return numbers;
-}
+/** Applies pastes and drops, and reports how they differ from their source. */
+class PasteHandler {
+  readonly #options: ClipboardOptions;
+  /** The source of the slice that ProseMirror is parsing, if that is HTML. */
+  #source: ConvertedHtml | null = null;
 
-function serializeText(slice: Slice, view: EditorView): string {
-  const numbers = getCopiedNumbers(view.state);
-  return slice.content.content
-    .map((line, index) => (numbers[index] ? `${numbers[index]}\t` : "") + line.textContent)
-    .join("\n");
-}
+  constructor(options: ClipboardOptions) {
+    this.#options = options;
+  }
 
-/** Writes clause numbers as text for other applications. Pasting here drops them again. */
-class NumberingSerializer extends DOMSerializer {
-  view: EditorView | null = null;
+  rewriteHtml(html: string): string {
+    this.#source = convertHtmlToDelta(html);
+    return serializeHtml(this.#source);
+  }
 
-  override serializeFragment(...parameters: Parameters<DOMSerializer["serializeFragment"]>) {
-    const output = serializer.serializeFragment(...parameters);
-    const numbers = this.view ? getCopiedNumbers(this.view.state) : [];
-    [...output.children].forEach((line, index) => {
-      if (!numbers[index]) return;
-      const marker = line.ownerDocument.createElement("span");
-      marker.toggleAttribute("data-clause-number");
-      marker.textContent = `${numbers[index]} `;
-      line.prepend(marker);
+  handlePaste(view: EditorView, event: ClipboardEvent, slice: Slice): void {
+    const { selection, tr } = view.state;
+    this.#insertSlice(view, slice, event.clipboardData, selection.from, (lines, source) => {
+      // A source that includes the number of its only line was copied as a whole clause.
+      const options = source?.clauseNumbers.has(0) && lines.length === 1 ? { formatsLastLine: true } : {};
+      return replaceWithLines(tr, selection, lines, options)
+        .scrollIntoView()
+        .setMeta("paste", true)
+        .setMeta("uiEvent", "paste");
     });
-    return output;
+  }
+
+  handleDrop(view: EditorView, event: DragEvent, slice: Slice, isMove: boolean): void {
+    const { doc, selection, tr } = view.state;
+    // ProseMirror has found this position before it calls a handler.
+    const { pos } = view.posAtCoords({ left: event.clientX, top: event.clientY })!;
+    const position = TextSelection.near(doc.resolve(pos)).from;
+    const range = clampToText(doc, selection);
+    if (isMove && position >= range.from && position <= range.to) return;
+    // `slice` is the selection as it was when the drag started, without the remote edits since then.
+    const currentSlice = view.dragging ? doc.slice(range.from, range.to, true) : slice;
+    view.focus();
+    this.#insertSlice(view, currentSlice, event.dataTransfer, position, (lines) =>
+      dropLines(tr, position, lines, isMove ? range : undefined).setMeta("uiEvent", "drop"),
+    );
+  }
+
+  #insertSlice(
+    view: EditorView,
+    slice: Slice,
+    data: DataTransfer | null,
+    position: number,
+    createTransaction: (lines: readonly Node[], source: ConvertedHtml | null) => Transaction,
+  ): void {
+    const source = this.#source;
+    this.#source = null;
+    const lines = getLines(slice);
+    const hasText = lines.some((line) => line.content.size > 0);
+    const conversions = new Set(source?.conversions);
+    // Word adds a picture of the copied text to the clipboard, so a file counts only by itself.
+    if (!hasText && data?.files.length) conversions.add(DROPPED_FILES);
+    const messages = [...conversions].map(({ message }) => message);
+    if (hasText || (lines.length > 1 && conversions.size === 0)) {
+      const firstLineIndex = view.state.doc.resolve(position).index(0);
+      const oldDoc = view.state.doc;
+      view.dispatch(createTransaction(lines, source));
+      if (view.state.doc === oldDoc) return;
+      if (source?.isForeign) {
+        const actualNumbers = computeClauseNumbers(view.state.doc).slice(firstLineIndex);
+        const renumbering = describeRenumbering(source.clauseNumbers, actualNumbers);
+        if (renumbering !== null) messages.push(renumbering);
+      }
+    }
+    this.#options.onPaste?.(messages);
   }
 }
 
 /** Converts what is pasted, dropped or copied between the schema and other applications. */
-export function createClipboardPlugin(): Plugin {
-  const clipboardSerializer = new NumberingSerializer(serializer.nodes, serializer.marks);
+export function createClipboardPlugin(options: ClipboardOptions = {}): Plugin {
+  const clipboardSerializer = new NumberingSerializer();
+  const pasteHandler = new PasteHandler(options);
   return new Plugin({
     view(view) {
       clipboardSerializer.view = view;
       return {};
     },
     props: {
-      transformPastedHTML: rewriteHtml,
+      transformPastedHTML: (html) => pasteHandler.rewriteHtml(html),
       clipboardTextParser: parseText,
-      transformPasted: unwrapSingleParagraph,
+      handlePaste: (view, event, slice) => (pasteHandler.handlePaste(view, event, slice), true),
+      handleDrop: (view, event, slice, isMove) => (pasteHandler.handleDrop(view, event, slice, Boolean(isMove)), true),
       clipboardSerializer,
       clipboardTextSerializer: serializeText,
-      // Input methods and text expanders may deliver control characters as typed text.
-      handleTextInput: (view, _from, _to, text) =>
-        (text.includes("\n") || normalizeText(text) !== text) && view.pasteText(text),
+      handleTextInput(view, from, to, text) {
+        // Input methods and text expanders may deliver line breaks and control characters as typed text.
+        const validText = normalizeText(text);
+        const isWithinLine = from > 0 && view.state.doc.resolve(from).end() >= to;
+        if (isWithinLine && validText === text && !text.includes("\n")) return false;
+        view.dispatch(replaceWithText(view.state, { from, to }, validText).setMeta("uiEvent", "input"));
+        return true;
+      },
     },
   });
 }

@@ -7,6 +7,7 @@ import {
   normalizeLink,
   readLineFormat,
 } from "../binding/schema.js";
+import { formatLetters, formatRoman } from "../editing/clause-numbers.js";
 
 export type Style = ReadonlyMap<string, string>;
 
@@ -18,10 +19,11 @@ const TAG_ATTRIBUTES = new Map<string, Attributes>([
   ["u", { underline: true }],
   ["s", { strike: true }],
   ["strike", { strike: true }],
-  ["del", { strike: true }],
   ["sub", { script: "sub" }],
   ["sup", { script: "super" }],
 ]);
+/** Browsers display a larger Roman number in decimal. */
+const MAX_ALPHABETIC_NUMBER = 3999;
 const MIN_BOLD_WEIGHT = 600;
 const POINTS_PER_INDENT = 36;
 const POINTS_PER_UNIT = new Map([
@@ -97,15 +99,34 @@ function readHtmlListItem(element: Element): ListFormat | null {
 function readWordListItem(element: Element, style: Style): ListFormat | null {
   const level = /level(\d+)/.exec(style.get("mso-list") ?? "")?.[1];
   if (level === undefined) return null;
-  const marker = [...element.querySelectorAll("span")].find((span) => isWordListMarker(parseStyle(span)));
   return {
-    block: NUMBERED_MARKER.test(marker?.textContent.trim() ?? "") ? "ordered" : "bullet",
+    block: NUMBERED_MARKER.test(readListMarker(element) ?? "") ? "ordered" : "bullet",
     indent: clampIndent(Number(level) - 1),
   };
 }
 
-export function isWordListMarker(style: Style): boolean {
-  return style.get("mso-list") === "ignore";
+/** Whether `element` holds a list item's number or bullet as text, as Word and Lattice write it. */
+export function isListMarker(element: Element, style: Style): boolean {
+  return style.get("mso-list") === "ignore" || element.hasAttribute("data-clause-number");
+}
+
+function readListMarker(item: Element): string | null {
+  const marker = [...item.querySelectorAll("span")].find((span) => isListMarker(span, parseStyle(span)));
+  return marker?.textContent.trim() ?? null;
+}
+
+/** Returns the number that the source displays for the numbered list item `element`, if it states one. */
+export function readClauseNumber(element: Element, style: Style): string | null {
+  const list = element.parentElement;
+  if (!(element instanceof HTMLLIElement && list instanceof HTMLOListElement)) return readListMarker(element);
+  let count = list.start;
+  for (let item = element.previousElementSibling; item; item = item.previousElementSibling) {
+    if (item.localName === "li") count++;
+  }
+  const type = style.get("list-style-type") ?? parseStyle(list).get("list-style-type") ?? list.type;
+  if (count < 1 || count > MAX_ALPHABETIC_NUMBER) return String(count);
+  const formatCount = /^a$|alpha|latin/i.test(type) ? formatLetters : /^i$|roman/i.test(type) ? formatRoman : String;
+  return /^(upper|A|I)/.test(type) ? formatCount(count).toUpperCase() : formatCount(count);
 }
 
 function readBlockType({ localName, classList }: Element): LineFormat["block"] {

@@ -1,17 +1,32 @@
 import { type Attributes, Delta, normalizeText } from "@lattice-docs/client";
 import { DEFAULT_LINE_FORMAT, HEADING_TYPES, type LineFormat } from "../binding/schema.js";
-import { isWordListMarker, parseStyle, readBlockFormat, readInlineAttributes, type Style } from "./html-formats.js";
+import {
+  isListMarker,
+  parseStyle,
+  readBlockFormat,
+  readClauseNumber,
+  readInlineAttributes,
+  type Style,
+} from "./html-formats.js";
+import { findConversion, type PasteConversion } from "./paste-conversions.js";
 
 const BLOCK_SELECTOR = [
   ...HEADING_TYPES,
   "p, div, li, ol, ul, dl, dt, dd, blockquote, pre, tr, caption, figure, figcaption, address",
   "section, article, header, footer, aside, nav, main, hr",
 ].join(", ");
-const IGNORED_SELECTOR = [
-  "script, style, title, template, noscript, iframe, object, svg, select, [hidden]",
-  "[data-clause-number], br.Apple-interchange-newline",
-].join(", ");
+const IGNORED_SELECTOR = "script, style, title, template, noscript, select, [hidden], br.Apple-interchange-newline";
 const COLLAPSIBLE_WHITESPACE = /[ \t\r\n\f]+/g;
+
+export interface ConvertedHtml {
+  /** Whole lines. */
+  readonly contents: Delta;
+  readonly conversions: ReadonlySet<PasteConversion>;
+  /** False for a copy from an editor like this one. */
+  readonly isForeign: boolean;
+  /** The numbers that the source displays, by line index. */
+  readonly clauseNumbers: ReadonlyMap<number, string>;
+}
 
 interface Context {
   readonly attributes: Attributes;
@@ -23,7 +38,10 @@ interface Context {
 /** Accumulates lines, collapsing white space as a browser does. */
 class LineBuilder {
   readonly delta = new Delta();
+  readonly conversions = new Set<PasteConversion>();
+  readonly clauseNumbers = new Map<number, string>();
   lineCount = 0;
+  droppedElementCount = 0;
   #lineHasText = false;
   #acceptsSpace = false;
   #pendingSpace: Attributes | null = null;
@@ -72,18 +90,22 @@ class LineBuilder {
  * Converts HTML to whole lines with the formats of the schema. A table row becomes one line with
  * tabs between its cells. `DOMParser` runs no script and loads no resource.
  */
-export function convertHtmlToDelta(html: string): Delta {
+export function convertHtmlToDelta(html: string): ConvertedHtml {
   const { body } = new DOMParser().parseFromString(html, "text/html");
   const builder = new LineBuilder();
+  const isForeign = body.querySelector("[data-pm-slice]") === null;
   const context: Context = {
     attributes: {},
     lineFormat: DEFAULT_LINE_FORMAT,
-    preservesWhitespace: body.querySelector("[data-pm-slice]") !== null,
+    preservesWhitespace: !isForeign,
     isInsideCell: false,
   };
   visitChildren(body, context, builder);
   builder.endNonEmptyLine(context);
-  return builder.delta;
+  // Applications wrap even a single copied word in its list item.
+  if (builder.lineCount === 1 && body.querySelector("li")) builder.clauseNumbers.clear();
+  const { delta: contents, conversions, clauseNumbers } = builder;
+  return { contents, conversions, isForeign, clauseNumbers };
 }
 
 function visitChildren(parent: Element, context: Context, builder: LineBuilder): void {
@@ -97,14 +119,17 @@ function visitChildren(parent: Element, context: Context, builder: LineBuilder):
 
 function visitElement(element: HTMLElement, outer: Context, builder: LineBuilder): void {
   const style = parseStyle(element);
-  if (isIgnored(element, style)) return;
+  const conversion = findConversion(element, style);
+  if (conversion) builder.conversions.add(conversion);
+  if (conversion?.dropsContent) builder.droppedElementCount++;
+  if (conversion?.dropsContent || isIgnored(element, style)) return;
   const context: Context = {
     ...outer,
     attributes: readInlineAttributes(element, style, outer.attributes),
     preservesWhitespace:
       outer.preservesWhitespace ||
       element.localName === "pre" ||
-      /^(pre|break-spaces)/.test(style.get("white-space") ?? ""),
+      /^(pre|break-spaces)/.test(style.get("white-space") ?? style.get("white-space-collapse") ?? ""),
   };
   const wordWhitespace = readWordWhitespace(element, style);
   if (wordWhitespace !== null) {
@@ -123,14 +148,21 @@ function visitElement(element: HTMLElement, outer: Context, builder: LineBuilder
   } else {
     builder.endNonEmptyLine(outer);
     const lineFormat = readBlockFormat(element, style, outer.lineFormat);
+    const clauseNumber = lineFormat.block === "ordered" ? readClauseNumber(element, style) : null;
+    const lineIndex = builder.lineCount;
     visitBlock(element, { ...context, lineFormat }, builder);
+    if (clauseNumber !== null && builder.lineCount > lineIndex) builder.clauseNumbers.set(lineIndex, clauseNumber);
   }
 }
 
 function visitBlock(element: Element, context: Context, builder: LineBuilder): void {
-  const initialLineCount = builder.lineCount;
+  const { lineCount, droppedElementCount } = builder;
   visitChildren(element, context, builder);
-  const isEmptyParagraph = builder.lineCount === initialLineCount && element.matches("p, [data-block]");
+  // A paragraph whose whole content was dropped, such as a deleted clause, leaves no empty line.
+  const isEmptyParagraph =
+    builder.lineCount === lineCount &&
+    builder.droppedElementCount === droppedElementCount &&
+    element.matches("p, [data-block]");
   if (isEmptyParagraph) builder.endLine(context);
   else builder.endNonEmptyLine(context);
 }
@@ -139,7 +171,7 @@ function isIgnored(element: Element, style: Style): boolean {
   // Word fills an empty paragraph with <o:p>&nbsp;</o:p>.
   const isWordFiller = element.localName === "o:p" && element.textContent.trim() === "";
   return (
-    isWordFiller || isWordListMarker(style) || style.get("display") === "none" || element.matches(IGNORED_SELECTOR)
+    isWordFiller || isListMarker(element, style) || style.get("display") === "none" || element.matches(IGNORED_SELECTOR)
   );
 }
 

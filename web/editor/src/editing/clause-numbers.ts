@@ -18,7 +18,7 @@ const ROMAN_DIGITS = Object.entries({
 });
 const LETTER_COUNT = 26;
 
-function formatRoman(count: number): string {
+export function formatRoman(count: number): string {
   let numeral = "";
   let remainder = count;
   for (const [digit, value] of ROMAN_DIGITS) {
@@ -29,7 +29,7 @@ function formatRoman(count: number): string {
 }
 
 /** a to z, then aa, ab and so on. */
-function formatLetters(count: number): string {
+export function formatLetters(count: number): string {
   if (count === 0) return "";
   const lastLetter = String.fromCharCode("a".charCodeAt(0) + ((count - 1) % LETTER_COUNT));
   return formatLetters(Math.floor((count - 1) / LETTER_COUNT)) + lastLetter;

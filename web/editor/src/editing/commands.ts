@@ -1,6 +1,5 @@
 import type { Mark } from "prosemirror-model";
 import type { Command, EditorState } from "prosemirror-state";
-import { createMark } from "../binding/conversion.js";
 import { setLineAttributes } from "../binding/delta-to-transaction.js";
 import {
   type BlockType,
@@ -12,6 +11,7 @@ import {
   type LineFormat,
   schema,
 } from "../binding/schema.js";
+import { clampToText, replaceWithLines, replaceWithText } from "./replace-lines.js";
 
 /** Returns the format of the first selected line. */
 export function getSelectedFormat({ doc, selection }: EditorState): LineFormat {
@@ -52,10 +52,19 @@ export function changeIndent(levelChange: number): Command {
   return formatLines(({ indent }) => ({ indent: clampIndent((indent ?? 0) + levelChange) }));
 }
 
-/** Changes the level of a list item, and leaves Tab to move the focus anywhere else. */
-export function changeListLevel(levelChange: number): Command {
-  return (state, dispatch) => isListItem(getSelectedFormat(state)) && changeIndent(levelChange)(state, dispatch);
+/** Replaces the selection by `text`, as typing it would. */
+export function typeText(text: string): Command {
+  return (state, dispatch) => {
+    dispatch?.(replaceWithText(state, state.selection, text));
+    return true;
+  };
 }
+
+/** Tab: increases the level of a list item or of selected lines, and types a tab anywhere else. */
+export const indentOrTypeTab: Command = (state, dispatch) => {
+  const changesLevel = !state.selection.empty || isListItem(getSelectedFormat(state));
+  return (changesLevel ? changeIndent(1) : typeText("\t"))(state, dispatch);
+};
 
 /** Applies `mark` to the selection, or removes it if the selection starts with it. */
 export function toggleInlineFormat(mark: Mark): Command {
@@ -83,11 +92,14 @@ export const splitLine: Command = (state, dispatch) => {
   if (empty && $from.parent.content.size === 0 && isListItem(format)) {
     return (format.indent === null ? setBlock(null) : changeIndent(-1))(state, dispatch);
   }
-  const transaction = state.tr.deleteSelection();
-  const { pos, parent, parentOffset } = transaction.selection.$from;
+  const { parent, parentOffset } = state.doc.resolve(clampToText(state.doc, state.selection).to);
   const endsHeading = parentOffset === parent.content.size && findHeadingType(getLineFormat(parent).block) !== null;
-  const attrs = endsHeading ? DEFAULT_LINE_FORMAT : parent.attrs;
-  dispatch?.(transaction.split(pos, 1, [{ type: schema.nodes.line, attrs }]).scrollIntoView());
+  const keepsEndLine = !empty && parentOffset === 0;
+  const lines = [format, DEFAULT_LINE_FORMAT].map((attrs) => schema.nodes.line.create(attrs));
+  const transaction = replaceWithLines(state.tr, state.selection, lines, {
+    formatsLastLine: endsHeading && !keepsEndLine,
+  });
+  dispatch?.(transaction.scrollIntoView());
   return true;
 };
 
@@ -100,38 +112,4 @@ export const removeLinePrefix: Command = (state, dispatch) => {
   return format.indent !== null && changeIndent(-1)(state, dispatch);
 };
 
-export const insertNoBreakSpace: Command = (state, dispatch) => {
-  dispatch?.(state.tr.insertText("\u00a0").scrollIntoView());
-  return true;
-};
-
-/** Returns the link that touches the start of the selection, with its whole extent. */
-export function findLink({ selection }: EditorState): { url: string; from: number; to: number } | null {
-  const { $from } = selection;
-  const runs: { url: string; from: number; to: number }[] = [];
-  $from.parent.forEach((text, offset) => {
-    const url = schema.marks.link.isInSet(text.marks)?.attrs.value as string | undefined;
-    if (url === undefined) return;
-    const from = $from.start() + offset;
-    const previous = runs.at(-1);
-    if (previous?.url === url && previous.to === from) previous.to += text.nodeSize;
-    else runs.push({ url, from, to: from + text.nodeSize });
-  });
-  return runs.find(({ from, to }) => from <= $from.pos && selection.to <= to) ?? null;
-}
-
-/**
- * Links the selection to `url`, or unlinks it if `url` is null. Without a selection, it changes
- * the link at the caret, or else inserts `url` as linked text.
- */
-export function setLink(url: string | null): Command {
-  return (state, dispatch) => {
-    const { from, to } = (state.selection.empty ? findLink(state) : null) ?? state.selection;
-    const transaction = state.tr;
-    if (url === null) transaction.removeMark(from, to, schema.marks.link);
-    else if (from === to) transaction.insert(from, schema.text(url, [createMark("link", url)]));
-    else transaction.addMark(from, to, createMark("link", url));
-    dispatch?.(transaction);
-    return true;
-  };
-}
+export const insertNoBreakSpace = typeText("\u00a0");

@@ -2,7 +2,7 @@ import { baseKeymap } from "prosemirror-commands";
 import { keymap } from "prosemirror-keymap";
 import type { Plugin } from "prosemirror-state";
 import { ACTIONS } from "./actions.js";
-import { changeListLevel, removeLinePrefix, splitLine } from "./commands.js";
+import { changeIndent, indentOrTypeTab, removeLinePrefix, splitLine } from "./commands.js";
 
 /** Binds the editing keys and the shortcuts of all formats. */
 export function createKeymapPlugins(): Plugin[] {
@@ -13,8 +13,9 @@ export function createKeymapPlugins(): Plugin[] {
       // The schema has no line break within a paragraph.
       "Shift-Enter": splitLine,
       Backspace: removeLinePrefix,
-      Tab: changeListLevel(1),
-      "Shift-Tab": changeListLevel(-1),
+      // Neither key moves the focus, since the next words would then go to another control.
+      Tab: indentOrTypeTab,
+      "Shift-Tab": changeIndent(-1),
     }),
     keymap(baseKeymap),
   ];

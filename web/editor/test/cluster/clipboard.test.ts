@@ -2,6 +2,8 @@ import { readFileSync } from "node:fs";
 import { Delta } from "@lattice-docs/client";
 import { expect } from "vitest";
 import sampleContract from "../../sample-contract.json" with { type: "json" };
+import { startBusyDocument } from "../support/busy-document.js";
+import { CLAUSE, createLines, SUBCLAUSE } from "../support/lines.js";
 import { test } from "../support/scenario.js";
 
 /** The fixtures imitate the markup of each application. They are not captured from it. */
@@ -34,6 +36,62 @@ test("a paste from Word keeps clause levels, formats and white space", async ({ 
     .insert("\n", { indent: 2 })
     .insert("Year\t2027\n");
   await scenario.expectConvergence(editor, expected);
+});
+
+test("a paste from Word omits comments and tracked deletions, and lists what it changed", async ({ scenario }) => {
+  const { editor, expectContents } = await startBusyDocument(scenario, createLines(["Fees", CLAUSE], [""]));
+  await editor.select(5);
+
+  await editor.paste({ "text/html": readFixture("word-review") });
+
+  await expectContents(createLines(["Fees", CLAUSE], ["Pay within 60 days.", CLAUSE], ["Signed:", SUBCLAUSE]));
+  expect(await editor.page.getByRole("alert").textContent()).toContain(
+    "Comments were left out. Tracked deletions were left out. Tracked insertions became ordinary text. " +
+      "Images and embedded files were left out. " +
+      "Clauses were renumbered, so check the references to them: 7 is now 2, a) is now 2.1.",
+  );
+});
+
+test.for([
+  { html: "<del>30</del><ins>60</ins>", expectedText: "60", expectedMessage: "Tracked deletions were left out." },
+  {
+    html: '<span class="TextRun TrackChangeTextDeletion">30</span>60',
+    expectedText: "60",
+    expectedMessage: "Tracked deletions",
+  },
+  {
+    html: '<p>a<a href="#cmnt1">[a]</a></p><div><p><a href="#cmnt_ref1">[a]</a>private</p></div>',
+    expectedText: "a",
+    expectedMessage: "Comments",
+  },
+  { html: '<p><img src="data:,"></p><p></p><p><img src="data:,"></p>', expectedText: "old", expectedMessage: "Images" },
+  { html: "<del>30</del>", expectedText: "old", expectedMessage: "Tracked deletions" },
+])(
+  "pasting $html over a selection gives $expectedText",
+  async ({ html, expectedText, expectedMessage }, { scenario }) => {
+    const { editor, expectContents } = await startBusyDocument(scenario, "[old]\n");
+    await editor.select(1, 4);
+
+    await editor.paste({ "text/html": html });
+
+    await expectContents(`[${expectedText}]\n`);
+    expect(await editor.page.getByRole("alert").textContent()).toContain(expectedMessage);
+  },
+);
+
+test("pasting only an image file keeps the selection", async ({ scenario }) => {
+  const { editor, expectContents } = await startBusyDocument(scenario, "old\n");
+  await editor.select(0, 3);
+
+  await editor.textbox.evaluate((root) => {
+    const clipboardData = new DataTransfer();
+    clipboardData.items.add(new File([], "screenshot.png", { type: "image/png" }));
+    const event = new ClipboardEvent("paste", { bubbles: true, cancelable: true });
+    root.dispatchEvent(Object.defineProperty(event, "clipboardData", { value: clipboardData }));
+  });
+
+  await editor.page.getByText("Images and embedded files were left out.").waitFor();
+  await expectContents("old\n");
 });
 
 test("a paste from Google Docs keeps clause levels and formats", async ({ scenario }) => {

@@ -1,7 +1,7 @@
 import { Delta } from "@lattice-docs/client";
 import fc from "fast-check";
 import { joinBackward, joinForward, selectAll, deleteSelection } from "prosemirror-commands";
-import { AllSelection, type Command, EditorState, TextSelection } from "prosemirror-state";
+import { AllSelection, type Command } from "prosemirror-state";
 import { Transform } from "prosemirror-transform";
 import { describe, expect, test } from "vitest";
 import sampleContract from "../../sample-contract.json" with { type: "json" };
@@ -14,20 +14,10 @@ import {
   convertTransformToDelta,
 } from "../../src/binding/index.js";
 import { ACTIONS } from "../../src/editing/actions.js";
-import { removeLinePrefix, setLink, splitLine } from "../../src/editing/commands.js";
+import { removeLinePrefix, splitLine } from "../../src/editing/commands.js";
+import { setLink } from "../../src/editing/links.js";
 import { contents, contentsAndEdit, PROPERTY_OPTIONS } from "../support/arbitraries.js";
-
-function createState(base: Delta, anchor: number, head = anchor): EditorState {
-  const doc = convertDeltaToNode(base);
-  const selection = TextSelection.create(doc, convertIndexToPosition(doc, anchor), convertIndexToPosition(doc, head));
-  return EditorState.create({ doc, selection });
-}
-
-function runCommand(state: EditorState, command: Command): Transform {
-  let transform: Transform = state.tr;
-  command(state, (transaction) => (transform = transaction));
-  return transform;
-}
+import { createState, runCommand } from "../support/editor-state.js";
 
 describe("documents", () => {
   test("convert to ProseMirror and back unchanged", () => {

@@ -1,0 +1,90 @@
+import { normalizeLink } from "../binding/schema.js";
+import type { Style } from "./html-formats.js";
+
+/** Content that the schema cannot hold as the source has it. */
+export interface PasteConversion {
+  /** A sentence for the user. */
+  readonly message: string;
+  /** Whether the element's content is omitted, rather than pasted as ordinary text. */
+  readonly dropsContent: boolean;
+  readonly matches: (element: Element, style: Style) => boolean;
+}
+
+/** Word's comments, then those of LibreOffice and of pages that Google Docs exports. */
+const COMMENT_SELECTOR = [
+  ".msocomanchor, .msocomoff, .msocomtxt, .MsoCommentText, a[href^='#_msocom']",
+  "comment, a[href^='#cmnt'], div:has(> p > a[href^='#cmnt_ref'])",
+].join(", ");
+
+export const DROPPED_FILES: PasteConversion = {
+  message: "Images and embedded files were left out.",
+  dropsContent: true,
+  matches: (element) => element.matches("img, svg, video, audio, canvas, iframe, object, embed"),
+};
+
+const CONVERSIONS: readonly PasteConversion[] = [
+  {
+    message: "Comments were left out.",
+    dropsContent: true,
+    matches: (element, style) =>
+      element.matches(COMMENT_SELECTOR) ||
+      style.get("mso-special-character") === "comment" ||
+      /^comment/.test(style.get("mso-element") ?? ""),
+  },
+  {
+    message: "Tracked deletions were left out.",
+    dropsContent: true,
+    matches: (element) => element.matches("del, .msoDel, .TrackChangeTextDeletion"),
+  },
+  {
+    message: "Tracked insertions became ordinary text.",
+    dropsContent: false,
+    matches: (element) => element.matches("ins, .msoIns, .TrackChangeTextInsertion"),
+  },
+  {
+    message: "Hidden text was left out.",
+    dropsContent: true,
+    matches: (element, style) => style.get("mso-hide") === "all" && element.textContent.trim() !== "",
+  },
+  DROPPED_FILES,
+  {
+    message: "Footnotes and endnotes became paragraphs at the end.",
+    dropsContent: false,
+    matches: (element, style) =>
+      /^(foot|end)note/.test(style.get("mso-element") ?? "") || element.matches("div[id^=sdfootnote]"),
+  },
+  {
+    message: "Table rows became lines with tabs.",
+    dropsContent: false,
+    matches: (element) => element.matches("td + td, th + th, th + td"),
+  },
+  {
+    message: "Links other than to web and email addresses became ordinary text.",
+    dropsContent: false,
+    matches: (element) =>
+      element.matches("a[href]:not([href^='#'])") && normalizeLink(element.getAttribute("href")!) === null,
+  },
+];
+
+export function findConversion(element: Element, style: Style): PasteConversion | undefined {
+  return CONVERSIONS.find(({ matches }) => matches(element, style));
+}
+
+const MAX_LISTED_NUMBERS = 5;
+
+/** Describes the clauses whose number differs from the source's, other than in punctuation. */
+export function describeRenumbering(
+  sourceNumbers: ReadonlyMap<number, string>,
+  actualNumbers: readonly (string | null)[],
+): string | null {
+  const removePunctuation = (clauseNumber: string) => clauseNumber.replace(/[()]|\.$/g, "");
+  const changes = [...sourceNumbers].flatMap(([lineIndex, sourceNumber]) => {
+    const actualNumber = actualNumbers[lineIndex] ?? null;
+    if (actualNumber !== null && removePunctuation(actualNumber) === removePunctuation(sourceNumber)) return [];
+    return [`${sourceNumber.replace(/\.$/, "")} is now ${actualNumber ?? "unnumbered"}`];
+  });
+  if (changes.length === 0) return null;
+  const listedChanges = changes.slice(0, MAX_LISTED_NUMBERS);
+  if (changes.length > listedChanges.length) listedChanges.push(`and ${changes.length - listedChanges.length} more`);
+  return `Clauses were renumbered, so check the references to them: ${listedChanges.join(", ")}.`;
+}

@@ -1,0 +1,69 @@
+import type { ResolvedPos } from "prosemirror-model";
+import type { Command, EditorState } from "prosemirror-state";
+import { createMark } from "../binding/conversion.js";
+import { normalizeLink, schema } from "../binding/schema.js";
+import { clampToText, type TextRange } from "./replace-lines.js";
+
+interface Link extends TextRange {
+  readonly url: string;
+}
+
+const PROTOCOL = /^[a-z][a-z0-9+-]*:(?!\d)/i;
+/** At least two labels, of which the last is not a number, as that of "4.2" or "4.2a" is. */
+const DOMAIN_NAME = /^([\w-]+\.)+[a-z][a-z0-9-]+\.?$/;
+const IPV4_ADDRESS = /^[\d.]+$/;
+
+/** Returns the link for a typed `address`, or null if there is none. Completes a domain name or email address. */
+export function parseAddress(address: string): string | null {
+  if (!PROTOCOL.test(address) && /^[^/]+@/.test(address)) return normalizeLink(`mailto:${address}`);
+  const url = normalizeLink(PROTOCOL.test(address) ? address : `https://${address}`);
+  if (url === null) return null;
+  const { hostname } = new URL(url);
+  if (!PROTOCOL.test(address)) return DOMAIN_NAME.test(hostname) ? url : null;
+  // The URL parser expands "4.2" to the address 4.0.0.2.
+  return IPV4_ADDRESS.test(hostname) && !address.includes(hostname) ? null : url;
+}
+
+/** Returns the links of the line at `position`, each with its whole extent. */
+function listLinks(position: ResolvedPos): Link[] {
+  const links: Link[] = [];
+  position.parent.forEach((text, offset) => {
+    const url = schema.marks.link.isInSet(text.marks)?.attrs.value as string | undefined;
+    if (url === undefined) return;
+    const from = position.start() + offset;
+    const previous = links.at(-1);
+    const continuesLink = previous?.url === url && previous.to === from;
+    links.push({ url, from: continuesLink ? links.pop()!.from : from, to: from + text.nodeSize });
+  });
+  return links;
+}
+
+/** Returns the link that contains the selection. */
+export function findLink({ doc, selection }: EditorState): Link | null {
+  const { from, to } = clampToText(doc, selection);
+  return listLinks(doc.resolve(from)).find((link) => link.from <= from && to <= link.to) ?? null;
+}
+
+/** Extends the selection to the whole of each link that it includes a part of. */
+function extendToLinks({ doc, selection }: EditorState): TextRange {
+  const findSplitLink = (position: number) =>
+    listLinks(doc.resolve(position)).find((link) => link.from < position && position < link.to);
+  const { from, to } = clampToText(doc, selection);
+  return { from: findSplitLink(from)?.from ?? from, to: findSplitLink(to)?.to ?? to };
+}
+
+/**
+ * Links the selection to `url`, or unlinks it if `url` is null. An existing link changes as a
+ * whole. At a caret outside any link, inserts `url` as linked text.
+ */
+export function setLink(url: string | null): Command {
+  return (state, dispatch) => {
+    const { from, to } = findLink(state) ?? extendToLinks(state);
+    const transaction = state.tr;
+    if (url === null) transaction.removeMark(from, to, schema.marks.link);
+    else if (from === to) transaction.insert(from, schema.text(url, [createMark("link", url)]));
+    else transaction.addMark(from, to, createMark("link", url));
+    dispatch?.(transaction);
+    return true;
+  };
+}
