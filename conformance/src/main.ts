@@ -18,8 +18,8 @@ Starts a cluster, injects faults under load, and checks what clients saw. Exits 
   --seed TEXT          Selects the edits and the faults. Default: 1
   --duration SECONDS   The long form: injects faults in random order for this long, and enforces the time bounds.
                        Without it, each fault runs once, and time bounds are only reported
-  --namespaces         Gives each node a network namespace, which adds partitions, reboots and mutual TLS.
-                       Needs Linux, root, iproute2 and nftables
+  --namespaces         Gives each node a network namespace, which adds partitions, reboots, slow links and disks, and mutual TLS.
+                       Needs Linux, root, iproute2, nftables, strace and Python 3
   --faults NAME,...    Default: all in the long form, otherwise ${SHORT_FORM_FAULTS.join(",")}
   --typists COUNT      Typists in the hot document. Default: 20 in the long form, otherwise 5
   --sequencers COUNT   Default: 3. A fourth adds replica moves

@@ -118,6 +118,7 @@ export class Run {
     const interval = {
       name,
       isOutage: fault.isOutage ?? false,
+      isSlowdown: fault.isSlowdown ?? false,
       startedAt: getNowMillis(),
       removedAt: Infinity,
       endedAt: Infinity,

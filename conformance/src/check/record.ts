@@ -93,6 +93,8 @@ export interface FaultInterval {
   name: string;
   /** More than a minority is down, so edits may wait until `endedAt`. */
   isOutage: boolean;
+  /** One node is slow until `removedAt`. */
+  isSlowdown?: boolean;
   startedAt: number;
   /** When the injection ended: processes were started or resumed, and links were restored. */
   removedAt: number;

@@ -5,6 +5,7 @@ import { type DocumentRecord, type FaultInterval, formatEditId, type SentEdit, t
 export const RECOVERY_BOUND_MILLIS = 10_000;
 const CONVERGENCE_BOUND_MILLIS = 2000;
 const LATENCY_BOUND_MILLIS = 200;
+const SLOWDOWN_BOUND_MILLIS = 5000;
 
 export interface TimingResult {
   summaryLines: string[];
@@ -40,7 +41,7 @@ export function checkTiming(
     `idle readers: longest delay ${formatSeconds(readerDelays.totalMillis)}, and ${formatSeconds(readerDelays.afterRecoveryMillis)} after recovery`,
   );
 
-  const { steady, excluded, deliveries } = collectLatencies(records, faults);
+  const { steady, excluded, slowdowns, deliveries } = collectLatencies(records, faults);
   const requests = new LongestDelays(faults);
   for (const { description, startedAt, at } of records.flatMap(({ answeredRequests }) => answeredRequests)) {
     requests.addDelay(description, startedAt, at);
@@ -50,6 +51,14 @@ export function checkTiming(
   if (steady.length > 0) {
     const isMet = getPercentile(steady, 0.99) < LATENCY_BOUND_MILLIS;
     addFigure("p99 is under 200 ms", isMet, `steady state: ${describeLatencies(steady)}`);
+  }
+  for (const [{ name, startedAt }, latencies] of slowdowns) {
+    const sorted = Float64Array.from(latencies).sort();
+    addFigure(
+      "p99 is under 200 ms from 5 s after a node becomes slow",
+      sorted.length > 0 && getPercentile(sorted, 0.99) < LATENCY_BOUND_MILLIS,
+      `${name} at ${formatSeconds(startedAt)}, after 5 s: ${sorted.length > 0 ? describeLatencies(sorted) : "no deliveries"}`,
+    );
   }
   if (excluded.length > 0) {
     result.summaryLines.push(`left out (start, faults and the 10 s after them): ${describeLatencies(excluded)}`);
@@ -159,6 +168,7 @@ function findLongestWaits(records: DocumentRecord[], faults: FaultInterval[]): M
 function collectLatencies(records: DocumentRecord[], faults: FaultInterval[]) {
   const steady: number[] = [];
   const excluded: number[] = [];
+  const slowdowns = new Map(faults.filter(({ isSlowdown }) => isSlowdown).map((fault) => [fault, [] as number[]]));
   const deliveries = new LongestDelays(faults);
   const startedAt = Math.min(...records.flatMap(({ creations }) => creations[0]?.at ?? []));
   const unsteadyIntervals = [{ startedAt, endedAt: startedAt }, ...faults];
@@ -177,12 +187,17 @@ function collectLatencies(records: DocumentRecord[], faults: FaultInterval[]) {
               (interval) => at >= interval.startedAt && edit.typedAt <= interval.endedAt + RECOVERY_BOUND_MILLIS,
             );
             (isExcluded ? excluded : steady).push(at - edit.typedAt);
+            for (const [fault, latencies] of slowdowns) {
+              if (edit.typedAt >= fault.startedAt + SLOWDOWN_BOUND_MILLIS && edit.typedAt <= fault.removedAt) {
+                latencies.push(at - edit.typedAt);
+              }
+            }
           }
         }
       }
     }
   }
-  return { steady: Float64Array.from(steady).sort(), excluded: Float64Array.from(excluded).sort(), deliveries };
+  return { steady: Float64Array.from(steady).sort(), excluded: Float64Array.from(excluded).sort(), slowdowns, deliveries };
 }
 
 function getPercentile(sortedValues: Float64Array, fraction: number): number {

@@ -35,6 +35,13 @@ export class ClusterNode {
     return `${this.host.address}:${this.host.firstPort + portOffset}`;
   }
 
+  getProcessId(): number {
+    if (this.#process?.pid === undefined) {
+      throw new Error(`${this.id} is not running; see ${this.#logFile}`);
+    }
+    return this.#process.pid;
+  }
+
   start(): void {
     this.#logAction("start");
     const { commandPrefix, address, firstPort } = this.host;

@@ -5,6 +5,7 @@ import { getNowMillis, sleep } from "../time.js";
 import type { ClusterNode } from "./cluster-node.js";
 import type { Cluster } from "./cluster.js";
 import { clearSharedMemory, CLIENT_ADDRESS, dropPacketsFrom } from "./hosts.js";
+import { delayPackets, delaySyncs, losePackets, type Slowdown, starveNode } from "./slowdowns.js";
 
 export interface FaultContext {
   cluster: Cluster;
@@ -19,12 +20,15 @@ export interface FaultContext {
 export interface Fault {
   /** More than a minority is down at some point, so edits may wait until the nodes are back. */
   isOutage?: boolean;
+  /** One node is slow throughout, which must not show in latencies for long. */
+  isSlowdown?: boolean;
   needsNamespaces?: boolean;
   needsFourthSequencer?: boolean;
   inject(context: FaultContext): Promise<void>;
 }
 
 const PAUSE_MILLIS = 8000;
+const SLOWDOWN_MILLIS = 20_000;
 const OVERLAP_MILLIS = 20_000;
 /** Longer than the promised recovery, so that a cluster that only waits for the fault to end misses the bound. */
 const LONG_FAULT_MILLIS = 13_000;
@@ -128,6 +132,22 @@ async function overlapFaults(context: FaultContext, nodes: ClusterNode[]): Promi
   );
 }
 
+function createSlowdownFault(slowDown: Slowdown, target: "owner" | "follower" | "gateway" | "coordinator"): Fault {
+  return {
+    isSlowdown: true,
+    needsNamespaces: slowDown !== starveNode,
+    async inject({ cluster, random, owner, followers }) {
+      const findTarget = {
+        owner: () => owner,
+        follower: () => followers[0],
+        gateway: () => random.pickElement(cluster.gateways),
+        coordinator: () => cluster.findCoordinatorLeader(),
+      }[target];
+      await slowDown(await findTarget(), SLOWDOWN_MILLIS);
+    },
+  };
+}
+
 export const FAULTS: Record<string, Fault> = {
   "kill-owner": { inject: (context) => crashNodes(context, [context.owner]) },
   "lose-owner": { inject: (context) => crashNodes(context, [context.owner], LONG_FAULT_MILLIS) },
@@ -175,6 +195,16 @@ export const FAULTS: Record<string, Fault> = {
     inject: async ({ cluster, owner }) =>
       pauseNodes([owner, await cluster.findCoordinatorLeader()], () => sleep(LONG_FAULT_MILLIS)),
   },
+
+  "starve-owner": createSlowdownFault(starveNode, "owner"),
+  "starve-follower": createSlowdownFault(starveNode, "follower"),
+  "starve-gateway": createSlowdownFault(starveNode, "gateway"),
+  "starve-coordinator": createSlowdownFault(starveNode, "coordinator"),
+  "delay-owner": createSlowdownFault(delayPackets, "owner"),
+  "delay-gateway": createSlowdownFault(delayPackets, "gateway"),
+  "lossy-owner": createSlowdownFault(losePackets, "owner"),
+  "lossy-gateway": createSlowdownFault(losePackets, "gateway"),
+  "slow-owner-disk": createSlowdownFault(delaySyncs, "owner"),
 
   "empty-owner-disk": { inject: (context) => replaceDisk(context, "empty", context.owner) },
   "old-owner-disk": { inject: (context) => replaceDisk(context, "old", context.owner) },

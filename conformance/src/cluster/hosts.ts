@@ -40,6 +40,7 @@ export async function createNamespaceHosts(count: number): Promise<Host[]> {
   }
   await runScript([], `ip link set lo up; ip link add name hub type bridge`);
   await runScript([], `ip address add ${CLIENT_ADDRESS}/24 dev hub; ip link set dev hub up`);
+  await runScript([], `nft 'add table bridge faults; add chain bridge faults loss { type filter hook prerouting priority 0; }'`);
   const hosts = [];
   for (let index = 0; index < count; index++) {
     // This process holds the namespaces until its standard input closes.
@@ -75,12 +76,19 @@ export async function dropPacketsFrom(host: Host, sourceAddresses: string[]): Pr
   await runScript(requireNamespace(host), `nft 'flush chain ip faults input${rules.join("")}'`);
 }
 
+/** Loses `percent` of what a namespace host sends, on the bridge, because a local drop is reported to the sender. */
+export async function setOutputLoss(host: Host, percent: number): Promise<void> {
+  requireNamespace(host);
+  const rule = `; add rule bridge faults loss ip saddr ${host.address} numgen random mod 100 lt ${percent} drop`;
+  await runScript([], `nft 'flush chain bridge faults loss${percent > 0 ? rule : ""}'`);
+}
+
 /** Gives a namespace host an empty /dev/shm, as a reboot does. */
 export async function clearSharedMemory(host: Host): Promise<void> {
   await runScript(requireNamespace(host), "mount -t tmpfs tmpfs /dev/shm");
 }
 
-function requireNamespace(host: Host): string[] {
+export function requireNamespace(host: Host): string[] {
   if (host.commandPrefix.length === 0) {
     throw new Error(`The host with address=${host.address} has no namespace of its own`);
   }

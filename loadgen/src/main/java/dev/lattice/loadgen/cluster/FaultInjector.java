@@ -9,7 +9,6 @@ import dev.lattice.loadgen.measure.RunClock;
 import dev.lattice.loadgen.report.FaultEvent;
 import dev.lattice.loadgen.report.FaultEvent.Kind;
 import dev.lattice.loadgen.workload.FaultSpec;
-import dev.lattice.loadgen.workload.FaultSpec.Action;
 import dev.lattice.loadgen.workload.RunPlan;
 import dev.lattice.loadgen.workload.Workload;
 import dev.lattice.runtime.disk.FileOperations;
@@ -18,6 +17,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
@@ -96,6 +96,14 @@ public final class FaultInjector {
         switch (spec.action()) {
             case KILL -> interruptNodes(spec, nodes, cluster::killNode, cluster::startNode);
             case PAUSE -> interruptNodes(spec, nodes, cluster::pauseNode, cluster::resumeNode);
+            case STARVE -> {
+                var starvations = new ArrayDeque<Starvation>();
+                interruptNodes(
+                        spec,
+                        nodes,
+                        nodeId -> starvations.add(new Starvation(cluster, nodeId)),
+                        nodeId -> starvations.remove().end());
+            }
             case STOP -> interruptNodes(spec, nodes, cluster::stopNode, cluster::startNode);
             case EMPTY_DISK ->
                 interruptNodes(spec, nodes, cluster::killNode, nodeId -> {
@@ -133,8 +141,11 @@ public final class FaultInjector {
     private void interruptNodes(FaultSpec spec, List<Node> nodes, NodeOperation interrupt, NodeOperation restore)
             throws IOException, InterruptedException {
         List<String> nodeIds = nodes.stream().map(Node::id).toList();
-        boolean isPlanned = spec.action() == Action.ROLLING_RESTART;
-        Kind kind = isPlanned ? Kind.PLANNED : spec.targets().contains("all") ? Kind.OUTAGE : Kind.FAILURE;
+        Kind kind = switch (spec.action()) {
+            case ROLLING_RESTART -> Kind.PLANNED;
+            case STARVE -> Kind.SLOWNESS;
+            default -> spec.targets().contains("all") ? Kind.OUTAGE : Kind.FAILURE;
+        };
         boolean isNamed = kind == Kind.OUTAGE || nodeIds.equals(spec.targets());
         String label = spec.getLabel() + (isNamed ? "" : " (" + String.join(", ", nodeIds) + ")");
         Placement placement = api.readPlacement(documentId, Duration.ofSeconds(10));
@@ -148,7 +159,7 @@ public final class FaultInjector {
                 interrupt.apply(nodeId);
             }
             double restoreSecond = clock.getElapsedSeconds() + spec.downSeconds();
-            if (kind == Kind.FAILURE && nodeIds.contains(placement.owner())) {
+            if ((kind == Kind.FAILURE || kind == Kind.SLOWNESS) && nodeIds.contains(placement.owner())) {
                 checkOwnershipMoves(label, placement, restoreSecond);
             }
             clock.sleepUntilSecond(restoreSecond);

@@ -5,9 +5,14 @@ public record FaultEvent(String label, Kind kind, double startSecond, double end
     /** Promise 4: how long a fault may delay edits. */
     static final int RECOVERY_SECONDS = 10;
 
+    /** How long a slow node may keep its work. */
+    private static final int DEGRADATION_SECONDS = 5;
+
     public enum Kind {
         /** The cluster must recover within 10 s of the start, even while the fault lasts. */
         FAILURE,
+        /** A node is slow, and the cluster must recover within 5 s of the start. */
+        SLOWNESS,
         /** The cluster cannot serve while the fault lasts, and must recover within 10 s of the end. */
         OUTAGE,
         /** Like an outage, but without a bound on the delay of edits that were typed during it. */
@@ -20,6 +25,7 @@ public record FaultEvent(String label, Kind kind, double startSecond, double end
     double computeRecoverySecond() {
         return switch (kind) {
             case FAILURE -> startSecond + RECOVERY_SECONDS;
+            case SLOWNESS -> startSecond + DEGRADATION_SECONDS;
             case OUTAGE, OVERLOAD -> endSecond + RECOVERY_SECONDS;
             case PLANNED -> startSecond;
         };

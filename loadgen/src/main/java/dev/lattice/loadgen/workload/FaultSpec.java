@@ -19,6 +19,8 @@ public record FaultSpec(Action action, List<String> targets, int atSecond, doubl
         KILL,
         /** SIGSTOP, then SIGCONT. */
         PAUSE,
+        /** SIGSTOP for 900 ms of every 930. The bounds of steady state apply from 5 s after the start. */
+        STARVE,
         /** SIGTERM, then a restart. */
         STOP,
         /** SIGKILL, then a restart without the node's data. */

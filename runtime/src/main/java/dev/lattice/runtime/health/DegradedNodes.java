@@ -17,8 +17,11 @@ import java.util.concurrent.TimeUnit;
 public final class DegradedNodes {
     static final long FIRST_PROBATION_NANOS = TimeUnit.SECONDS.toNanos(10);
 
-    /** The probation doubles each time up to this. A node that has then worked for as long starts from the first again. */
+    /** The probation doubles each time, up to this. */
     static final long MAX_PROBATION_NANOS = 64 * FIRST_PROBATION_NANOS;
+
+    /** A node that works this long after its probation has had its full load again, and starts from the first probation. */
+    private static final long HISTORY_NANOS = TimeUnit.MINUTES.toNanos(2);
 
     private static final int MAX_SHARE_DIVISOR = 3;
 
@@ -44,7 +47,7 @@ public final class DegradedNodes {
      * @param reports the latest outliers according to each live observer
      */
     public boolean updateNodes(long nowNanos, Set<String> group, Collection<? extends Collection<String>> reports) {
-        probations.values().removeIf(probation -> nowNanos - probation.endNanos() > MAX_PROBATION_NANOS);
+        probations.values().removeIf(probation -> nowNanos - probation.endNanos() > HISTORY_NANOS);
         Set<String> outliers = findMajorityOutliers(group, reports);
         // Nodes that are out stay ahead of new outliers. Load that overwhelms any node would otherwise circulate.
         var candidates = new LinkedHashSet<>(nodeIds);

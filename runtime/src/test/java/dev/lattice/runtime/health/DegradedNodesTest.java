@@ -67,7 +67,7 @@ class DegradedNodesTest {
         assertThat(Stream.generate(this::measureProbationSeconds).limit(8))
                 .containsExactly(10L, 20L, 40L, 80L, 160L, 320L, 640L, 640L);
 
-        nowSeconds += 640;
+        nowSeconds += 120;
         assertThat(measureProbationSeconds()).isEqualTo(10);
     }
 
