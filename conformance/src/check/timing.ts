@@ -197,7 +197,12 @@ function collectLatencies(records: DocumentRecord[], faults: FaultInterval[]) {
       }
     }
   }
-  return { steady: Float64Array.from(steady).sort(), excluded: Float64Array.from(excluded).sort(), slowdowns, deliveries };
+  return {
+    steady: Float64Array.from(steady).sort(),
+    excluded: Float64Array.from(excluded).sort(),
+    slowdowns,
+    deliveries,
+  };
 }
 
 function getPercentile(sortedValues: Float64Array, fraction: number): number {

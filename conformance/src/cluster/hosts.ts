@@ -40,7 +40,10 @@ export async function createNamespaceHosts(count: number): Promise<Host[]> {
   }
   await runScript([], `ip link set lo up; ip link add name hub type bridge`);
   await runScript([], `ip address add ${CLIENT_ADDRESS}/24 dev hub; ip link set dev hub up`);
-  await runScript([], `nft 'add table bridge faults; add chain bridge faults loss { type filter hook prerouting priority 0; }'`);
+  await runScript(
+    [],
+    `nft 'add table bridge faults; add chain bridge faults loss { type filter hook prerouting priority 0; }'`,
+  );
   const hosts = [];
   for (let index = 0; index < count; index++) {
     // This process holds the namespaces until its standard input closes.

@@ -7,6 +7,11 @@ import dev.lattice.protocol.codec.Encodable;
  * paused or partitioned peer stays open and silent; the link of a dead process closes.
  */
 public interface Link {
+    /** Counts of data segments since the link opened. They may wrap around. */
+    record SegmentCounts(long sentCount, long lostCount) {
+        public static final SegmentCounts NONE = new SegmentCounts(0, 0);
+    }
+
     /** The largest encoded frame. */
     int MAX_FRAME_BYTES = 128 << 20;
 
@@ -18,6 +23,9 @@ public interface Link {
 
     /** Returns false while connecting, after closing and while the send buffer is full. Senders must then pause. */
     boolean isWritable();
+
+    /** Returns what TCP has sent and lost on this link, or {@link SegmentCounts#NONE} where the system does not say. */
+    SegmentCounts countSegments();
 
     /** Closes the link, dropping unsent frames. The listener receives no further call, not even {@code onClose}. */
     void close();

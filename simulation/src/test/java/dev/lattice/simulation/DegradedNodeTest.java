@@ -64,6 +64,20 @@ class DegradedNodeTest {
     }
 
     @Test
+    void lossyGatewayBecomesUnready() {
+        run.start();
+        run.faults.injectFault(Fault.GATEWAY_PACKET_LOSS, run.faults.pickOwner(), FAULT_DURATION);
+
+        run.waitUntil(
+                "a degraded gateway",
+                Duration.ofSeconds(20),
+                () -> run.cluster.getGateways().stream().anyMatch(GatewayHost::isDegraded));
+
+        assertThat(context.getPathCounts()).doesNotContainKey("sequencer.degraded");
+        run.finish();
+    }
+
+    @Test
     void uniformSlownessMovesNothing() {
         run.start();
         long epoch = run.cluster.getRecord(Workload.getDocumentId(0)).epoch();

@@ -23,6 +23,8 @@ final class SimulatedLink implements Link {
     private @Nullable LinkListener listener;
     private @Nullable SimulatedLink peer;
     private long unreadBytes;
+    private long sentCount;
+    private long lostCount;
     private boolean open;
     private boolean closed;
     private boolean reset;
@@ -39,8 +41,10 @@ final class SimulatedLink implements Link {
     public void send(Encodable frame) {
         if (!closed && !reset) {
             byte[] bytes = frame.toBytes();
-            long delayNanos = network.getExtraDelayNanos(process.getHost())
-                    + network.sampleRetransmissionNanos(process.getHost());
+            long retransmissionNanos = network.sampleRetransmissionNanos(process.getHost());
+            sentCount++;
+            lostCount += retransmissionNanos > 0 ? 1 : 0;
+            long delayNanos = network.getExtraDelayNanos(process.getHost()) + retransmissionNanos;
             framesInTransit.add(new Frame(bytes, network.getSimulation().getNanoTime() + delayNanos));
             unreadBytes += bytes.length;
             scheduleDelivery();
@@ -50,6 +54,11 @@ final class SimulatedLink implements Link {
     @Override
     public boolean isWritable() {
         return open && !closed && unreadBytes < network.getSendBufferBytes();
+    }
+
+    @Override
+    public SegmentCounts countSegments() {
+        return new SegmentCounts(sentCount, lostCount);
     }
 
     @Override

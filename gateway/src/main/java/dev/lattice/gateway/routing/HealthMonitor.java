@@ -6,6 +6,7 @@ import dev.lattice.protocol.link.OwnerMessage;
 import dev.lattice.runtime.EventLoop;
 import dev.lattice.runtime.health.DegradedNodes;
 import dev.lattice.runtime.health.LatencyMeter;
+import dev.lattice.runtime.health.LossMeter;
 import dev.lattice.runtime.health.OutlierDetector;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -31,6 +32,7 @@ public final class HealthMonitor {
     /** The state of one connection to a sequencer. */
     private static final class SequencerState {
         final LatencyMeter meter = new LatencyMeter();
+        final LossMeter loss = new LossMeter();
         final Map<String, GatewayIdentity> liveGateways = new HashMap<>();
 
         @Nullable
@@ -115,6 +117,7 @@ public final class HealthMonitor {
         var probe = new GatewayMessage.Probe(
                 sequencerOutliers.updateOutliers(nowNanos, latencies), degradedGateways.listNodeIds());
         for (SequencerLink link : router.listConnectedLinks()) {
+            getState(link).loss.recordCounts(nowNanos, link.countSegments());
             getState(link).meter.recordProbe(nowNanos);
             link.send(probe);
         }
@@ -128,11 +131,15 @@ public final class HealthMonitor {
         public void onMessage(SequencerLink link, OwnerMessage message) {
             if (message instanceof OwnerMessage.Probe probe) {
                 getState(link).outlierGateways = probe.outlierGateways();
-                link.send(new GatewayMessage.ProbeReply());
+                link.send(new GatewayMessage.ProbeReply(
+                        TimeUnit.NANOSECONDS.toMicros(getState(link).loss.getPenaltyNanos())));
             } else if (message instanceof OwnerMessage.ProbeReply reply) {
                 getState(link)
                         .meter
-                        .recordReply(loop.getNanoTime(), TimeUnit.MICROSECONDS.toNanos(reply.commitMicros()));
+                        .recordReply(
+                                loop.getNanoTime(),
+                                TimeUnit.MICROSECONDS.toNanos(reply.extraMicros())
+                                        + getState(link).loss.getPenaltyNanos());
             } else if (message instanceof OwnerMessage.Gateways change) {
                 Map<String, GatewayIdentity> gateways = getState(link).liveGateways;
                 change.added().forEach(gateway -> gateways.put(gateway.gatewayId(), gateway));

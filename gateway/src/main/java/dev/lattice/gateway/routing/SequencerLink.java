@@ -84,6 +84,10 @@ final class SequencerLink implements LinkListener {
         return readingFirstMap;
     }
 
+    Link.SegmentCounts countSegments() {
+        return link == null ? Link.SegmentCounts.NONE : link.countSegments();
+    }
+
     int getFailureCount() {
         return failureCount;
     }

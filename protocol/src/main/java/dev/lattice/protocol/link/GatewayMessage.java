@@ -31,7 +31,7 @@ public sealed interface GatewayMessage extends TypedMessage {
             // Feature level 1 sends types 6 and 7, which only show that the gateway is alive.
             case Probe.TYPE ->
                 new Probe(fields.readList(ByteReader::readString), fields.readList(ByteReader::readString));
-            case ProbeReply.TYPE -> new ProbeReply();
+            case ProbeReply.TYPE -> new ProbeReply(fields.readVarint());
             default -> null;
         };
     }
@@ -184,8 +184,8 @@ public sealed interface GatewayMessage extends TypedMessage {
         }
     }
 
-    /** Answers the sequencer's oldest unanswered probe. */
-    record ProbeReply() implements GatewayMessage {
+    /** Answers the sequencer's oldest unanswered probe, with this end's penalty for packet loss. */
+    record ProbeReply(long extraMicros) implements GatewayMessage {
         public static final int TYPE = 31;
 
         @Override
@@ -194,6 +194,8 @@ public sealed interface GatewayMessage extends TypedMessage {
         }
 
         @Override
-        public void writeFields(ByteWriter writer) {}
+        public void writeFields(ByteWriter writer) {
+            writer.writeVarint(extraMicros);
+        }
     }
 }

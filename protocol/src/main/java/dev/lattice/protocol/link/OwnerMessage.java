@@ -112,8 +112,8 @@ public sealed interface OwnerMessage extends TypedMessage {
         }
     }
 
-    /** Answers the gateway's oldest unanswered probe, with the time that this node would add to a commit. */
-    record ProbeReply(long commitMicros) implements OwnerMessage {
+    /** Answers the gateway's oldest unanswered probe, with this node's share of a commit and its penalty for packet loss. */
+    record ProbeReply(long extraMicros) implements OwnerMessage {
         public static final int TYPE = 31;
 
         @Override
@@ -123,7 +123,7 @@ public sealed interface OwnerMessage extends TypedMessage {
 
         @Override
         public void writeFields(ByteWriter writer) {
-            writer.writeVarint(commitMicros);
+            writer.writeVarint(extraMicros);
         }
     }
 

@@ -73,6 +73,11 @@ final class NettyLink extends ChannelInboundHandlerAdapter implements Link {
     }
 
     @Override
+    public SegmentCounts countSegments() {
+        return channel == null ? SegmentCounts.NONE : NettyTransport.countSegments(channel);
+    }
+
+    @Override
     public void close() {
         closed = true;
         deferredOutput.clear();

@@ -1,5 +1,7 @@
 package dev.lattice.runtime.netty;
 
+import dev.lattice.runtime.Link.SegmentCounts;
+import io.netty.channel.Channel;
 import io.netty.channel.DefaultSelectStrategyFactory;
 import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.SelectStrategyFactory;
@@ -13,11 +15,22 @@ import io.netty.channel.socket.ServerSocketChannel;
 import io.netty.channel.socket.SocketChannel;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.channel.unix.RawUnixChannelOption;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.nio.channels.spi.SelectorProvider;
 import java.time.Duration;
 
 /** The socket implementation: epoll on Linux, NIO elsewhere. */
 public final class NettyTransport {
+    /** {@code getsockopt(IPPROTO_TCP, TCP_INFO)}. Netty's {@code EpollTcpInfo} ends before two of the fields below. */
+    private static final RawUnixChannelOption TCP_INFO = new RawUnixChannelOption("LATTICE_TCP_INFO", 6, 11, 220);
+
+    // Offsets in Linux's struct tcp_info.
+    private static final int TOTAL_RETRANS_OFFSET = 100;
+    private static final int DATA_SEGS_OUT_OFFSET = 156;
+    private static final int DSACK_DUPS_OFFSET = 216;
+
     private NettyTransport() {}
 
     public static boolean isEpoll() {
@@ -30,6 +43,17 @@ public final class NettyTransport {
 
     public static Class<? extends ServerSocketChannel> getServerChannelClass() {
         return isEpoll() ? EpollServerSocketChannel.class : NioServerSocketChannel.class;
+    }
+
+    /** Counts a retransmission as a loss unless the peer reported it as a duplicate. Only the epoll transport can count. */
+    static SegmentCounts countSegments(Channel channel) {
+        if (!isEpoll() || !channel.isActive()) {
+            return SegmentCounts.NONE;
+        }
+        ByteBuffer info = channel.config().getOption(TCP_INFO).order(ByteOrder.nativeOrder());
+        return new SegmentCounts(
+                Integer.toUnsignedLong(info.getInt(DATA_SEGS_OUT_OFFSET)),
+                info.getInt(TOTAL_RETRANS_OFFSET) - info.getInt(DSACK_DUPS_OFFSET));
     }
 
     static IoHandlerFactory createIoHandlerFactory(Duration pollInterval) {

@@ -10,6 +10,7 @@ import dev.lattice.runtime.Network.Service;
 import java.io.IOException;
 import java.net.Socket;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.BlockingQueue;
@@ -19,6 +20,8 @@ import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 
 class NettyNetworkTest {
     private final NettyEventLoop loop = new NettyEventLoop("test");
@@ -59,6 +62,28 @@ class NettyNetworkTest {
         for (byte[] expectedFrame : frames) {
             assertThat(events.poll(20, TimeUnit.SECONDS)).isEqualTo(expectedFrame);
         }
+    }
+
+    @Test
+    @EnabledOnOs(OS.LINUX)
+    void countsSegments() throws InterruptedException {
+        String address = "127.0.0.1:" + network.bind("127.0.0.1", 0);
+        var links = new ArrayList<Link>();
+        loop.execute(() -> {
+            network.listen(Service.LIVE, link -> recordingListener);
+            links.add(network.connect(address, Service.LIVE, recordingListener));
+        });
+        for (int count = 0; count < 20; count++) {
+            loop.execute(() -> links.get(0).send(writer -> writer.writeByte(1)));
+            assertThat(events.poll(20, TimeUnit.SECONDS)).isEqualTo(new byte[] {1});
+        }
+
+        loop.execute(() -> events.add(links.get(0).countSegments()));
+
+        assertThat(events.poll(20, TimeUnit.SECONDS)).isInstanceOfSatisfying(Link.SegmentCounts.class, counts -> {
+            assertThat(counts.sentCount()).isBetween(20L, 30L);
+            assertThat(counts.lostCount()).isLessThanOrEqualTo(1);
+        });
     }
 
     @Test

@@ -29,6 +29,10 @@ final class GatewayLink {
         return link.isWritable();
     }
 
+    Link.SegmentCounts countSegments() {
+        return link.countSegments();
+    }
+
     void sendFrame(Encodable frame) {
         if (link.isWritable()) {
             excessFrameCount = 0;

@@ -8,6 +8,7 @@ import dev.lattice.protocol.link.OwnerMessage;
 import dev.lattice.runtime.EventLoop;
 import dev.lattice.runtime.health.DegradedNodes;
 import dev.lattice.runtime.health.LatencyMeter;
+import dev.lattice.runtime.health.LossMeter;
 import dev.lattice.runtime.health.OutlierDetector;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -32,6 +33,7 @@ public final class HealthMonitor {
     private static final class GatewayState {
         final GatewayIdentity identity;
         final LatencyMeter meter = new LatencyMeter();
+        final LossMeter loss = new LossMeter();
         GatewayMessage.@Nullable Probe lastProbe;
 
         GatewayState(GatewayIdentity identity) {
@@ -94,10 +96,12 @@ public final class HealthMonitor {
             session.sendMessage(new OwnerMessage.Gateways(List.copyOf(liveGateways.values()), List.of()));
         } else if (gateway != null && message instanceof GatewayMessage.Probe probe) {
             gateway.lastProbe = probe;
-            session.sendMessage(
-                    new OwnerMessage.ProbeReply(TimeUnit.NANOSECONDS.toMicros(log.getCommitLatencyNanos())));
-        } else if (gateway != null && message instanceof GatewayMessage.ProbeReply) {
-            gateway.meter.recordReply(loop.getNanoTime(), 0);
+            session.sendMessage(new OwnerMessage.ProbeReply(
+                    TimeUnit.NANOSECONDS.toMicros(log.getCommitLatencyNanos() + gateway.loss.getPenaltyNanos())));
+        } else if (gateway != null && message instanceof GatewayMessage.ProbeReply reply) {
+            gateway.meter.recordReply(
+                    loop.getNanoTime(),
+                    TimeUnit.MICROSECONDS.toNanos(reply.extraMicros()) + gateway.loss.getPenaltyNanos());
         }
     }
 
@@ -174,6 +178,7 @@ public final class HealthMonitor {
         });
         var probe = new OwnerMessage.Probe(gatewayOutliers.updateOutliers(nowNanos, latencies));
         gateways.forEach((session, gateway) -> {
+            gateway.loss.recordCounts(nowNanos, session.countSegments());
             gateway.meter.recordProbe(nowNanos);
             session.sendMessage(probe);
         });

@@ -91,6 +91,10 @@ final class LiveSession implements LinkListener {
         return link.isWritable();
     }
 
+    Link.SegmentCounts countSegments() {
+        return link.countSegments();
+    }
+
     void sendMessage(OwnerMessage message) {
         link.sendFrame(message);
     }
