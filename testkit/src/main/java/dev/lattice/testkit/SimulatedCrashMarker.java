@@ -8,6 +8,11 @@ import org.jspecify.annotations.Nullable;
 public final class SimulatedCrashMarker implements CrashMarker {
     private @Nullable Position position;
 
+    /** Overwrites {@code target} with this marker, to take or restore a snapshot of the machine's memory. */
+    public void copyTo(SimulatedCrashMarker target) {
+        target.position = position;
+    }
+
     @Override
     public Optional<Position> readPosition() {
         return Optional.ofNullable(position);

@@ -2,9 +2,11 @@ package dev.lattice.testkit;
 
 import dev.lattice.runtime.BackgroundExecutor;
 import dev.lattice.runtime.EventLoop;
+import dev.lattice.runtime.RestartRequiredException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -19,6 +21,7 @@ public final class SimulatedProcess implements EventLoop {
     private final List<Runnable> deferredTasks = new ArrayList<>();
     private final List<Runnable> exitListeners = new ArrayList<>();
     private long wallClockOffsetMillis = START_WALL_CLOCK_MILLIS;
+    private @Nullable Consumer<RestartRequiredException> supervisor;
     private boolean alive = true;
     private boolean paused;
 
@@ -68,6 +71,11 @@ public final class SimulatedProcess implements EventLoop {
         wallClockOffsetMillis += stepMillis;
     }
 
+    /** Passes a {@link RestartRequiredException} to {@code newSupervisor}, which must kill the process. */
+    public void setSupervisor(Consumer<RestartRequiredException> newSupervisor) {
+        supervisor = newSupervisor;
+    }
+
     public void addExitListener(Runnable listener) {
         exitListeners.add(listener);
     }
@@ -109,7 +117,14 @@ public final class SimulatedProcess implements EventLoop {
         if (alive && paused) {
             deferredTasks.add(task);
         } else if (alive) {
-            task.run();
+            try {
+                task.run();
+            } catch (RestartRequiredException exception) {
+                if (supervisor == null) {
+                    throw exception;
+                }
+                supervisor.accept(exception);
+            }
         }
     }
 

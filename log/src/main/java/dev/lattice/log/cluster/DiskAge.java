@@ -2,7 +2,9 @@ package dev.lattice.log.cluster;
 
 import dev.lattice.log.storage.DiskIdentity;
 import dev.lattice.protocol.cluster.NodeRecord;
+import dev.lattice.protocol.cluster.WitnessRecord;
 import dev.lattice.runtime.storage.CrashMarker;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** What a starting node can establish about its disk. */
@@ -19,8 +21,15 @@ enum DiskAge {
             @Nullable DiskIdentity identity,
             long writeCounter,
             @Nullable NodeRecord registration,
-            CrashMarker.@Nullable Position marker) {
+            CrashMarker.@Nullable Position marker,
+            List<WitnessRecord.Report> witnessedReports) {
         if (identity == null) {
+            return OLD;
+        }
+        // A witness can expose an old disk but never prove one current, because it may have missed later writes.
+        if (witnessedReports.stream()
+                .anyMatch(report -> report.incarnation() == identity.confirmedIncarnation()
+                        && report.writeCounter() > writeCounter)) {
             return OLD;
         }
         if (registration == null) {

@@ -14,13 +14,16 @@ import dev.lattice.protocol.cluster.ClusterConfig;
 import dev.lattice.protocol.cluster.MetadataTable;
 import dev.lattice.protocol.cluster.NodeRecord;
 import dev.lattice.protocol.cluster.ShardRecord;
+import dev.lattice.protocol.cluster.WitnessRecord;
 import dev.lattice.runtime.MetadataStore;
 import dev.lattice.runtime.MetadataStore.Versioned;
+import dev.lattice.runtime.storage.CrashMarker;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -29,7 +32,7 @@ import org.slf4j.LoggerFactory;
  *
  * <ol>
  *   <li>wait for the cluster to exist, and read the disk;
- *   <li>unless the disk is proven current, mark every replica unverified, and fsync;
+ *   <li>unless the disk is proven current, and no witness has seen a later write, mark every replica unverified, and fsync;
  *   <li>raise the incarnation in the coordinators;
  *   <li>read every shard's epoch linearizably, and fsync it as the promised epoch.
  * </ol>
@@ -37,17 +40,25 @@ import org.slf4j.LoggerFactory;
 public final class Registration {
     private static final Logger LOGGER = LoggerFactory.getLogger(Registration.class);
 
-    /** A registered node. {@code shardRecords} is indexed by shard, and was read after the registration. */
+    /**
+     * A registered node. {@code shardRecords} is indexed by shard, and was read after the registration.
+     *
+     * @param trustedPosition the end of the disk at this start, if it was found current
+     */
     public record Result(
             ClusterConfig config,
             NodeStorage storage,
             Versioned<NodeRecord> nodeRecord,
-            List<Versioned<ShardRecord>> shardRecords) {}
+            List<Versioned<ShardRecord>> shardRecords,
+            Map<String, Versioned<WitnessRecord>> witnessRecords,
+            CrashMarker.@Nullable Position trustedPosition) {}
 
     private final NodeContext context;
     private final LogEnvironment environment;
     private final EntryApplier applier;
     private final Consumer<Result> onRegistered;
+    private Map<String, Versioned<WitnessRecord>> witnessRecords = Map.of();
+    private CrashMarker.@Nullable Position trustedPosition;
     private boolean cancelled;
 
     public Registration(NodeContext context, EntryApplier applier, Consumer<Result> onRegistered) {
@@ -91,7 +102,10 @@ public final class Registration {
                 .journalExecutor()
                 .submit(
                         () -> DiskRecovery.readDisk(environment, config),
-                        contents -> readNodeRecord(previous -> markReplicas(config, contents, previous)),
+                        contents -> readTable(MetadataTable.WITNESSES, records -> {
+                            witnessRecords = records;
+                            readNodeRecord(previous -> markReplicas(config, contents, previous));
+                        }),
                         failure -> {
                             LOGGER.error(
                                     "Cannot read the disk; retrying", StorageFailures.requireStorageFailure(failure));
@@ -105,7 +119,11 @@ public final class Registration {
                 identity,
                 contents.writeCounter(),
                 previous.map(Versioned::value).orElse(null),
-                environment.crashMarker().readPosition().orElse(null));
+                environment.crashMarker().readPosition().orElse(null),
+                listWitnessedReports());
+        if (identity != null && diskAge == DiskAge.CURRENT) {
+            trustedPosition = new CrashMarker.Position(identity.confirmedIncarnation(), contents.writeCounter());
+        }
         LOGGER.info("Starting nodeId={} with diskAge={}", environment.nodeId(), diskAge);
         var storage = new NodeStorage(context, contents, applier);
         for (Replica replica : storage.getReplicas()) {
@@ -171,9 +189,18 @@ public final class Registration {
         storage.getGroupCommit().runAfterSync(() -> {
             storage.getGroupCommit().enableCrashMarker(incarnation);
             if (!cancelled) {
-                onRegistered.accept(new Result(config, storage, nodeRecord, shardRecords));
+                onRegistered.accept(
+                        new Result(config, storage, nodeRecord, shardRecords, witnessRecords, trustedPosition));
             }
         });
+    }
+
+    private List<WitnessRecord.Report> listWitnessedReports() {
+        return witnessRecords.values().stream()
+                .flatMap(record -> record.value().observations().stream())
+                .filter(observation -> context.isLocalNode(observation.nodeId()))
+                .map(WitnessRecord.Observation::report)
+                .toList();
     }
 
     private void readNodeRecord(Consumer<Optional<Versioned<NodeRecord>>> callback) {

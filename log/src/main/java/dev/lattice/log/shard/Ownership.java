@@ -28,10 +28,13 @@ final class Ownership {
     private final List<FollowerProgress> followers = new ArrayList<>();
     private final List<Voter> voters;
     private final List<Voter> nextVoters;
+    private final List<Voter> members;
     private final EpochConfirmations confirmations;
     private final long epochStartIndex;
     private final AppendRate appendRate;
     private long flushedIndex;
+    private long reviewedCommitIndex;
+    private long witnessedCommitIndex;
     private boolean serving;
     private boolean stopped;
 
@@ -48,6 +51,7 @@ final class Ownership {
         setLearners(List.of());
         this.voters = record.replicas().stream().map(this::getVoter).toList();
         this.nextVoters = record.nextReplicas().stream().map(this::getVoter).toList();
+        this.members = Quorum.listMembers(record).stream().map(this::getVoter).toList();
         services.scheduler().markDirty(shard);
     }
 
@@ -120,7 +124,7 @@ final class Ownership {
     /** Handles timeouts, and returns whether a later review is needed. */
     boolean review() {
         appendRate.sampleRate(services.getNanos(), replica.getTail().getLastIndex());
-        boolean pending = false;
+        boolean pending = reviewPartialCommit();
         for (FollowerProgress follower : followers) {
             pending |= follower.review();
         }
@@ -181,6 +185,9 @@ final class Ownership {
             return;
         }
         replica.advanceCommitIndex(quorumIndex);
+        if (getLowestValue(Voter::getAvailability) == 0) {
+            reportPartialCommit();
+        }
         services.scheduler().activateShard(shard);
         if (serving) {
             services.listener().onCommitted(shard, quorumIndex);
@@ -190,6 +197,30 @@ final class Ownership {
         LogTail tail = replica.getTail();
         EntryBatch unapplied = tail.readBatch(tail.getBase().index(), quorumIndex, Long.MAX_VALUE);
         services.listener().onServingStarted(shard, record.epoch(), unapplied.getUserEntries());
+    }
+
+    /** Reports a commit that a reachable replica has lacked since the last review. Returns whether one may follow. */
+    private boolean reviewPartialCommit() {
+        long replicatedIndex = getLowestValue(Voter::getCountedIndex);
+        if (Math.max(replicatedIndex, witnessedCommitIndex) < reviewedCommitIndex) {
+            reportPartialCommit();
+        }
+        reviewedCommitIndex = serving ? replica.getCommitIndex() : 0;
+        return Math.max(replicatedIndex, witnessedCommitIndex) < reviewedCommitIndex;
+    }
+
+    private void reportPartialCommit() {
+        witnessedCommitIndex = replica.getCommitIndex();
+        services.network().getWitness().handlePartialCommit();
+    }
+
+    /** Returns the lowest value among the members. Called for every commit. */
+    private long getLowestValue(ToLongFunction<Voter> getValue) {
+        long value = Long.MAX_VALUE;
+        for (int index = 0; index < members.size(); index++) {
+            value = Math.min(value, getValue.applyAsLong(members.get(index)));
+        }
+        return value;
     }
 
     private void completeConfirmations() {

@@ -14,6 +14,8 @@ import dev.lattice.log.transfer.Transfers;
 import dev.lattice.log.transport.Hello;
 import dev.lattice.log.transport.Peer;
 import dev.lattice.log.transport.PeerNetwork;
+import dev.lattice.log.witness.RollbackDetector;
+import dev.lattice.log.witness.Witness;
 import dev.lattice.protocol.cluster.NodeRecord;
 import io.micrometer.core.instrument.Gauge;
 import java.util.ArrayList;
@@ -48,7 +50,12 @@ public final class ShardHost {
         NodeRecord node = registration.nodeRecord().value();
         var hello = new Hello(registration.config().clusterId(), node.nodeId(), node.address(), node.incarnation(), "");
         events = new ShardEvents(shards, this::getServices);
-        var network = new PeerNetwork(context, hello, shardCount, events);
+        var witness = new Witness(
+                context,
+                storage.getGroupCommit(),
+                new RollbackDetector(context, node.incarnation(), registration.trustedPosition()));
+        witness.learnRecords(registration.witnessRecords());
+        var network = new PeerNetwork(context, hello, shardCount, events, witness);
         var directory = new ShardDirectory(context, registration.shardRecords());
         services = new ShardServices(
                 context,

@@ -15,13 +15,17 @@ final class FrameBuffer implements Encodable {
         message.writeTo(messages);
     }
 
+    boolean isEmpty() {
+        return messages.size() == 0;
+    }
+
     boolean isFull() {
         return messages.size() >= FULL_BYTES;
     }
 
     /** Sends the messages, if there are any, and empties the buffer. */
     void sendFrame(Link link) {
-        if (messages.size() == 0) {
+        if (isEmpty()) {
             return;
         }
         link.send(this);

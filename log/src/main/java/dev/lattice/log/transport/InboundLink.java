@@ -69,7 +69,11 @@ public final class InboundLink implements LinkListener {
             var responses = new FrameBuffer();
             deferredResponses = responses;
             deferredGroupNumber = groupCommit.getGroupNumber();
-            groupCommit.runAfterSync(() -> responses.sendFrame(link));
+            groupCommit.runAfterSync(() -> {
+                responses.addMessage(
+                        new PeerResponse.Observations(network.getWitness().createReport(getNodeId())));
+                responses.sendFrame(link);
+            });
         }
         deferredResponses.addMessage(response);
     }
@@ -84,6 +88,8 @@ public final class InboundLink implements LinkListener {
                 throw exception;
             }
             network.registerLink(this, hello);
+            // A peer that was rolled back exits at this, before the first heartbeat's reply lets it send a request.
+            sendResponse(new PeerResponse.Observations(network.getWitness().listObservations(hello.nodeId())));
             return;
         }
         lastHeardNanos = context.clock().getNanos();
@@ -92,6 +98,8 @@ public final class InboundLink implements LinkListener {
             PeerRequest request = PeerRequest.readFrom(frame);
             if (request instanceof PeerRequest.LeaseSet leaseSet) {
                 replaceLeases(leaseSet.leases());
+            } else if (request instanceof PeerRequest.Observations message) {
+                network.getWitness().learnObservations(message.observations());
             } else if (request != null) {
                 ShardMessage.checkShard(request, leaseEpochs.length);
                 listener.onRequest(this, request);

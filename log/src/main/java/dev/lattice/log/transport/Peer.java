@@ -2,11 +2,13 @@ package dev.lattice.log.transport;
 
 import dev.lattice.log.LogSettings;
 import dev.lattice.log.NodeContext;
+import dev.lattice.log.witness.Witness;
 import dev.lattice.protocol.codec.ByteReader;
 import dev.lattice.runtime.Link;
 import dev.lattice.runtime.LinkListener;
 import dev.lattice.runtime.Network;
 import dev.lattice.runtime.health.LatencyMeter;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,6 +19,7 @@ public final class Peer {
     private final NodeContext context;
     private final Hello hello;
     private final PeerListener listener;
+    private final Witness witness;
     private final int shardCount;
     private final FrameBuffer requests = new FrameBuffer();
     private @Nullable Link link;
@@ -33,10 +36,11 @@ public final class Peer {
     private boolean eligible;
     private boolean degraded;
 
-    Peer(NodeContext context, Hello hello, PeerListener listener, int shardCount) {
+    Peer(NodeContext context, Hello hello, PeerListener listener, Witness witness, int shardCount) {
         this.context = context;
         this.hello = hello;
         this.listener = listener;
+        this.witness = witness;
         this.shardCount = shardCount;
     }
 
@@ -48,7 +52,7 @@ public final class Peer {
         return address;
     }
 
-    /** Returns whether the peer has answered on the current link. Requests are dropped otherwise. */
+    /** Returns whether the current link has passed its handshake. Requests are dropped otherwise. */
     public boolean isConnected() {
         return connected;
     }
@@ -104,6 +108,9 @@ public final class Peer {
     /** Adds {@code request} to the frame that {@link PeerNetwork#sendQueuedRequests} sends. */
     public void queueRequest(PeerRequest request) {
         if (connected) {
+            if (requests.isEmpty()) {
+                requests.addMessage(new PeerRequest.Observations(witness.createReport(getNodeId())));
+            }
             requests.addMessage(request);
             if (requests.isFull()) {
                 sendQueuedRequests();
@@ -175,6 +182,9 @@ public final class Peer {
     private void setConnected(boolean newConnected) {
         if (connected != newConnected) {
             connected = newConnected;
+            if (!connected) {
+                witness.handleLinkLoss();
+            }
             listener.onLinkReset(this);
         }
     }
@@ -193,6 +203,8 @@ public final class Peer {
     }
 
     private final class ResponseReader implements LinkListener {
+        private PeerResponse.@Nullable HeartbeatReply lastReply;
+
         @Override
         public void onFrame(Link frameLink, ByteReader frame) {
             lastHeardNanos = context.clock().getNanos();
@@ -201,8 +213,9 @@ public final class Peer {
                 if (response instanceof PeerResponse.HeartbeatReply reply) {
                     incarnation = Math.max(incarnation, reply.incarnation());
                     heartbeatMeter.recordReply(context.getLoop().getNanoTime(), 0);
-                    setStatus(true, reply.eligibleOwner());
-                    setConnected(true);
+                    handleHeartbeatReply(frameLink, reply);
+                } else if (response instanceof PeerResponse.Observations message) {
+                    witness.learnObservations(message.observations());
                 } else if (response != null) {
                     ShardMessage.checkShard(response, shardCount);
                     listener.onResponse(Peer.this, response);
@@ -218,6 +231,24 @@ public final class Peer {
         @Override
         public void onClose(Link closedLink) {
             closeLink();
+        }
+
+        private void handleHeartbeatReply(Link frameLink, PeerResponse.HeartbeatReply reply) {
+            if (connected) {
+                setStatus(true, reply.eligibleOwner());
+            } else if (lastReply == null) {
+                witness.refreshObservations(() -> finishHandshake(frameLink));
+            }
+            lastReply = reply;
+        }
+
+        /** A peer that was rolled back exits at the observations, before it can answer a request. */
+        private void finishHandshake(Link frameLink) {
+            if (link == frameLink) {
+                frameLink.send(new PeerRequest.Observations(witness.listObservations(getNodeId())));
+                setStatus(true, Objects.requireNonNull(lastReply).eligibleOwner());
+                setConnected(true);
+            }
         }
     }
 }

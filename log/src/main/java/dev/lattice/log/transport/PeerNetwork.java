@@ -2,6 +2,7 @@ package dev.lattice.log.transport;
 
 import dev.lattice.log.NodeContext;
 import dev.lattice.log.storage.GroupCommit;
+import dev.lattice.log.witness.Witness;
 import dev.lattice.protocol.cluster.MetadataTable;
 import dev.lattice.runtime.Network;
 import java.util.ArrayList;
@@ -17,16 +18,18 @@ public final class PeerNetwork {
     private final Hello localHello;
     private final int shardCount;
     private final PeerListener listener;
+    private final Witness witness;
     private final Map<String, Peer> peers = new LinkedHashMap<>();
     private final List<InboundLink> acceptedLinks = new ArrayList<>();
     private final Map<String, InboundLink> latestLinks = new HashMap<>();
     private boolean closed;
 
-    public PeerNetwork(NodeContext context, Hello localHello, int shardCount, PeerListener listener) {
+    public PeerNetwork(NodeContext context, Hello localHello, int shardCount, PeerListener listener, Witness witness) {
         this.context = context;
         this.localHello = localHello;
         this.shardCount = shardCount;
         this.listener = listener;
+        this.witness = witness;
     }
 
     public void start(GroupCommit groupCommit) {
@@ -39,12 +42,18 @@ public final class PeerNetwork {
             return inboundLink;
         });
         context.environment().metadata().watchTable(MetadataTable.NODES, (nodeId, record) -> {
-            if (!context.isLocalNode(nodeId)) {
+            if (context.isLocalNode(nodeId)) {
+                witness.getDetector().checkIncarnation(record.value().incarnation());
+            } else {
                 getPeer(nodeId)
                         .learnIncarnation(
                                 record.value().incarnation(), record.value().address());
             }
         });
+    }
+
+    public Witness getWitness() {
+        return witness;
     }
 
     public Hello getLocalHello() {
@@ -54,7 +63,7 @@ public final class PeerNetwork {
     /** Returns the peer with {@code nodeId}, which stays unreachable until its address is known. */
     public Peer getPeer(String nodeId) {
         return peers.computeIfAbsent(
-                nodeId, key -> new Peer(context, localHello.withReceiver(key), listener, shardCount));
+                nodeId, key -> new Peer(context, localHello.withReceiver(key), listener, witness, shardCount));
     }
 
     public List<Peer> listPeers() {
@@ -72,6 +81,7 @@ public final class PeerNetwork {
 
     /** Expires silent links, and sends the heartbeats. Pass the same {@code leaseSet} instance until it changes. */
     public void handleTick(PeerRequest.LeaseSet leaseSet) {
+        witness.handleTick();
         acceptedLinks.forEach(InboundLink::handleTick);
         acceptedLinks.removeIf(InboundLink::isClosed);
         for (Peer peer : listPeers()) {
@@ -81,6 +91,7 @@ public final class PeerNetwork {
 
     public void close() {
         closed = true;
+        witness.close();
         acceptedLinks.forEach(InboundLink::close);
         listPeers().forEach(Peer::closeLink);
     }

@@ -2,6 +2,7 @@ package dev.lattice.log.transport;
 
 import dev.lattice.log.storage.EntryBatch;
 import dev.lattice.protocol.cluster.ShardRecord;
+import dev.lattice.protocol.cluster.WitnessRecord.Observation;
 import dev.lattice.protocol.codec.ByteReader;
 import dev.lattice.protocol.codec.ByteWriter;
 import dev.lattice.protocol.codec.Encodable;
@@ -17,6 +18,7 @@ public sealed interface PeerRequest extends TypedMessage {
         int type = reader.readByte();
         ByteReader fields = reader.readDelimited();
         return switch (type) {
+            case Observations.TYPE -> new Observations(fields.readList(ObservationCodec::readObservation));
             case Heartbeat.TYPE -> new Heartbeat();
             case LeaseSet.TYPE -> new LeaseSet(fields.readList(Lease::readFrom));
             case PreVote.TYPE -> new PreVote(RecordCodec.readRecord(fields), fields.readVarint());
@@ -159,6 +161,21 @@ public sealed interface PeerRequest extends TypedMessage {
         @Override
         public void writeFields(ByteWriter writer) {
             writer.writeVarint(shard).writeVarint(epoch).writeVarint(round);
+        }
+    }
+
+    /** What witnesses have seen of the receiver, or the sender's own position for the receiver to witness. */
+    record Observations(List<Observation> observations) implements PeerRequest {
+        static final int TYPE = 20;
+
+        @Override
+        public int getType() {
+            return TYPE;
+        }
+
+        @Override
+        public void writeFields(ByteWriter writer) {
+            writer.writeList(observations, ObservationCodec::writeObservation);
         }
     }
 }

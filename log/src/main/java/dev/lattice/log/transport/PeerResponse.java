@@ -2,10 +2,12 @@ package dev.lattice.log.transport;
 
 import dev.lattice.log.storage.ReplicaSummary;
 import dev.lattice.protocol.cluster.ShardRecord;
+import dev.lattice.protocol.cluster.WitnessRecord.Observation;
 import dev.lattice.protocol.codec.ByteReader;
 import dev.lattice.protocol.codec.ByteWriter;
 import dev.lattice.protocol.codec.TypedMessage;
 import dev.lattice.runtime.MetadataStore.Versioned;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** What a sequencer sends on a replication link that it accepted. A frame holds one or more messages. */
@@ -15,6 +17,7 @@ public sealed interface PeerResponse extends TypedMessage {
         int type = reader.readByte();
         ByteReader fields = reader.readDelimited();
         return switch (type) {
+            case Observations.TYPE -> new Observations(fields.readList(ObservationCodec::readObservation));
             case HeartbeatReply.TYPE -> new HeartbeatReply(fields.readVarint(), fields.readBoolean());
             case Vote.TYPE ->
                 new Vote(
@@ -159,6 +162,21 @@ public sealed interface PeerResponse extends TypedMessage {
         @Override
         public void writeFields(ByteWriter writer) {
             writer.writeVarint(shard).writeVarint(epoch).writeVarint(round);
+        }
+    }
+
+    /** What witnesses have seen of the receiver, or the sender's own position for the receiver to witness. */
+    record Observations(List<Observation> observations) implements PeerResponse {
+        static final int TYPE = 20;
+
+        @Override
+        public int getType() {
+            return TYPE;
+        }
+
+        @Override
+        public void writeFields(ByteWriter writer) {
+            writer.writeList(observations, ObservationCodec::writeObservation);
         }
     }
 }

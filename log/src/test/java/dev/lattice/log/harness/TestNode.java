@@ -35,6 +35,8 @@ public final class TestNode {
     private SimulatedCrashMarker crashMarker = new SimulatedCrashMarker();
     private @Nullable RunningNode running;
     private boolean stopping;
+    private boolean supervised;
+    private int restartCount;
 
     TestNode(LogCluster cluster, String nodeId) {
         this.cluster = cluster;
@@ -100,6 +102,14 @@ public final class TestNode {
             return;
         }
         var process = new SimulatedProcess(cluster.getSimulation(), nodeId);
+        process.setSupervisor(exception -> {
+            if (!supervised) {
+                throw exception;
+            }
+            restartCount++;
+            kill();
+            start();
+        });
         metrics = new SimpleMeterRegistry();
         var environment = new LogEnvironment(
                 nodeId,
@@ -156,6 +166,27 @@ public final class TestNode {
     public void restoreDisk(SimulatedDisk backup) {
         kill();
         backup.copyTo(disk);
+    }
+
+    /** Returns an action that kills the process, and returns the disk and the crash marker to their present state. */
+    public Runnable saveDiskAndMarker() {
+        SimulatedDisk backup = createBackup();
+        var savedMarker = new SimulatedCrashMarker();
+        crashMarker.copyTo(savedMarker);
+        return () -> {
+            restoreDisk(backup);
+            savedMarker.copyTo(crashMarker);
+        };
+    }
+
+    /** Makes a process that finds itself rolled back start again, instead of failing the test. */
+    public void enableSupervisor() {
+        supervised = true;
+    }
+
+    /** Returns how often the supervisor has started the node again. */
+    public int getRestartCount() {
+        return restartCount;
     }
 
     public void eraseDisk() {

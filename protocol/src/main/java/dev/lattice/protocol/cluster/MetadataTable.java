@@ -7,6 +7,7 @@ public record MetadataTable<T>(String name, Class<T> recordType) {
     public static final MetadataTable<ShardPlan> PLANS = new MetadataTable<>("plans", ShardPlan.class);
     public static final MetadataTable<NodeRecord> NODES = new MetadataTable<>("nodes", NodeRecord.class);
     public static final MetadataTable<NodeStatus> STATUSES = new MetadataTable<>("statuses", NodeStatus.class);
+    public static final MetadataTable<WitnessRecord> WITNESSES = new MetadataTable<>("witnesses", WitnessRecord.class);
     public static final MetadataTable<NodeIntent> INTENTS = new MetadataTable<>("intents", NodeIntent.class);
     public static final MetadataTable<ForcedRecovery> RECOVERIES =
             new MetadataTable<>("recoveries", ForcedRecovery.class);

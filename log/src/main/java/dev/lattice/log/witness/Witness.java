@@ -1,0 +1,213 @@
+package dev.lattice.log.witness;
+
+import dev.lattice.log.NodeContext;
+import dev.lattice.log.storage.GroupCommit;
+import dev.lattice.protocol.cluster.MetadataTable;
+import dev.lattice.protocol.cluster.WitnessRecord;
+import dev.lattice.protocol.cluster.WitnessRecord.Observation;
+import dev.lattice.protocol.cluster.WitnessRecord.Report;
+import dev.lattice.runtime.MetadataStore;
+import dev.lattice.runtime.MetadataStore.Versioned;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.TreeMap;
+
+/**
+ * Remembers how far each node's journal has come, outside that node's machine, which a snapshot can roll back whole.
+ *
+ * <ul>
+ *   <li>Each frame with entries or acknowledgements carries a {@link Report}.
+ *   <li>A node publishes its observations to the coordinators when it commits without a replica, or loses a link.
+ *   <li>A new link carries no request until its opener has read the coordinators, and each end has told the other what
+ *       was observed of it.
+ * </ul>
+ */
+public final class Witness {
+    /** Publications beyond this many at once are limited to one per tick. */
+    private static final int MAX_PUBLICATION_BURST = 8;
+
+    private final NodeContext context;
+    private final GroupCommit groupCommit;
+    private final RollbackDetector detector;
+
+    /** By observed node, then by witness. */
+    private final Map<String, Map<String, Observation>> observations = new TreeMap<>();
+
+    private List<Runnable> refreshCallbacks = new ArrayList<>();
+    private int recordVersion = MetadataStore.ABSENT;
+    private int publicationCredit = MAX_PUBLICATION_BURST;
+    private boolean unpublished;
+    private boolean publicationDue;
+    private boolean publishing;
+    private boolean refreshDue;
+    private boolean refreshing;
+    private boolean closed;
+
+    public Witness(NodeContext context, GroupCommit groupCommit, RollbackDetector detector) {
+        this.context = context;
+        this.groupCommit = groupCommit;
+        this.detector = detector;
+    }
+
+    public RollbackDetector getDetector() {
+        return detector;
+    }
+
+    /** Returns this node's position, as the observation that {@code witnessId} is to keep. */
+    public List<Observation> createReport(String witnessId) {
+        Report report = detector.createReport(witnessId, groupCommit.getWriteCounter());
+        return List.of(new Observation(witnessId, context.getNodeId(), report));
+    }
+
+    /** Returns what any witness is known to have seen of {@code nodeId}. */
+    public List<Observation> listObservations(String nodeId) {
+        return List.copyOf(observations.getOrDefault(nodeId, Map.of()).values());
+    }
+
+    /** Adds observations, and exits if one shows that this node was rolled back. */
+    public void learnObservations(List<Observation> newObservations) {
+        for (Observation observation : newObservations) {
+            if (context.isLocalNode(observation.nodeId())) {
+                detector.checkObservation(observation);
+            }
+            addObservation(observation);
+        }
+    }
+
+    public void learnRecords(Map<String, Versioned<WitnessRecord>> records) {
+        records.forEach((witnessId, record) -> {
+            learnObservations(record.value().observations());
+            if (context.isLocalNode(witnessId)) {
+                recordVersion = Math.max(recordVersion, record.version());
+            }
+        });
+    }
+
+    /**
+     * Reads the coordinators, then runs {@code callback}. It also runs if they do not answer, because editing must
+     * continue without them; the read is then repeated in the background.
+     */
+    public void refreshObservations(Runnable callback) {
+        refreshCallbacks.add(callback);
+        refreshDue = true;
+        startDueRefresh();
+    }
+
+    /** Tells the coordinators, without waiting for them, where the replicas are that hold a commit which one lacks. */
+    public void handlePartialCommit() {
+        learnObservations(createReport(context.getNodeId()));
+        requestPublication();
+    }
+
+    /** The peer may restart, and then asks only the coordinators. Or this node was rolled back, which breaks its links. */
+    public void handleLinkLoss() {
+        requestPublication();
+        refreshObservations(() -> {});
+    }
+
+    public void handleTick() {
+        publicationCredit = Math.min(publicationCredit + 1, MAX_PUBLICATION_BURST);
+        startDueRefresh();
+        startDuePublication();
+    }
+
+    public void close() {
+        closed = true;
+    }
+
+    private void addObservation(Observation observation) {
+        Map<String, Observation> observationsByWitness =
+                observations.computeIfAbsent(observation.nodeId(), nodeId -> new TreeMap<>());
+        Observation known = observationsByWitness.get(observation.witnessId());
+        if (known == null || observation.report().isAfter(known.report())) {
+            observationsByWitness.put(observation.witnessId(), observation);
+            unpublished |= context.isLocalNode(observation.witnessId());
+        }
+    }
+
+    private void startDueRefresh() {
+        if (!refreshDue || refreshing || closed) {
+            return;
+        }
+        refreshDue = false;
+        refreshing = true;
+        List<Runnable> callbacks = takeRefreshCallbacks();
+        context.environment()
+                .metadata()
+                .readTable(MetadataTable.WITNESSES, records -> finishRefresh(records, callbacks));
+    }
+
+    private void finishRefresh(Optional<Map<String, Versioned<WitnessRecord>>> records, List<Runnable> callbacks) {
+        refreshing = false;
+        if (closed) {
+            return;
+        }
+        if (records.isPresent()) {
+            learnRecords(records.get());
+            startDueRefresh();
+            startDuePublication();
+        } else {
+            refreshDue = true;
+            callbacks.addAll(takeRefreshCallbacks());
+        }
+        callbacks.forEach(Runnable::run);
+    }
+
+    private List<Runnable> takeRefreshCallbacks() {
+        List<Runnable> callbacks = refreshCallbacks;
+        refreshCallbacks = new ArrayList<>();
+        return callbacks;
+    }
+
+    private void requestPublication() {
+        if (unpublished && !publicationDue) {
+            publicationDue = true;
+            // A frame's report follows its acknowledgements.
+            context.getLoop().execute(this::startDuePublication);
+        }
+    }
+
+    private void startDuePublication() {
+        if (!publicationDue || publishing || publicationCredit == 0 || closed) {
+            return;
+        }
+        publicationDue = false;
+        unpublished = false;
+        publishing = true;
+        publicationCredit--;
+        context.incrementCounter("witness.publications", 1);
+        String nodeId = context.getNodeId();
+        var record = new WitnessRecord(observations.values().stream()
+                .map(observationsByWitness -> observationsByWitness.get(nodeId))
+                .filter(Objects::nonNull)
+                .toList());
+        int version = recordVersion;
+        context.environment()
+                .metadata()
+                .compareAndSet(
+                        MetadataTable.WITNESSES,
+                        nodeId,
+                        version,
+                        record,
+                        outcome -> finishPublication(version, outcome));
+    }
+
+    private void finishPublication(int version, MetadataStore.Outcome outcome) {
+        Runnable continuePublishing = () -> {
+            publishing = false;
+            startDuePublication();
+        };
+        if (outcome == MetadataStore.Outcome.APPLIED) {
+            recordVersion = Math.max(recordVersion, version + 1);
+            continuePublishing.run();
+        } else {
+            // The version is learned again, even if it is lower after a forced recovery of the coordinators.
+            recordVersion = MetadataStore.ABSENT;
+            publicationDue = true;
+            refreshObservations(continuePublishing);
+        }
+    }
+}

@@ -1,0 +1,100 @@
+package dev.lattice.log;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.lattice.log.harness.LogCluster;
+import dev.lattice.log.harness.TestNode;
+import dev.lattice.testkit.SimulatedCoordinator;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A machine returns to a snapshot that includes its crash marker. Node 0 owns the shard, and node 2 lacks the entries. */
+class RollbackTest {
+    private final LogCluster cluster = LogCluster.startCluster(3, 1, LogCluster.COMPACTING);
+    private final TestNode lagging = cluster.getNode(2);
+
+    @ParameterizedTest
+    @CsvSource({"0, false", "1, false", "0, true", "1, true"})
+    void coordinatorsExposeRollbackThatOnlyDeadNodeHasSeen(int restoredIndex, boolean laggingPaused) {
+        TestNode restored = cluster.getNode(restoredIndex);
+        TestNode dead = cluster.getNode(1 - restoredIndex);
+        Runnable restoreSnapshot = restored.saveDiskAndMarker();
+        if (laggingPaused) {
+            lagging.getProcess().pause();
+        } else {
+            lagging.kill();
+        }
+        cluster.runFor(Duration.ofMillis(100));
+        cluster.commitEntries(0, 1);
+        // A silent replica is noticed within two ticks, and a dead one at the commit.
+        cluster.runFor(Duration.ofMillis(laggingPaused ? 200 : 0));
+        cluster.getNodes().forEach(TestNode::kill);
+        cluster.runFor(Duration.ofMillis(100));
+        restoreSnapshot.run();
+        restored.start();
+        lagging.start();
+        assertShardWaitsFor(dead);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void peerExposesRollbackThatCoordinatorsHaveNotSeen(int restoredIndex) {
+        TestNode restored = cluster.getNode(restoredIndex);
+        TestNode witness = cluster.getNode(1 - restoredIndex);
+        cluster.getNetwork().partitionHosts(witness.getNodeId(), SimulatedCoordinator.HOST);
+        cluster.getNetwork().partitionHosts(lagging.getNodeId(), SimulatedCoordinator.HOST);
+        Runnable restoreSnapshot = restored.saveDiskAndMarker();
+        cluster.commitEntries(0, 3);
+        cluster.runFor(Duration.ofMillis(200));
+        restoreSnapshot.run();
+        restored.enableSupervisor();
+        restored.start();
+        cluster.waitUntil("the exit", () -> restored.getRestartCount() == 1);
+        cluster.getNetwork().healPartitions();
+        cluster.assertReplicasConverge();
+        assertThat(restored.getRestartCount()).isEqualTo(1);
+        assertThat(cluster.getHistory(0).getEntryCount()).isEqualTo(4);
+    }
+
+    @Test
+    void publishesNothingWhileAllReplicasKeepUp() {
+        long publicationCount = countPublications();
+        cluster.startLoad(Duration.ofMillis(2));
+        cluster.runFor(Duration.ofSeconds(5));
+        assertThat(countPublications()).isEqualTo(publicationCount);
+    }
+
+    @Test
+    void limitsPublicationsWhileReplicaIsDown() {
+        lagging.kill();
+        cluster.startLoad(Duration.ofMillis(2));
+        cluster.runFor(Duration.ofSeconds(2));
+        long publicationCount = countPublications();
+        cluster.runFor(Duration.ofSeconds(5));
+        assertThat(countPublications() - publicationCount).isBetween(49L, 51L);
+    }
+
+    @Test
+    void linksReopenWithoutCoordinators() {
+        cluster.getCoordinator().setAvailable(false);
+        cluster.getNetwork().resetConnections("node-0", 1);
+        cluster.runFor(Duration.ofMillis(100));
+        cluster.commitEntries(0, 3);
+    }
+
+    private long countPublications() {
+        return cluster.getNode(0).getCount("witness.publications");
+    }
+
+    private void assertShardWaitsFor(TestNode dead) {
+        cluster.startLoad(Duration.ofMillis(100));
+        cluster.runFor(Duration.ofSeconds(15));
+        assertThat(cluster.isServed(0)).isFalse();
+        assertThat(cluster.getHistory(0).getEntryCount()).isEqualTo(1);
+        dead.start();
+        cluster.assertReplicasConverge();
+    }
+}
