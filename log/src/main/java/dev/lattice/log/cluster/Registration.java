@@ -9,7 +9,6 @@ import dev.lattice.log.storage.DiskRecovery;
 import dev.lattice.log.storage.NodeStorage;
 import dev.lattice.log.storage.Replica;
 import dev.lattice.log.storage.StorageFailures;
-import dev.lattice.log.storage.Verification;
 import dev.lattice.protocol.cluster.ClusterConfig;
 import dev.lattice.protocol.cluster.MetadataTable;
 import dev.lattice.protocol.cluster.NodeRecord;
@@ -128,9 +127,9 @@ public final class Registration {
         var storage = new NodeStorage(context, contents, applier);
         for (Replica replica : storage.getReplicas()) {
             if (diskAge == DiskAge.OLD) {
-                replica.setVerification(Verification.STALE);
-            } else if (diskAge == DiskAge.UNKNOWN && replica.getState().isVerified()) {
-                replica.setVerification(Verification.UNVERIFIED);
+                replica.markStale();
+            } else if (diskAge == DiskAge.UNKNOWN) {
+                replica.markUnverified();
             }
         }
         raiseIncarnation(config, storage, identity == null ? 0 : identity.confirmedIncarnation(), previous);
@@ -180,8 +179,10 @@ public final class Registration {
             // No earlier start can have promised more than this epoch, whatever the disk has forgotten.
             replica.promiseEpoch(record.epoch(), record.owner());
             // At epoch 0 nothing was ever promised or acknowledged, so an empty replica is complete.
-            if (record.epoch() == 0 && record.replicas().contains(environment.nodeId())) {
-                replica.setVerification(Verification.VERIFIED);
+            if (record.epoch() == 0
+                    && !replica.getState().needsCopy()
+                    && record.replicas().contains(environment.nodeId())) {
+                replica.markVerified();
             }
         }
         long incarnation = nodeRecord.value().incarnation();

@@ -2,7 +2,6 @@ package dev.lattice.log.shard;
 
 import dev.lattice.log.storage.Replica;
 import dev.lattice.log.storage.ReplicaState;
-import dev.lattice.log.storage.Verification;
 import dev.lattice.log.transport.InboundLink;
 import dev.lattice.log.transport.PeerRequest;
 import dev.lattice.log.transport.PeerResponse;
@@ -73,7 +72,7 @@ final class Follower {
         if (!replica.getState().isVerified()
                 && append.verificationIndex() > 0
                 && matchIndex >= append.verificationIndex()) {
-            replica.setVerification(Verification.VERIFIED);
+            replica.markVerified();
         }
         link.sendAfterSync(new PeerResponse.Ack(
                 shard, append.epoch(), matchIndex, replica.getState().isVerified()));

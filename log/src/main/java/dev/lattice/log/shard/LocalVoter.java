@@ -1,7 +1,6 @@
 package dev.lattice.log.shard;
 
 import dev.lattice.log.storage.Replica;
-import dev.lattice.log.storage.Verification;
 
 /** The owner's own replica. Its write runs in parallel with the followers', and counts like any of theirs. */
 final class LocalVoter extends Voter {
@@ -16,7 +15,7 @@ final class LocalVoter extends Voter {
     void recordSync(long index) {
         syncedIndex = index;
         if (!isVerified()) {
-            replica.setVerification(Verification.VERIFIED);
+            replica.markVerified();
         }
     }
 

@@ -3,7 +3,6 @@ package dev.lattice.log.shard;
 import dev.lattice.log.storage.LogPosition;
 import dev.lattice.log.storage.Replica;
 import dev.lattice.log.storage.StoreFormat;
-import dev.lattice.log.storage.Verification;
 import dev.lattice.protocol.cluster.ShardPlan;
 import dev.lattice.runtime.storage.WriteBatch;
 import org.slf4j.Logger;
@@ -52,7 +51,7 @@ final class ReplicaRemoval {
         LOGGER.info("Deleting the replica of shard={}, which has moved away", replica.getShard());
         deleting = true;
         services.transfers().cancelTransfer(replica.getShard());
-        replica.setVerification(Verification.STALE);
+        replica.markStale();
         replica.discardLog();
         long resetCount = replica.getResetCount();
         var batch = new WriteBatch();

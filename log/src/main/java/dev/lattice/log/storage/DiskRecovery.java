@@ -117,16 +117,16 @@ public final class DiskRecovery implements JournalFormat.Visitor {
     }
 
     private static DiskContents.StoredReplica finishReplay(ShardReplay replay) {
-        ReplicaState state = replay.state;
+        ReplicaHealth health = ReplicaHealth.recoverFrom(replay.state, replay.copyCursor);
         LogTail tail = replay.journalTail;
         if (!tail.getBase().equals(replay.appliedPosition)) {
             // The journal's entries do not connect to the stored state, so they cannot be used.
-            state = state.withDiscardedPosition(tail.getLastPosition());
+            health = health.recordLoss(tail.getLastPosition());
             tail.resetTo(replay.appliedPosition);
         }
-        if (replay.storeDamaged || replay.copyCursor != null) {
-            state = state.withNeedsCopy(true);
+        if (replay.storeDamaged) {
+            health = health.markDamaged();
         }
-        return new DiskContents.StoredReplica(state, tail, replay.copyCursor);
+        return new DiskContents.StoredReplica(replay.state.withHealth(health), tail, replay.copyCursor);
     }
 }

@@ -31,10 +31,12 @@ public final class Replica {
     private final LogTail tail;
     private final GroupCommit groupCommit;
     private final Observer observer;
+    private ReplicaHealth health;
+
+    /** The promise, and the durable part of {@link #health}. */
     private ReplicaState state;
-    private @Nullable CopyCursor copyCursor;
+
     private long commitIndex;
-    private long resetCount;
     private long reportedBytes;
     private long lastIndexAtCheckpoint = Long.MAX_VALUE;
 
@@ -42,7 +44,7 @@ public final class Replica {
         this.shard = shard;
         this.tail = stored.tail();
         this.state = stored.state();
-        this.copyCursor = stored.copyCursor();
+        this.health = ReplicaHealth.recoverFrom(state, stored.copyCursor());
         this.commitIndex = tail.getBase().index();
         this.groupCommit = groupCommit;
         this.observer = observer;
@@ -77,15 +79,15 @@ public final class Replica {
 
     /** Returns how often the log was replaced. Background work that started under another count is obsolete. */
     public long getResetCount() {
-        return resetCount;
+        return health.resetCount();
     }
 
     public @Nullable CopyCursor getCopyCursor() {
-        return copyCursor;
+        return health.copyCursor();
     }
 
     public void setCopyCursor(CopyCursor cursor) {
-        copyCursor = cursor;
+        setHealth(health.advanceCopy(cursor));
     }
 
     /** Returns the committed entries of users that the store may not reflect yet, or none while a copy is needed. */
@@ -109,8 +111,19 @@ public final class Replica {
         return epoch == state.promisedEpoch() && owner.equals(state.promisedOwner());
     }
 
-    public void setVerification(Verification verification) {
-        setState(state.withVerification(verification));
+    /** Lets the replica count toward a quorum. It must hold everything that it may have acknowledged. */
+    public void markVerified() {
+        setHealth(health.markVerified());
+    }
+
+    /** Records a start without proof that the disk is current. */
+    public void markUnverified() {
+        setHealth(health.markUnverified());
+    }
+
+    /** Records that the replica has lost, or is about to lose, entries that it acknowledged. */
+    public void markStale() {
+        setHealth(health.markStale());
     }
 
     /** Appends an entry of this node's own epoch and returns its index. */
@@ -155,30 +168,30 @@ public final class Replica {
 
     /** Takes the replica out of service. Its data stays until a peer has begun to send a replacement. */
     public void requireCopy() {
-        if (!state.needsCopy()) {
-            setState(state.withNeedsCopy(true));
+        if (!health.needsCopy()) {
+            setHealth(health.markDamaged());
             observer.onCopyRequired(this);
         }
     }
 
     /** Returns a damaged replica to service as it is, unless a copy has begun to replace it. For a forced recovery. */
     public void acceptDamagedState() {
-        if (copyCursor == null && tail.getLastIndex() > 0) {
-            setState(state.withNeedsCopy(false));
+        if (health.contents() == ReplicaHealth.Contents.DAMAGED && tail.getLastIndex() > 0) {
+            setHealth(health.acceptDamage());
         }
     }
 
     /** Drops the log. The caller deletes the stored state, but only after this change is fsynced. */
     public void discardLog() {
         requireCopy();
-        setState(state.withDiscardedPosition(tail.getLastPosition()));
+        setHealth(health.discardLog(tail.getLastPosition()));
         resetLog(LogPosition.START);
     }
 
     /** Returns the replica to service, once the store durably holds the shard's state at {@code appliedPosition}. */
     public void restoreLog(LogPosition appliedPosition) {
+        setHealth(health.restoreLog());
         resetLog(appliedPosition);
-        setState(state.withNeedsCopy(false));
     }
 
     void discardAppliedEntries(long appliedIndex) {
@@ -199,8 +212,6 @@ public final class Replica {
     }
 
     private void resetLog(LogPosition base) {
-        resetCount++;
-        copyCursor = null;
         commitIndex = base.index();
         tail.resetTo(base);
         overwriteEntries(new EntryBatch(base, List.of()));
@@ -215,6 +226,11 @@ public final class Replica {
             setState(state.withPromise(lastEpoch, ""));
         }
         reportSize();
+    }
+
+    private void setHealth(ReplicaHealth newHealth) {
+        health = newHealth;
+        setState(state.withHealth(health));
     }
 
     private void setState(ReplicaState newState) {

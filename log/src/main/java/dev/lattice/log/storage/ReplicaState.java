@@ -46,17 +46,8 @@ public record ReplicaState(
         return new ReplicaState(epoch, owner, verification, needsCopy, discardedPosition);
     }
 
-    ReplicaState withVerification(Verification newVerification) {
-        return new ReplicaState(promisedEpoch, promisedOwner, newVerification, needsCopy, discardedPosition);
-    }
-
-    ReplicaState withNeedsCopy(boolean newNeedsCopy) {
-        return new ReplicaState(promisedEpoch, promisedOwner, verification, newNeedsCopy, discardedPosition);
-    }
-
-    ReplicaState withDiscardedPosition(LogPosition position) {
-        return position.isAfter(discardedPosition)
-                ? new ReplicaState(promisedEpoch, promisedOwner, verification, needsCopy, position)
-                : this;
+    ReplicaState withHealth(ReplicaHealth health) {
+        return new ReplicaState(
+                promisedEpoch, promisedOwner, health.verification(), health.needsCopy(), health.discardedPosition());
     }
 }

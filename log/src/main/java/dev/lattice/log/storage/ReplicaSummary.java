@@ -13,7 +13,10 @@ public record ReplicaSummary(ReplicaState state, LogPosition committed, LogPosit
 
     /** Returns what the replica would report if it had lost its log, and kept only its promise. */
     public ReplicaSummary withoutLog() {
-        return new ReplicaSummary(state.withVerification(Verification.STALE), LogPosition.START, LogPosition.START);
+        return new ReplicaSummary(
+                state.withHealth(ReplicaHealth.recoverFrom(state, null).markStale()),
+                LogPosition.START,
+                LogPosition.START);
     }
 
     @Override
