@@ -31,6 +31,4 @@ export function throttleCalls(callback: () => void, delayMillis: number): () => 
   };
 }
 
-export function getErrorMessage(error: unknown): string {
-  return error instanceof Error ? error.message : String(error);
-}
+export { describeError as getErrorMessage } from "./error-messages.js";

@@ -19,7 +19,7 @@ import { createSaveStatus } from "./save-status.js";
 import { createToolbar } from "./toolbar.js";
 
 /** Replaces the body with the editor for `liveDocument`. */
-export function mountEditorPage(client: Client, liveDocument: LatticeDocument): void {
+export function mountEditorPage(client: Client, liveDocument: LatticeDocument): EditorContext {
   const notices = new NoticeList();
   const page = createElement("div", { className: "page" });
   const binding = new EditorBinding(page, liveDocument, {
@@ -48,6 +48,7 @@ export function mountEditorPage(client: Client, liveDocument: LatticeDocument): 
   document.body.replaceChildren(header, createToolbar(context), notices.element, workspace);
   reportUnsavedEdits(context);
   binding.view.focus();
+  return context;
 }
 
 function createHeader(context: EditorContext, historyButton: HTMLElement): HTMLElement {

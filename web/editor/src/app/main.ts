@@ -1,31 +1,66 @@
-import { LatticeClient, LatticeError } from "@lattice-docs/client";
-import { createButton, createElement, getErrorMessage } from "./dom.js";
-import { parseEditorLink } from "./editor-link.js";
+import { LatticeClient, LatticeError, type LatticeDocument } from "@lattice-docs/client";
+import { AccessToken } from "./access-token.js";
+import { createButton, createElement } from "./dom.js";
+import { formatHash, parseEditorLink } from "./editor-link.js";
+import { readGatewayOrigins, tryMovingToOrigin } from "./editor-origin.js";
 import { mountEditorPage } from "./editor-page.js";
+import { canReloadHelp, describeError } from "./error-messages.js";
 import { createNewDocumentButton } from "./new-document.js";
+import { TokenRenewal } from "./token-renewal.js";
+import { connectHostPage } from "./token-sources.js";
+
+let tokenRenewal: TokenRenewal | undefined;
 
 function showMessage(title: string, ...details: (Node | string)[]): void {
   const message = createElement("div", { role: "alert" }, createElement("h1", {}, title), ...details);
   document.body.replaceChildren(createElement("main", { className: "message-page" }, message));
 }
 
+function showOpenFailure(cause: unknown, ...actions: Node[]): void {
+  console.error(cause);
+  // Every argument comes from the link.
+  const error = hasCode(cause, "invalid_argument") ? new LatticeError("invalid_link", "", { cause }) : cause;
+  if (canReloadHelp(error)) actions.push(createButton("Try again", () => location.reload()));
+  showMessage("The document could not be opened", createElement("p", {}, describeError(error)), ...actions);
+}
+
+function hasCode(error: unknown, code: string): boolean {
+  return error instanceof LatticeError && error.code === code;
+}
+
+/** Rejects at once if the token has expired, where the SDK would keep asking for another until its timeout. */
+function openDocument(client: LatticeClient, token: AccessToken): Promise<LatticeDocument> {
+  const opening = client.openDocument(token.link.documentId);
+  const verification = token.verifyToken(token.value).catch((error: unknown) => {
+    if (hasCode(error, "token_expired")) throw error;
+  });
+  return Promise.race([opening, verification.then(() => opening)]);
+}
+
 async function openLinkedDocument(): Promise<void> {
-  let client: LatticeClient | undefined;
+  const link = parseEditorLink(location.hash);
+  document.title = `${link.documentId} – Lattice`;
+  showMessage(`Opening ${link.documentId}…`);
+  const gatewayOrigins = await readGatewayOrigins();
+  if (await tryMovingToOrigin(gatewayOrigins[0]!, link.documentId)) return;
+  const urls = link.gatewayUrls.length > 0 ? link.gatewayUrls : gatewayOrigins;
+  const token = new AccessToken(link, urls);
+  const client = new LatticeClient({ urls, token: () => Promise.resolve(token.value) });
   try {
-    const { documentId, token, gatewayUrls } = parseEditorLink(location);
-    document.title = `${documentId} – Lattice`;
-    showMessage(`Opening ${documentId}…`);
-    client = new LatticeClient({ urls: gatewayUrls, token });
-    mountEditorPage(client, await client.openDocument(documentId));
+    tokenRenewal = new TokenRenewal(mountEditorPage(client, await openDocument(client, token)), token);
   } catch (error) {
-    const isMissing = error instanceof LatticeError && error.code === "document_not_found";
-    showMessage(
-      "The document could not be opened",
-      createElement("p", {}, getErrorMessage(error)),
-      client && isMissing ? createNewDocumentButton(client) : createButton("Try again", () => location.reload()),
-    );
+    const { role, doc } = token.claims;
+    const mayCreate = hasCode(error, "document_not_found") && role !== "viewer" && doc?.endsWith("*");
+    showOpenFailure(error, ...(mayCreate ? [createNewDocumentButton(client)] : []));
+    const followToken = (value: string) => token.isRenewal(value) && (location.hash = formatHash("token", value));
+    if (hasCode(error, "token_expired")) {
+      client.close();
+      connectHostPage(link, followToken)?.();
+    }
   }
 }
 
-window.addEventListener("hashchange", () => location.reload());
-void openLinkedDocument();
+window.addEventListener("hashchange", () => {
+  if (!tokenRenewal?.tryFollowingLink(location.hash)) location.reload();
+});
+openLinkedDocument().catch(showOpenFailure);

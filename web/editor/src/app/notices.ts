@@ -5,6 +5,10 @@ export interface Notice {
   readonly message: string;
   /** Text that is not in the stored document, displayed for the user to copy. */
   readonly unsavedText?: string;
+  /** A button that resolves the notice. */
+  readonly action?: HTMLElement;
+  /** Default: true. */
+  readonly isDismissible?: boolean;
   readonly onDismiss?: () => void;
 }
 
@@ -14,7 +18,7 @@ export class NoticeList {
   readonly #noticesByKey = new Map<string, HTMLElement>();
 
   /** Replaces any notice with the same `key`, which bounds the list. */
-  show(key: string, { title, message, unsavedText, onDismiss }: Notice): void {
+  show(key: string, { title, message, unsavedText, action, isDismissible = true, onDismiss }: Notice): void {
     const content = createElement("div", {}, createElement("strong", {}, title), " ", message);
     if (unsavedText) {
       content.append(createElement("textarea", { readOnly: true, value: unsavedText, ariaLabel: "Unsaved text" }));
@@ -23,9 +27,15 @@ export class NoticeList {
       notice.remove();
       onDismiss?.();
     });
-    const notice = createElement("div", { className: "notice", role: "alert" }, content, dismissButton);
-    this.#noticesByKey.get(key)?.remove();
+    const notice = createElement("div", { className: "notice", role: "alert" }, content);
+    if (action) notice.append(action);
+    if (isDismissible) notice.append(dismissButton);
+    this.hide(key);
     this.#noticesByKey.set(key, notice);
     this.element.append(notice);
+  }
+
+  hide(key: string): void {
+    this.#noticesByKey.get(key)?.remove();
   }
 }

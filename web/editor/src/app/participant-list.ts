@@ -36,18 +36,37 @@ export function createParticipantList({ liveDocument, binding }: EditorContext):
       createAvatar(participant),
       getParticipantName(participant),
     );
-  list.addEventListener("beforetoggle", ({ newState }) => {
-    if (newState !== "open") return;
-    const self = createElement("p", {}, `You are ${liveDocument.user} (${liveDocument.role})`);
-    list.replaceChildren(self, ...liveDocument.getParticipants().map(createListItem));
-  });
+  const self = createElement("p");
+  /** Items are kept, so that an update takes neither the focus nor a click from one. */
+  const itemsByClientId = new Map<string, HTMLElement>();
+  const updateList = () => {
+    const participants = liveDocument.getParticipants();
+    const clientIds = new Set(participants.map(({ clientId }) => clientId));
+    self.textContent = `You are ${liveDocument.user} (${liveDocument.role})`;
+    for (const [clientId, item] of itemsByClientId) {
+      if (clientIds.has(clientId)) continue;
+      item.remove();
+      itemsByClientId.delete(clientId);
+    }
+    for (const participant of participants.filter(({ clientId }) => !itemsByClientId.has(clientId))) {
+      itemsByClientId.set(participant.clientId, list.appendChild(createListItem(participant)));
+    }
+  };
+  list.append(self);
+  list.addEventListener("beforetoggle", updateList);
 
-  const updateButton = () => {
+  const element = createElement("div", {}, button, list);
+  const updateParticipants = () => {
     const participants = liveDocument.getParticipants();
     const label = participants.length === 0 ? "Only you" : `${participants.length + 1} here`;
     button.replaceChildren(...participants.slice(0, MAX_AVATARS).map(createAvatar), createElement("span", {}, label));
+    if (list.matches(":popover-open")) updateList();
+    // Without a connection, nobody's arrival or departure is known.
+    element.hidden = liveDocument.status === "offline" || liveDocument.status === "error";
   };
-  liveDocument.on("presence", throttleCalls(updateButton, UPDATE_DELAY_MILLIS));
-  updateButton();
-  return createElement("div", {}, button, list);
+  const scheduleUpdate = throttleCalls(updateParticipants, UPDATE_DELAY_MILLIS);
+  liveDocument.on("presence", scheduleUpdate);
+  liveDocument.on("status", scheduleUpdate);
+  updateParticipants();
+  return element;
 }

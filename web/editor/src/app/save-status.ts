@@ -18,7 +18,8 @@ export function createSaveStatus({ liveDocument, binding }: EditorContext): HTML
   const element = createElement("span", { className: "save-status", role: "status" });
   const getDisplayedStatus = (): DisplayedStatus => {
     const { status, role, frozenSeq } = liveDocument;
-    if (status === "offline" && liveDocument.getPendingEdits().length > 0) return "unsaved";
+    if (status === "offline" && (liveDocument.isRecovering || liveDocument.getPendingEdits().length > 0))
+      return "unsaved";
     if (status === "saved" && frozenSeq !== null) return "frozen";
     return status === "saved" && role === "viewer" ? "readOnly" : status;
   };
@@ -34,6 +35,7 @@ export function createSaveStatus({ liveDocument, binding }: EditorContext): HTML
   };
   liveDocument.on("status", updateStatus);
   liveDocument.on("frozen", updateStatus);
+  liveDocument.on("recovery", updateStatus);
   binding.onUpdate(updateStatus);
   window.addEventListener("beforeunload", (event) => {
     if (liveDocument.getPendingEdits().length > 0) event.preventDefault();

@@ -88,6 +88,6 @@ test("without the history permission, the panel says so and exports the current 
 
   await clickButton(page, "History");
 
-  await page.getByText("requires the history permission").waitFor();
+  await page.getByText("does not give access to past versions").waitFor();
   expect(await downloadExport(page, "Export text")).toBe("1 Deposit\n2 Pay 100\n");
 });

@@ -76,34 +76,80 @@ test("rejected edits are removed, and their text is displayed until dismissed", 
   expect(await unsavedText.count()).toBe(0);
 });
 
-test("an expired token stops editing and displays the unsaved text", async ({ scenario }) => {
+test("a freeze is announced to a typist, and keeps the words typed after it", async ({ scenario }) => {
+  const { editor } = await scenario.start("\n", { network: new FaultyNetwork({ roundTripMillis: 150 }) });
+  await editor.type("Pay");
+  await scenario.expectConvergence(editor, "Pay\n");
+
+  const history = scenario.createClient("operator").getHistory(scenario.documentId);
+  await history.freezeDocument((await scenario.readLog()).length);
+  await editor.page.getByText("The document has been frozen for signing.").waitFor();
+  await editor.type("within 31");
+  await editor.press("Backspace", "0");
+
+  expect(await editor.page.getByLabel("Unsaved text").inputValue()).toBe("within 30");
+  expect(await editor.getText()).toBe("Pay\n");
+});
+
+test("text that a stopped page offers for copying is not restored later", async ({ scenario }) => {
   const network = new FaultyNetwork();
+  const profile = await scenario.createProfile({ network });
   await scenario.createDocument("\n");
-  const token = scenario.cluster.createShortLivedToken("alice", 8);
-  const editor = await scenario.openWindow({ token, network });
+  const user = `revoked-${scenario.documentId}`;
+  const token = scenario.cluster.createShortLivedToken(user, 3600);
+  const editor = await scenario.openWindow({ profile, token, gatewayIndex: 0 });
   network.dropMessages("toServer");
   await editor.type("kept");
-  const { exp } = JSON.parse(Buffer.from(token.split(".")[1]!, "base64url").toString()) as { exp: number };
-  await expect.poll(() => Date.now(), POLL_OPTIONS).toBeGreaterThan(exp * 1000);
 
+  await scenario.createClient("operator").request("/v1/revocations", { method: "POST", body: { user } });
+  await expect.poll(() => editor.page.locator(".save-status").textContent(), POLL_OPTIONS).not.toBe("Saving…");
   network.restore();
-
   await editor.waitForStatus("Stopped");
+  await editor.page.getByText("Your access has been withdrawn.").waitFor();
   expect(await editor.page.getByLabel("Unsaved text").inputValue()).toBe("kept");
-  await editor.type("x");
-  expect(await editor.getText()).toBe("kept\n");
-  expect(await scenario.readText()).toBe("\n");
+  await editor.page.close();
+
+  // A revocation covers the tokens issued up to the second in which it happened.
+  const revokedSecond = Math.floor(Date.now() / 1000);
+  await expect.poll(() => Math.floor(Date.now() / 1000), POLL_OPTIONS).toBeGreaterThan(revokedSecond + 1);
+  const reopened = await scenario.openWindow({ profile, token: scenario.cluster.createShortLivedToken(user, 3600) });
+  expect(await reopened.page.getByLabel("Unsaved text").inputValue()).toBe("kept");
+  await scenario.expectConvergence(reopened, "\n");
+});
+
+test("the participant list drops a user who leaves, and never shows a script", async ({ scenario }) => {
+  const { editor, remote } = await scenario.start("\n");
+  const other = await scenario.openWindow({ user: "carol" });
+  await remote.submit(new Delta().insert("R"));
+  await other.waitForText("R\n");
+  await other.type("c");
+  await editor.waitForText("Rc\n");
+  await editor.page.getByRole("button", { name: "2 here" }).click();
+  const item = editor.page.getByRole("button", { name: "carol" });
+  await item.waitFor();
+
+  await other.page.close();
+
+  await item.waitFor({ state: "detached" });
+  await editor.page.getByRole("button", { name: "Only you" }).waitFor();
 });
 
 test.for([
-  { name: "a missing document", token: undefined },
-  { name: "an invalid token", token: "invalid" },
-  { name: "a link without a token", token: "" },
-])("$name gives an error, never an empty editor", async ({ token }, { scenario }) => {
-  if (token !== undefined) await scenario.createDocument("text\n");
+  { name: "a missing document", expected: "no document with this name", buttons: ["New document"] },
+  { name: "a missing document for a viewer", user: "victor" as const, expected: "no document with this name" },
+  { name: "an invalid token", token: "a.b.c", expected: "The link is damaged" },
+  { name: "an expired token", lifetimeSeconds: -1, expected: "Your link has expired" },
+  { name: "a link without a token", token: "", expected: "The link is incomplete" },
+  { name: "an invalid document ID", suffix: "&document=a%20b", expected: "The link is incomplete or damaged" },
+])("$name gives advice, and only buttons that can help", async (testCase, { scenario }) => {
+  const { user, lifetimeSeconds, suffix, expected, buttons = [] } = testCase;
+  const token = lifetimeSeconds ? scenario.cluster.createShortLivedToken("alice", lifetimeSeconds) : testCase.token;
+  const url = scenario.formatUrl({ user, token });
+  const page = await (await scenario.createProfile()).newPage();
 
-  const { page, textbox } = await scenario.loadPage({ token });
+  await page.goto(suffix ? url.replace("#document", "#ignored") + suffix : url);
 
   await page.getByRole("heading", { name: "The document could not be opened" }).waitFor();
-  expect(await textbox.count()).toBe(0);
+  expect(await page.getByRole("paragraph").textContent()).toContain(expected);
+  expect(await page.getByRole("button").allTextContents()).toEqual(buttons);
 });

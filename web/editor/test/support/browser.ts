@@ -1,21 +1,43 @@
 import { existsSync } from "node:fs";
 import { delimiter, join } from "node:path";
-import { type Browser, chromium } from "playwright-core";
+import { type Browser, chromium, firefox } from "playwright-core";
 
-const EXECUTABLE_NAMES = ["chromium", "chromium-browser", "google-chrome"];
+export type BrowserName = "chromium" | "firefox";
 
-function findChromium(): string {
+/** The tests use only loopback addresses, so Firefox's background services are left without name resolution. */
+const FIREFOX_PREFERENCES = {
+  "network.dns.disabled": true,
+  "network.trr.mode": 5,
+  "network.captive-portal-service.enabled": false,
+  "network.connectivity-service.enabled": false,
+  "network.proxy.type": 0,
+};
+
+function findExecutable(variableName: string, names: readonly string[]): string {
   const directories = (process.env.PATH ?? "").split(delimiter);
-  const candidates = EXECUTABLE_NAMES.flatMap((name) => directories.map((directory) => join(directory, name)));
-  const executablePath = process.env.CHROMIUM_PATH ?? candidates.find((path) => existsSync(path));
+  const candidates = names.flatMap((name) => directories.map((directory) => join(directory, name)));
+  const executablePath = process.env[variableName] ?? candidates.find((path) => existsSync(path));
   if (executablePath === undefined) {
-    throw new Error(`None of ${EXECUTABLE_NAMES.join(", ")} is on PATH. Install Chromium or set CHROMIUM_PATH.`);
+    throw new Error(`None of ${names.join(", ")} is on PATH. Install the browser or set ${variableName}.`);
   }
   return executablePath;
 }
 
+export function getBrowserName(): BrowserName {
+  const name = process.env.TEST_BROWSER ?? "chromium";
+  if (name !== "chromium" && name !== "firefox") throw new Error(`TEST_BROWSER=${name} must be chromium or firefox`);
+  return name;
+}
+
 export function launchBrowser(): Promise<Browser> {
-  return chromium.launch({ executablePath: findChromium(), args: ["--disable-gpu", "--disable-quic"] });
+  if (getBrowserName() === "firefox") {
+    // This channel drives an unpatched Firefox through WebDriver BiDi. playwright-core is pinned, because from 1.65
+    // it needs the command emulation.setMediaFeaturesOverride, which Firefox ESR 153 lacks.
+    const executablePath = findExecutable("FIREFOX_PATH", ["firefox-esr", "firefox"]);
+    return firefox.launch({ channel: "moz-firefox", executablePath, firefoxUserPrefs: FIREFOX_PREFERENCES });
+  }
+  const executablePath = findExecutable("CHROMIUM_PATH", ["chromium", "chromium-browser", "google-chrome"]);
+  return chromium.launch({ executablePath, args: ["--disable-gpu", "--disable-quic"] });
 }
 
 export function formatEditorUrl(gatewayUrls: readonly string[], documentId: string, token: string): string {

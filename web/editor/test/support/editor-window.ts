@@ -1,5 +1,6 @@
 import type { CDPSession, Locator, Page } from "playwright-core";
 import { expect } from "vitest";
+import { getBrowserName } from "./browser.js";
 
 /** Only bounds a failing test; it includes a failover. */
 export const POLL_OPTIONS = { timeout: 20_000, interval: 20 };
@@ -12,7 +13,11 @@ export class EditorWindow {
   readonly connectedHosts: string[] = [];
   #devTools: CDPSession | undefined;
 
-  constructor(readonly page: Page) {
+  /** @param skipTest ends the current test as skipped */
+  constructor(
+    readonly page: Page,
+    readonly skipTest?: (reason: string) => void,
+  ) {
     this.textbox = page.locator(".lattice-document");
     this.lines = this.textbox.locator("> *");
     page.on("websocket", (socket) => this.connectedHosts.push(new URL(socket.url()).host));
@@ -75,7 +80,9 @@ export class EditorWindow {
     await this.textbox.evaluate((root, entries) => {
       const clipboardData = new DataTransfer();
       for (const [type, data] of entries) clipboardData.setData(type, data);
-      root.dispatchEvent(new ClipboardEvent("paste", { clipboardData, bubbles: true, cancelable: true }));
+      // Firefox ignores `clipboardData` in the constructor's options.
+      const event = new ClipboardEvent("paste", { bubbles: true, cancelable: true });
+      root.dispatchEvent(Object.defineProperty(event, "clipboardData", { value: clipboardData }));
     }, Object.entries(dataByType));
   }
 
@@ -83,13 +90,15 @@ export class EditorWindow {
   copy(): Promise<Record<string, string>> {
     return this.textbox.evaluate((root) => {
       const clipboardData = new DataTransfer();
-      root.dispatchEvent(new ClipboardEvent("copy", { clipboardData, bubbles: true, cancelable: true }));
+      const event = new ClipboardEvent("copy", { bubbles: true, cancelable: true });
+      root.dispatchEvent(Object.defineProperty(event, "clipboardData", { value: clipboardData }));
       return Object.fromEntries(clipboardData.types.map((type) => [type, clipboardData.getData(type)]));
     });
   }
 
   /** Starts or updates an input method's composition. `commitComposition` ends it. */
   async compose(text: string): Promise<void> {
+    if (getBrowserName() === "firefox") this.skipTest?.("WebDriver BiDi has no command for input methods");
     this.#devTools ??= await this.page.context().newCDPSession(this.page);
     await this.#devTools.send("Input.imeSetComposition", {
       text,

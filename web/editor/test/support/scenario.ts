@@ -24,6 +24,8 @@ interface WindowOptions {
   gatewayIndex?: number;
   network?: FaultyNetwork;
   bypassCSP?: boolean;
+  /** Opens a tab of this profile, which has its own `network` and `bypassCSP`. Default: a new profile. */
+  profile?: BrowserContext;
 }
 
 /** One test's document on the shared cluster, with the browser windows and clients that edit it. */
@@ -31,13 +33,15 @@ export class Scenario {
   readonly documentId = `test-${randomUUID()}`;
   readonly cluster = new LocalCluster(inject("dataDirectory"));
   readonly #browser: Browser;
+  readonly #skipTest: ((reason: string) => void) | undefined;
   readonly #contexts: BrowserContext[] = [];
   readonly #clients: LatticeClient[] = [];
   readonly #operator = this.createClient("operator");
   readonly #pageErrors: Error[] = [];
   #remote: LatticeDocument | undefined;
 
-  constructor(browser: Browser) {
+  constructor(browser: Browser, skipTest?: (reason: string) => void) {
+    this.#skipTest = skipTest;
     this.#browser = browser;
   }
 
@@ -65,22 +69,25 @@ export class Scenario {
     return client;
   }
 
-  /** Loads the editor's page in a browser profile of its own, and does not wait for the document. */
-  async loadPage({
-    user = "alice",
-    token,
-    gatewayIndex,
-    network,
-    bypassCSP,
-  }: WindowOptions = {}): Promise<EditorWindow> {
+  /** Returns a browser profile, whose tabs share their storage. */
+  async createProfile({ network, bypassCSP }: WindowOptions = {}): Promise<BrowserContext> {
     const context = await this.#browser.newContext({ bypassCSP });
     this.#contexts.push(context);
+    context.on("page", (page) => page.on("pageerror", (error) => this.#pageErrors.push(error)));
     await network?.attach(context);
-    const page = await context.newPage();
-    page.on("pageerror", (error) => this.#pageErrors.push(error));
+    return context;
+  }
+
+  formatUrl({ user = "alice", token, gatewayIndex }: WindowOptions = {}): string {
     const urls = this.cluster.gatewayUrls.filter((_, index) => index === (gatewayIndex ?? index));
-    const editor = new EditorWindow(page);
-    await page.goto(formatEditorUrl(urls, this.documentId, token ?? inject("tokens")[user]));
+    return formatEditorUrl(urls, this.documentId, token ?? inject("tokens")[user]);
+  }
+
+  /** Loads the editor's page, and does not wait for the document. */
+  async loadPage(options: WindowOptions = {}): Promise<EditorWindow> {
+    const profile = options.profile ?? (await this.createProfile(options));
+    const editor = new EditorWindow(await profile.newPage(), this.#skipTest);
+    await editor.page.goto(this.formatUrl(options));
     return editor;
   }
 
@@ -140,8 +147,8 @@ export const test = baseTest.extend<{ browser: Browser; scenario: Scenario }>({
     },
     { scope: "file" },
   ],
-  scenario: async ({ browser }, use) => {
-    const scenario = new Scenario(browser);
+  scenario: async ({ browser, skip }, use) => {
+    const scenario = new Scenario(browser, skip);
     await use(scenario);
     await scenario.close();
   },

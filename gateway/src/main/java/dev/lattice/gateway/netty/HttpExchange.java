@@ -145,6 +145,7 @@ final class HttpExchange {
         connection.suspendInput();
         worker.resources()
                 .findHealthResponse(path)
+                .or(() -> worker.origins().findEditorSettings(path))
                 .ifPresentOrElse(
                         this::respond,
                         () -> worker.conversionExecutor()

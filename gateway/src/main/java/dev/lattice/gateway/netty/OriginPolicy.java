@@ -1,11 +1,13 @@
 package dev.lattice.gateway.netty;
 
 import dev.lattice.gateway.common.RefusalException;
+import dev.lattice.gateway.http.ApiResponse;
 import dev.lattice.protocol.ErrorCode;
 import java.net.URI;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -16,6 +18,7 @@ final class OriginPolicy {
 
     private final Set<String> allowedOrigins = new HashSet<>();
     private final String contentSecurityPolicy;
+    private final ApiResponse editorSettings;
 
     OriginPolicy(List<URI> gatewayUrls, List<String> otherOrigins) {
         List<String> gatewayOrigins =
@@ -30,6 +33,8 @@ final class OriginPolicy {
                 "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; font-src 'self'; "
                         + "connect-src 'self'" + connectSources
                         + "; base-uri 'none'; form-action 'none'; frame-ancestors 'none'";
+        editorSettings = ApiResponse.createJson(200, json -> json.writeObjectField("gatewayOrigins", gatewayOrigins))
+                .withHeader("Access-Control-Allow-Origin", ANY_ORIGIN);
     }
 
     /** Throws {@code FORBIDDEN} unless a page from {@code origin} may call the gateway at {@code host}. */
@@ -39,6 +44,11 @@ final class OriginPolicy {
             throw new RefusalException(
                     ErrorCode.FORBIDDEN, "The request's Origin is not among the gateway's allowed origins");
         }
+    }
+
+    /** Tells the editor the gateways' origins, the first of which is its own. Pages of the other gateways read it too. */
+    Optional<ApiResponse> findEditorSettings(String path) {
+        return path.equals("/editor.json") ? Optional.of(editorSettings) : Optional.empty();
     }
 
     String getContentSecurityPolicy() {

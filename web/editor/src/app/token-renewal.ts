@@ -1,0 +1,134 @@
+import type { AccessToken } from "./access-token.js";
+import type { EditorContext } from "./context.js";
+import { createField, showDialog } from "./dialog.js";
+import { createButton, createElement } from "./dom.js";
+import { parseEditorLink } from "./editor-link.js";
+import { describeError } from "./error-messages.js";
+import type { Notice } from "./notices.js";
+import { connectHostPage, connectOtherTabs } from "./token-sources.js";
+
+/** The clock is polled, because a timeout does not count the time that a laptop sleeps. */
+const CHECK_INTERVAL_MILLIS = 1000;
+const REQUEST_INTERVAL_MILLIS = 5000;
+/** Enough to obtain a new link from a person. */
+const USER_MARGIN_MILLIS = 600_000;
+/** The host page is asked this long before the expiry, and the user is warned when half of it has passed. */
+const HOST_MARGIN_MILLIS = 90_000;
+
+type TokenState = "valid" | "expiring" | "expired";
+
+/** Warns before the token expires, and obtains a new one. An expired token leaves the page editable, as if offline. */
+export class TokenRenewal {
+  readonly #context: EditorContext;
+  readonly #token: AccessToken;
+  /** How far this computer's clock is ahead of the gateway's. */
+  readonly #clockOffsetMillis: number;
+  readonly #askHostPage: (() => void) | null;
+  readonly #askOtherTabs: () => void;
+  #state: TokenState = "valid";
+  #requestedAtMillis = -Infinity;
+  /** The gateway's refusal of an earlier token, which stays the document's `connectionError` until it connects. */
+  #outdatedError: unknown = null;
+
+  constructor(context: EditorContext, token: AccessToken) {
+    const { liveDocument } = context;
+    this.#context = context;
+    this.#token = token;
+    this.#clockOffsetMillis = liveDocument.tokenExpiresAtMillis - token.claims.exp! * 1000;
+    const offerToken = (value: string) => {
+      // The next request repeats an offer that fails now.
+      if (this.#needsRenewal() && token.isRenewal(value)) this.#renewToken(value).catch(() => undefined);
+    };
+    this.#askHostPage = connectHostPage(token.link, offerToken);
+    this.#askOtherTabs = connectOtherTabs(liveDocument.user, liveDocument.id, () => token.value, offerToken);
+    setInterval(() => this.#checkToken(), CHECK_INTERVAL_MILLIS);
+    this.#checkToken();
+  }
+
+  /** Takes the token of a link that replaces this page's, and returns true, if that is all that it changes. */
+  tryFollowingLink(hash: string): boolean {
+    const parameters = new URLSearchParams(hash.slice(1));
+    const [documentId, token] = [parameters.get("document"), parameters.get("token") ?? ""];
+    const { liveDocument, notices } = this.#context;
+    if (documentId !== liveDocument.id || liveDocument.error !== null || !this.#token.isRenewal(token)) return false;
+    this.#renewToken(token).catch((error: unknown) =>
+      notices.show("link", { title: "The new link was not accepted.", message: describeError(error) }),
+    );
+    return true;
+  }
+
+  #getExpiryMillis(): number {
+    return this.#token.claims.exp! * 1000 + this.#clockOffsetMillis;
+  }
+
+  #isRefused(): boolean {
+    const { connectionError } = this.#context.liveDocument;
+    return connectionError?.code === "token_expired" && connectionError !== this.#outdatedError;
+  }
+
+  #needsRenewal(): boolean {
+    const marginMillis = this.#askHostPage ? HOST_MARGIN_MILLIS : USER_MARGIN_MILLIS;
+    return this.#isRefused() || this.#getExpiryMillis() - Date.now() < marginMillis;
+  }
+
+  async #renewToken(value: string): Promise<void> {
+    const { liveDocument, notices } = this.#context;
+    await this.#token.renewToken(value);
+    notices.hide("link");
+    this.#outdatedError = liveDocument.connectionError;
+    liveDocument.reconnect();
+    this.#state = "valid";
+    notices.hide("token");
+    this.#checkToken();
+  }
+
+  #checkToken(): void {
+    const { liveDocument, notices } = this.#context;
+    if (liveDocument.error !== null) {
+      notices.hide("token");
+      return;
+    }
+    // Retries with this token cannot succeed.
+    if (this.#isRefused()) liveDocument.disconnect();
+    if (this.#needsRenewal() && performance.now() - this.#requestedAtMillis >= REQUEST_INTERVAL_MILLIS) {
+      this.#requestedAtMillis = performance.now();
+      this.#askHostPage?.();
+      this.#askOtherTabs();
+    }
+    const state = this.#computeState();
+    if (state === this.#state) return;
+    this.#state = state;
+    if (state === "valid") notices.hide("token");
+    else notices.show("token", this.#createNotice(state));
+  }
+
+  #computeState(): TokenState {
+    const remainingMillis = this.#getExpiryMillis() - Date.now();
+    if (this.#isRefused() || remainingMillis <= 0) return "expired";
+    return remainingMillis < (this.#askHostPage ? HOST_MARGIN_MILLIS / 2 : USER_MARGIN_MILLIS) ? "expiring" : "valid";
+  }
+
+  #createNotice(state: TokenState): Notice {
+    const action = createButton("Enter a new link…", () => this.#showLinkDialog());
+    if (state === "expiring") {
+      const time = new Date(this.#getExpiryMillis()).toLocaleTimeString([], { timeStyle: "short" });
+      return { title: `Your link expires at ${time}.`, message: "Get a new one to stay connected.", action };
+    }
+    const message =
+      this.#context.liveDocument.role === "viewer"
+        ? "Get a new one to see further changes."
+        : "You can keep typing. Your changes stay in this browser, and are saved when you open a new link.";
+    return { title: "Your link has expired.", message, action, isDismissible: false };
+  }
+
+  #showLinkDialog(): void {
+    const input = createElement("input", { required: true, autocomplete: "off" });
+    const run = () => this.#renewToken(parseEditorLink(input.value.trim().replace(/^[^#]*/, "")).token);
+    showDialog({
+      title: "Continue with a new link",
+      content: [createField("Link", input)],
+      submit: { label: "Continue", run },
+      onClose: () => this.#context.binding.view.focus(),
+    });
+  }
+}

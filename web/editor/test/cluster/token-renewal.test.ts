@@ -1,0 +1,99 @@
+import { once } from "node:events";
+import { createServer } from "node:http";
+import type { AddressInfo } from "node:net";
+import { Delta } from "@lattice-docs/client";
+import { expect, inject } from "vitest";
+import { EditorWindow, POLL_OPTIONS } from "../support/editor-window.js";
+import { FaultyNetwork } from "../support/faulty-network.js";
+import { test, type Scenario } from "../support/scenario.js";
+
+/** Long enough to open the page on a busy machine. */
+const LIFETIME_SECONDS = 12;
+
+/** Types "one " before the token expires and "two" after, while bob edits. Returns the window. */
+async function typeAcrossExpiry(scenario: Scenario): Promise<EditorWindow> {
+  const profile = await scenario.createProfile({ network: new FaultyNetwork({ roundTripMillis: 150 }) });
+  const token = scenario.cluster.createShortLivedToken("alice", LIFETIME_SECONDS);
+  const { editor, remote } = await scenario.start("\n", { profile, token });
+  await editor.page.getByText("Your link expires at").waitFor();
+  await editor.type("one ");
+  await editor.page.getByText("Your link has expired.").waitFor();
+  await editor.waitForStatus("Offline");
+  await editor.type("two");
+  await editor.waitForStatus("Offline, changes not yet saved");
+  await remote.submit(new Delta().insert("R"));
+  return editor;
+}
+
+async function expectResumption(scenario: Scenario, editor: EditorWindow): Promise<void> {
+  await scenario.expectConvergence(editor, "Rone two\n");
+  expect(await editor.page.getByRole("alert").count()).toBe(0);
+}
+
+test("a new link in the dialog saves what was typed after the expiry, and a bad one changes nothing", async ({
+  scenario,
+}) => {
+  const editor = await typeAcrossExpiry(scenario);
+  const submitLink = async (link: string) => {
+    await editor.page.getByRole("dialog").getByLabel("Link").fill(link);
+    await editor.press("Enter");
+  };
+  await editor.page.getByRole("button", { name: "Enter a new link" }).click();
+
+  await submitLink(scenario.formatUrl({ token: `${inject("tokens").alice}x` }));
+  await editor.page.getByText("The link is damaged").waitFor();
+  await submitLink(scenario.formatUrl({ user: "bob" }));
+  await editor.page.getByText("for another user").waitFor();
+  await submitLink(` ${scenario.formatUrl()} `);
+
+  await expectResumption(scenario, editor);
+  await editor.page.reload();
+  await editor.waitForText("Rone two\n");
+});
+
+test("a new link in the address bar resumes without a reload", async ({ scenario }) => {
+  const editor = await typeAcrossExpiry(scenario);
+  await editor.page.goto(scenario.formatUrl());
+  await expectResumption(scenario, editor);
+});
+
+test("a new link in another tab saves the expired tab's edits", async ({ scenario }) => {
+  const editor = await typeAcrossExpiry(scenario);
+  const newTab = await scenario.openWindow({ profile: editor.page.context() });
+  await newTab.waitForText("Rone two\n");
+  await expectResumption(scenario, editor);
+});
+
+test("the host page renews the token before the user notices", async ({ scenario, onTestFinished }) => {
+  const server = createServer((_, response) =>
+    response.setHeader("content-type", "text/html").end("<button>Open</button>"),
+  );
+  await once(server.listen(0, "127.0.0.1"), "listening");
+  onTestFinished(() => server.close().closeAllConnections());
+  const hostOrigin = `http://127.0.0.1:${(server.address() as AddressInfo).port}`;
+  await scenario.createDocument("\n");
+  const profile = await scenario.createProfile();
+  const hostPage = await profile.newPage();
+  await hostPage.goto(hostOrigin);
+  const expiryMillis = Date.now() + LIFETIME_SECONDS * 1000;
+  const url = `${scenario.formatUrl({ token: scenario.cluster.createShortLivedToken("alice", LIFETIME_SECONDS) })}&host=${hostOrigin}`;
+  await hostPage.evaluate(
+    ({ url, token }) => {
+      document.querySelector("button")!.onclick = () => window.open(url);
+      window.onmessage = ({ data, source, origin }: MessageEvent<{ type: string }>) => {
+        if (data.type === "lattice-token-request")
+          source!.postMessage({ type: "lattice-token", token }, { targetOrigin: origin });
+      };
+    },
+    { url, token: inject("tokens").alice },
+  );
+  const [page] = await Promise.all([profile.waitForEvent("page"), hostPage.getByRole("button").click()]);
+  const editor = new EditorWindow(page);
+  await editor.textbox.waitFor();
+
+  await expect.poll(() => Date.now(), POLL_OPTIONS).toBeGreaterThan(expiryMillis);
+  await editor.type("one");
+
+  await scenario.expectConvergence(editor, "one\n");
+  expect(await page.getByRole("alert").count()).toBe(0);
+});
