@@ -64,7 +64,7 @@ read_status() {
 
 # Succeeds if the log of the node $1 matches the pattern $2.
 has_logged() {
-  grep -Eq "$2" "$cluster/logs/$1.log"
+  grep -Eq "$2" "$(read_node_field "$1" dataDir).log"
 }
 
 stop_node() {

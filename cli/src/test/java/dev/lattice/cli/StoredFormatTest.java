@@ -110,7 +110,8 @@ class StoredFormatTest {
                 .containsExactly("0", "1", "2");
         assertThat(cluster.sendRequest("GET", "contract/versions", "").body().findValuesAsText("name"))
                 .contains("First draft");
-        assertThat(cluster.submitEditWithGeneration("contract", "a", 2, 2, "[]")
+        assertThat(cluster.submitEditWithGeneration(
+                                "contract", "a", 2, 2, "[{\"retain\":4},{\"insert\":\"" + CLAUSE + "\"}]")
                         .body()
                         .path("seq")
                         .asLong())

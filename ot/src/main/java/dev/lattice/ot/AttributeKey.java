@@ -22,6 +22,9 @@ enum AttributeKey {
     final String wireName = name().toLowerCase(Locale.ROOT);
     final boolean isLineAttribute;
 
+    /** The schema version that introduced the key. */
+    final int schemaVersion = Schema.INITIAL_VERSION;
+
     /** Empty for {@link #LINK}, whose values are not enumerable. */
     @SuppressWarnings("ImmutableEnumChecker") // List.of of strings, integers and booleans.
     final List<Object> allowedValues;

@@ -30,6 +30,7 @@ public final class Attributes {
     private final @Nullable String link;
     private final int checksum;
     private final int formatBytes;
+    private final int schemaVersion;
     private final boolean hasNullValue;
     private final boolean setsLineAttribute;
     private final boolean setsInlineAttribute;
@@ -41,11 +42,13 @@ public final class Attributes {
         boolean foundNull = false;
         boolean foundLine = false;
         boolean foundInline = false;
+        int version = Schema.INITIAL_VERSION;
         for (AttributeKey key : AttributeKey.ALL) {
             int code = getCode(codes, key);
             if (code != CODE_ABSENT) {
                 text.append(key.wireName).append('=').append(getValue(key)).append(';');
                 foundNull |= code == CODE_NULL;
+                version = Math.max(version, key.schemaVersion);
                 foundLine |= code != CODE_NULL && key.isLineAttribute;
                 foundInline |= code != CODE_NULL && !key.isLineAttribute;
             }
@@ -53,6 +56,7 @@ public final class Attributes {
         byte[] bytes = text.toString().getBytes(StandardCharsets.UTF_8);
         checksum = bytes.length == 0 ? 0 : Checksums.computeFnv1a(bytes);
         formatBytes = Schema.FORMAT_BYTES_PER_RUN + bytes.length;
+        schemaVersion = version;
         hasNullValue = foundNull;
         setsLineAttribute = foundLine;
         setsInlineAttribute = foundInline;
@@ -148,6 +152,11 @@ public final class Attributes {
     /** Returns the term that each code unit with these attributes adds to the document checksum. */
     int getChecksum() {
         return checksum;
+    }
+
+    /** Returns the lowest schema version that has all these keys. */
+    int getSchemaVersion() {
+        return schemaVersion;
     }
 
     /** Returns what one run with these attributes counts toward {@link Schema#MAX_FORMAT_BYTES}. */

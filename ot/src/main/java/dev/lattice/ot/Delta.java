@@ -202,6 +202,15 @@ public final class Delta {
         return formatBytes;
     }
 
+    /** Returns the lowest schema version that has every construct of this delta. */
+    public int getSchemaVersion() {
+        int version = attributes.getSchemaVersion();
+        for (int index = 0; components != null && index < components.length; index++) {
+            version = Math.max(version, components[index].attributes().getSchemaVersion());
+        }
+        return version;
+    }
+
     /** Returns one delta with the effect of this one followed by {@code later}. */
     public Delta compose(Delta later) {
         if (isEmpty() || later.isEmpty()) {

@@ -62,7 +62,9 @@ final class ReplicaReader {
     StoredDocument readNextDocument() throws InterruptedException {
         for (String documentId = peekDocumentId(); documentId != null; documentId = peekDocumentId()) {
             StoredDocument document = readDocument(documentId);
-            if (document.isRestoring() || document.readHead().exists()) {
+            if (document.isRestoring()
+                    || document.readHead().exists()
+                    || document.readHead().stopped()) {
                 return document;
             }
         }

@@ -58,7 +58,7 @@ public final class DeltaCodec {
     }
 
     /** Checks that {@code bytes} are a whole document, and returns its checksum. */
-    public static int scanContent(byte[] bytes) {
+    public static ContentScanner.Summary scanContent(byte[] bytes) {
         var reader = new ByteReader(bytes);
         var scanner = new ContentScanner();
         try {

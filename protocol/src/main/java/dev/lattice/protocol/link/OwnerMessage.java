@@ -59,6 +59,7 @@ public sealed interface OwnerMessage extends TypedMessage {
             case DocumentChanged.TYPE -> new DocumentChanged(fields.readString());
             case ConflictsChanged.TYPE ->
                 new ConflictsChanged(fields.readVarint32(), fields.readList(ByteReader::readString));
+            case SchemaRaised.TYPE -> new SchemaRaised(fields.readVarint32(), fields.readVarint32());
             case Frozen.TYPE -> new Frozen(fields.readVarint32());
             case Revocations.TYPE -> new Revocations(fields.readList(Revocation::readFrom));
             default -> null;
@@ -287,6 +288,21 @@ public sealed interface OwnerMessage extends TypedMessage {
         @Override
         public void writeFields(ByteWriter writer) {
             writer.writeString(documentId);
+        }
+    }
+
+    /** The document has a schema version above the initial one. Sent before {@link Subscribed} and any entry that needs it. */
+    record SchemaRaised(int subscriptionId, int schemaVersion) implements SubscriptionMessage {
+        public static final int TYPE = 17;
+
+        @Override
+        public int getType() {
+            return TYPE;
+        }
+
+        @Override
+        public void writeFields(ByteWriter writer) {
+            writer.writeVarint(subscriptionId).writeVarint(schemaVersion);
         }
     }
 

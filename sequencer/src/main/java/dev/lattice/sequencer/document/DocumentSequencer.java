@@ -283,7 +283,8 @@ final class DocumentSequencer {
     private void finishEdit(Submission submission, ClientState client, EditPreparation.Result result) {
         if (result instanceof EditPreparation.Accepted accepted) {
             long seq = log.getAssignedSeq() + 1;
-            log.appendRecord(new LogRecord.Edit(log.getDocumentId(), seq, accepted.entry()));
+            log.appendRecord(new LogRecord.Edit(
+                    log.getDocumentId(), seq, accepted.entry(), accepted.delta().getSchemaVersion()));
             content = accepted.content();
             if (RestoreClientId.isRestore(submission.client().clientId())) {
                 lastRestoreSeq = seq;

@@ -1,6 +1,7 @@
 package dev.lattice.sequencer.link;
 
 import dev.lattice.ot.InvalidDeltaException;
+import dev.lattice.ot.Schema;
 import dev.lattice.protocol.Entry;
 import dev.lattice.protocol.ErrorCode;
 import dev.lattice.protocol.Limits;
@@ -21,6 +22,13 @@ import java.util.function.Consumer;
 
 /** Creates a document, without activating it. Large content arrives in parts; see {@link StagedContent}. */
 record CreateRequest(ServiceContext context, DocumentLog document, Consumer<DocumentResponse> respond) {
+    /** The violation that refuses a content, or else the content's schema version. */
+    private record Validation(Optional<Failure> violation, int schemaVersion) {
+        Validation(Failure violation) {
+            this(Optional.of(violation), Schema.INITIAL_VERSION);
+        }
+    }
+
     /** Keeps an upload from filling the backlog that its shard's other documents share. */
     private static final int MAX_UNAPPLIED_PART_COUNT = 16;
 
@@ -82,12 +90,19 @@ record CreateRequest(ServiceContext context, DocumentLog document, Consumer<Docu
 
     private void validateContent(DocumentRequest.Create request) {
         Entry entry = createEntry(request.user(), request.content());
-        record Prepared(Optional<Failure> violation, byte[] entry) {}
+        record Prepared(Validation validation, byte[] entry) {}
         document.runInBackground(
                 TaskClass.selectForContent(request.content().length),
-                () -> new Prepared(findViolation(request.content()), entry.toBytes()),
-                prepared -> prepared.violation()
-                        .ifPresentOrElse(respond, () -> appendCreation(entry, prepared.entry(), request.creationId())),
+                () -> new Prepared(validateDelta(request.content()), entry.toBytes()),
+                prepared -> prepared.validation()
+                        .violation()
+                        .ifPresentOrElse(
+                                respond,
+                                () -> appendCreation(
+                                        entry,
+                                        prepared.entry(),
+                                        request.creationId(),
+                                        prepared.validation().schemaVersion())),
                 respond::accept);
     }
 
@@ -107,22 +122,22 @@ record CreateRequest(ServiceContext context, DocumentLog document, Consumer<Docu
 
     private void validateParts(DocumentRequest.CreateFromParts request) {
         Entry entry = createEntry(request.user(), request.content().toStoredDelta());
-        Optional<Failure> expiry = Optional.of(Failures.createExpiredUpload(document.getDocumentId()));
+        var expiry = new Validation(Failures.createExpiredUpload(document.getDocumentId()));
         long readPosition = document.getCommittedPosition();
         document.readCommitted(
                 TaskClass.CONTENT,
                 reader -> {
                     byte[] content = reader.readStagedContent(request.content());
-                    return content == null ? expiry : findViolation(content);
+                    return content == null ? expiry : validateDelta(content);
                 },
                 result -> {
                     // An expiry that the read missed would discard the parts before the creation is applied.
-                    Optional<Failure> violation = document.hasExpiryAfter(readPosition) ? expiry : result;
+                    Optional<Failure> violation = (document.hasExpiryAfter(readPosition) ? expiry : result).violation();
                     // Another creation discards the parts.
                     if (violation.isPresent() && document.getAssignedSeq() == 0) {
                         respond.accept(violation.get());
                     } else {
-                        appendCreation(entry, entry.toBytes(), request.creationId());
+                        appendCreation(entry, entry.toBytes(), request.creationId(), result.schemaVersion());
                     }
                 },
                 respond::accept);
@@ -132,17 +147,17 @@ record CreateRequest(ServiceContext context, DocumentLog document, Consumer<Docu
         return new Entry(user, "", 0, Math.max(0, context.loop().getWallClockMillis()), delta);
     }
 
-    private static Optional<Failure> findViolation(byte[] content) {
+    private static Validation validateDelta(byte[] content) {
         try {
-            DeltaCodec.scanContent(content);
-            return Optional.empty();
+            return new Validation(
+                    Optional.empty(), DeltaCodec.scanContent(content).schemaVersion());
         } catch (InvalidDeltaException exception) {
             ClientRecord.Rejection rejection = Edits.createRejection(exception);
-            return Optional.of(Failures.createPermanent(rejection.code(), rejection.message()));
+            return new Validation(Failures.createPermanent(rejection.code(), rejection.message()));
         }
     }
 
-    private void appendCreation(Entry entry, byte[] entryBytes, long creationId) {
+    private void appendCreation(Entry entry, byte[] entryBytes, long creationId, int schemaVersion) {
         if (document.getAssignedSeq() > 0) {
             // The existing creation may yet be lost in a failover.
             document.awaitCommit(() -> compareCreation(entry, creationId), respond::accept);
@@ -151,7 +166,7 @@ record CreateRequest(ServiceContext context, DocumentLog document, Consumer<Docu
         long nonce = creationId == DocumentRequest.Create.NO_CREATION_ID
                 ? context.loop().getRandom().nextLong()
                 : creationId;
-        appendRecord(new LogRecord.Creation(document.getDocumentId(), nonce, entryBytes), 1);
+        appendRecord(new LogRecord.Creation(document.getDocumentId(), nonce, entryBytes, schemaVersion), 1);
     }
 
     /** Answers a repetition like its original. Nonces can collide, so the user and the content must be equal too. */

@@ -1,5 +1,6 @@
 package dev.lattice.sequencer.link;
 
+import dev.lattice.ot.Schema;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -16,6 +17,7 @@ final class Subscription {
     long sentSeq;
 
     long checksumSeq;
+    int schemaVersion = Schema.INITIAL_VERSION;
     boolean freezeSent;
 
     /** The users to name in the next {@code ConflictsChanged}, or null if none is due. */

@@ -61,6 +61,7 @@ final class Topic implements DocumentLog.Listener {
         subscription.sentSeq = afterSeq;
         subscription.conflictUsers = document.getCommittedHead().hasHadConflicts() ? List.of() : null;
         subscriptions.add(subscription);
+        announceSchemaVersion(subscription);
         if (subscription.session.isWritable()) {
             sendEntries(subscription);
         }
@@ -83,6 +84,7 @@ final class Topic implements DocumentLog.Listener {
             session.addLaggingSubscription(subscription);
             return;
         }
+        announceSchemaVersion(subscription);
         sendEntries(subscription);
         if (!subscription.freezeSent && document.getCommittedFreeze() != null) {
             session.sendMessage(new OwnerMessage.Frozen(subscription.id));
@@ -103,6 +105,14 @@ final class Topic implements DocumentLog.Listener {
             if (subscription != source && subscription.session.isWritable()) {
                 subscription.session.sendMessage(new OwnerMessage.Presence(subscription.id, participants));
             }
+        }
+    }
+
+    private void announceSchemaVersion(Subscription subscription) {
+        int schemaVersion = document.getCommittedHead().schemaVersion();
+        if (subscription.schemaVersion < schemaVersion) {
+            subscription.schemaVersion = schemaVersion;
+            subscription.session.sendMessage(new OwnerMessage.SchemaRaised(subscription.id, schemaVersion));
         }
     }
 

@@ -38,6 +38,14 @@ public final class Failures {
         return new Failure(ErrorCode.UNAVAILABLE, "Document " + documentId + " is being restored", ERROR_RETRY_MILLIS);
     }
 
+    static Failure createStopped(String documentId) {
+        return new Failure(
+                ErrorCode.INTERNAL_ERROR,
+                "Document " + documentId
+                        + " has a record that its owner's release cannot interpret; upgrade that sequencer",
+                ERROR_RETRY_MILLIS);
+    }
+
     static Failure createNotOwner(int shard) {
         return new Failure(ErrorCode.NOT_OWNER, "This node does not serve shard=" + shard, 0);
     }

@@ -10,6 +10,8 @@ import dev.lattice.protocol.link.DocumentResponse.Failure;
 import dev.lattice.runtime.EventLoop;
 import dev.lattice.runtime.storage.KeyValueStore;
 import dev.lattice.sequencer.SequencerSettings;
+import dev.lattice.sequencer.store.DocumentReader;
+import dev.lattice.sequencer.store.LogRecord;
 import java.util.Arrays;
 import java.util.EnumMap;
 import java.util.List;
@@ -133,8 +135,33 @@ public final class ServedShards {
         if (servedShard == null) {
             onFailure.accept(Failures.createNotOwner(shard));
         } else {
-            servedShard.getDocument(documentId).open(taskClass, onOpened, onFailure);
+            servedShard
+                    .getDocument(documentId)
+                    .open(
+                            taskClass,
+                            document -> {
+                                if (document.getCommittedHead().stopped()) {
+                                    resumeIfPossible(document);
+                                    onFailure.accept(Failures.createStopped(documentId));
+                                } else {
+                                    onOpened.accept(document);
+                                }
+                            },
+                            onFailure);
         }
+    }
+
+    /** After an upgrade, a replica applies its held records with the document's next one, so this appends a no-op. */
+    private static void resumeIfPossible(DocumentLog document) {
+        document.readCommitted(
+                TaskClass.LOOKUP,
+                DocumentReader::canResume,
+                canResume -> {
+                    if (canResume && document.isApplied(document.getRecordPosition()) && document.canAppend()) {
+                        document.appendRecord(new LogRecord.UploadExpiry(document.getDocumentId()));
+                    }
+                },
+                failure -> {});
     }
 
     /** Like {@link #openDocument}, but confirms the absence of a document with a quorum and reports it as a failure. */

@@ -134,7 +134,7 @@ final class StandbyDocuments {
             try (KeyValueStore.Snapshot snapshot = node.store.openSnapshot()) {
                 var reader = new DocumentReader(snapshot, backlog.shard(), documentId, records);
                 DocumentHead head = reader.readHead();
-                if (!head.deleted()) {
+                if (!head.deleted() && !head.stopped()) {
                     DocumentVersion base =
                             getValidVersion(refreshed.get(documentId), backlog.resetCount(), head.nonce(), seq);
                     var version = new DocumentVersion(seq, reader.readContent(seq, base));

@@ -20,6 +20,9 @@ import org.slf4j.LoggerFactory;
 /**
  * Stores the history, the deduplication table and the snapshots of a shard's documents. It reads one small value per
  * edited document, and loads content only when a snapshot is due.
+ *
+ * <p>A record that it cannot interpret stops that document alone; see {@link HeldRecords}. A gap in a document's numbers
+ * means that this store has lost a write, and is reported as corruption.
  */
 public final class DocumentApplier implements EntryApplier {
     private static final Logger LOGGER = LoggerFactory.getLogger(DocumentApplier.class);
@@ -27,7 +30,7 @@ public final class DocumentApplier implements EntryApplier {
     @Override
     public void applyEntries(int shard, List<LogEntry> entries, KeyValueReader store, WriteBatch batch) {
         try {
-            Map<String, List<LogRecord>> recordsByDocument = new LinkedHashMap<>();
+            Map<String, List<DecodedRecord>> recordsByDocument = new LinkedHashMap<>();
             Map<String, Long> lastPartIndexes = new HashMap<>();
             for (LogEntry entry : entries) {
                 LogRecord record = LogRecord.decode(entry.payload());
@@ -41,7 +44,7 @@ public final class DocumentApplier implements EntryApplier {
                 } else {
                     recordsByDocument
                             .computeIfAbsent(record.documentId(), documentId -> new ArrayList<>())
-                            .add(record);
+                            .add(new DecodedRecord(record, entry.payload()));
                 }
             }
             recordsByDocument.forEach((documentId, records) -> new DocumentUpdate(shard, documentId, store, batch)
@@ -71,6 +74,9 @@ public final class DocumentApplier implements EntryApplier {
         }
     }
 
+    /** Encoding {@code record} again would lose the fields that a newer release has appended to {@code payload}. */
+    private record DecodedRecord(LogRecord record, byte[] payload) {}
+
     /** The changes to one document in one batch. */
     private static final class DocumentUpdate {
         private final int shard;
@@ -79,8 +85,11 @@ public final class DocumentApplier implements EntryApplier {
         private final KeyValueReader store;
         private final WriteBatch batch;
         private final List<Entry> chunk = new ArrayList<>();
+        private final List<LogRecord> appliedRecords = new ArrayList<>();
+        private final ClientChanges clientChanges = new ClientChanges();
         private final boolean hadStagedParts;
         private long chunkDeltaBytes;
+        private String stopCause = "";
         private DocumentHead head;
         private SnapshotSchedule schedule;
 
@@ -96,8 +105,8 @@ public final class DocumentApplier implements EntryApplier {
             schedule = metadata.schedule();
         }
 
-        void applyRecords(List<LogRecord> records, long lastPartIndex) {
-            if (records.get(records.size() - 1) instanceof LogRecord.Deletion) {
+        void applyRecords(List<DecodedRecord> records, long lastPartIndex) {
+            if (records.get(records.size() - 1).record() instanceof LogRecord.Deletion) {
                 replaceByTombstone(records);
             } else {
                 writeRecords(records);
@@ -113,31 +122,32 @@ public final class DocumentApplier implements EntryApplier {
             }
         }
 
-        private void writeRecords(List<LogRecord> records) {
-            var clientChanges = new ClientChanges();
-            for (LogRecord record : records) {
-                if (record instanceof LogRecord.Numbered numbered) {
-                    addToHistory(numbered, clientChanges);
-                } else if (record instanceof LogRecord.ContentPart part) {
-                    writePart(part);
-                } else if (record instanceof LogRecord.UploadExpiry && !head.exists()) {
-                    deleteValues();
-                } else if (record instanceof LogRecord.ClientClosure closure) {
-                    clientChanges.addClosure(closure);
-                } else if (record instanceof LogRecord.VersionName versionName) {
-                    writeName(versionName);
-                } else if (record instanceof LogRecord.ConflictReport report) {
-                    head = head.applyRecord(record);
-                    batch.put(
-                            keys.createConflictKey(report.conflict().id()),
-                            StoredFormat.encodeValue(report.conflict()));
-                } else if (record instanceof LogRecord.ConflictResolution resolution) {
-                    batch.delete(keys.createConflictKey(resolution.conflictId()));
-                    batch.put(
-                            keys.createResolutionKey(resolution.conflictId()), StoredFormat.encodeValue(writer -> {}));
-                } else {
-                    head = head.applyRecord(record);
+        private void writeRecords(List<DecodedRecord> records) {
+            var heldRecords = new HeldRecords(store, keys);
+            boolean wasStopped = head.stopped();
+            head = head.withStopped(false);
+            int appliedCount = 0;
+            if (!wasStopped || heldRecords.releaseRecords(batch, this::tryApplyRecord)) {
+                while (appliedCount < records.size()
+                        && tryApplyRecord(records.get(appliedCount).record())) {
+                    appliedCount++;
                 }
+            }
+            if (appliedCount < records.size()) {
+                if (!wasStopped) {
+                    LOGGER.error(
+                            "Stopping document={} after seq={}, and keeping its later records: {}",
+                            documentId,
+                            head.seq(),
+                            stopCause);
+                }
+                head = head.withStopped(true);
+                heldRecords.appendPayloads(
+                        batch,
+                        records.stream()
+                                .skip(appliedCount)
+                                .map(DecodedRecord::payload)
+                                .toList());
             }
             writeChunk();
             clientChanges
@@ -145,13 +155,46 @@ public final class DocumentApplier implements EntryApplier {
                     .forEach((client, record) ->
                             batch.put(keys.createClientKey(client), StoredFormat.encodeValue(record)));
             if (schedule.isSnapshotDue(head.nonce())) {
-                writeSnapshot(records);
+                writeSnapshot();
             }
         }
 
-        private void replaceByTombstone(List<LogRecord> records) {
-            for (LogRecord record : records) {
+        /** Returns false, and changes nothing, if this release cannot interpret {@code record}. */
+        private boolean tryApplyRecord(LogRecord record) {
+            if (record instanceof LogRecord.Uninterpretable uninterpretable) {
+                stopCause = uninterpretable.cause();
+                return false;
+            } else if (record instanceof LogRecord.Restoration) {
+                // Only a held one arrives here, and its values cannot be merged with this batch's.
+                return false;
+            } else if (record instanceof LogRecord.Numbered numbered) {
+                if (!tryAddToHistory(numbered)) {
+                    return false;
+                }
+            } else if (record instanceof LogRecord.ContentPart part) {
+                writePart(part);
+            } else if (record instanceof LogRecord.UploadExpiry && !head.exists()) {
+                deleteValues();
+            } else if (record instanceof LogRecord.ClientClosure closure) {
+                clientChanges.addClosure(closure);
+            } else if (record instanceof LogRecord.VersionName versionName) {
+                writeName(versionName);
+            } else if (record instanceof LogRecord.ConflictReport report) {
                 head = head.applyRecord(record);
+                batch.put(keys.createConflictKey(report.conflict().id()), StoredFormat.encodeValue(report.conflict()));
+            } else if (record instanceof LogRecord.ConflictResolution resolution) {
+                batch.delete(keys.createConflictKey(resolution.conflictId()));
+                batch.put(keys.createResolutionKey(resolution.conflictId()), StoredFormat.encodeValue(writer -> {}));
+            } else {
+                head = head.applyRecord(record);
+            }
+            appliedRecords.add(record);
+            return true;
+        }
+
+        private void replaceByTombstone(List<DecodedRecord> records) {
+            for (DecodedRecord decoded : records) {
+                head = head.applyRecord(decoded.record());
             }
             deleteValues();
         }
@@ -187,24 +230,33 @@ public final class DocumentApplier implements EntryApplier {
             }
         }
 
-        private void addToHistory(LogRecord.Numbered record, ClientChanges clientChanges) {
+        private boolean tryAddToHistory(LogRecord.Numbered record) {
             if (record.seq() != head.seq() + 1) {
                 throw new MalformedDataException(
                         "Document %s has seq=%d after headSeq=%d".formatted(documentId, record.seq(), head.seq()));
             }
+            Entry entry;
+            SnapshotSchedule newSchedule;
+            try {
+                entry = DocumentReader.decodeEntry(record);
+                newSchedule = schedule.addEntry(record.seq(), entry.delta());
+            } catch (MalformedDataException | InvalidDeltaException exception) {
+                stopCause = String.valueOf(exception.getMessage());
+                return false;
+            }
             head = head.applyRecord(record);
-            Entry entry = DocumentReader.decodeEntry(record);
             if (record instanceof LogRecord.Edit) {
                 clientChanges.addEdit(record.seq(), entry);
             } else {
                 deleteAbandonedParts(entry);
             }
-            schedule = schedule.addEntry(record.seq(), entry.delta());
+            schedule = newSchedule;
             chunk.add(entry);
             chunkDeltaBytes += entry.delta().length;
             if (chunk.size() == HistoryChunk.MAX_ENTRIES || chunkDeltaBytes >= HistoryChunk.TARGET_DELTA_BYTES) {
                 writeChunk();
             }
+            return true;
         }
 
         private void writeChunk() {
@@ -215,11 +267,11 @@ public final class DocumentApplier implements EntryApplier {
             }
         }
 
-        private void writeSnapshot(List<LogRecord> records) {
+        private void writeSnapshot() {
             byte[] snapshot;
             try {
                 snapshot = SnapshotCodec.encode(
-                        new DocumentReader(store, shard, documentId, records).readContent(head.seq()));
+                        new DocumentReader(store, shard, documentId, appliedRecords).readContent(head.seq()));
             } catch (MalformedDataException | InvalidDeltaException exception) {
                 // A snapshot only shortens reads, so an unreadable document must not stop the rest of its shard.
                 LOGGER.error("Cannot build a snapshot of document={} at seq={}", documentId, head.seq(), exception);

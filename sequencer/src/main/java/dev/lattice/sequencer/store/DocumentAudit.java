@@ -29,6 +29,10 @@ public record DocumentAudit(DocumentHead head, String historyDigest, String valu
      */
     public static DocumentAudit auditDocument(StoredDocument document) {
         DocumentHead head = document.readHead();
+        if (head.stopped()) {
+            throw new MalformedDataException("The document is stopped after seq=" + head.seq()
+                    + ", at a record that the replica could not interpret");
+        }
         var replay = new Replay(document);
         if (!head.deleted()) {
             document.createReader().visitEntries(0, head.seq(), replay);

@@ -21,6 +21,7 @@ final class DocumentKeys {
     private static final int PART = 'p';
     private static final int RESTORING = 'r';
     private static final int SNAPSHOT = 's';
+    private static final int HELD_RECORD = 'u';
 
     private final byte[] prefix;
 
@@ -33,7 +34,7 @@ final class DocumentKeys {
                 .toByteArray();
     }
 
-    /** Returns the number at the end of a history, name or snapshot key. */
+    /** Returns the number at the end of a history, name, snapshot or held record key. */
     static long parseSeq(byte[] key) {
         return new ByteReader(key, key.length - Long.BYTES, Long.BYTES).readInt64();
     }
@@ -110,6 +111,10 @@ final class DocumentKeys {
 
     byte[] createResolutionKey(long conflictId) {
         return startKey(RESOLUTION).writeInt64(conflictId).toByteArray();
+    }
+
+    byte[] createHeldRecordKey(long ordinal) {
+        return startKey(HELD_RECORD).writeInt64(ordinal).toByteArray();
     }
 
     byte[] createPartKey(long uploadId, int index) {

@@ -81,6 +81,11 @@ public final class DocumentReader {
         return head;
     }
 
+    /** Returns whether the next record of a stopped document would make this replica apply those that it holds. */
+    public boolean canResume() {
+        return new HeldRecords(store, keys).canReleaseFirst();
+    }
+
     /** Returns the cost of loading the latest version, in bytes of snapshot that take as long. */
     public long estimateLoadBytes() {
         SnapshotSchedule schedule = DocumentMetadata.load(store, keys).schedule();

@@ -11,6 +11,6 @@ public record EncodedContent(int checksum, byte[] delta) {
 
     /** Checks an encoded content and computes its checksum, without building a rope. */
     static EncodedContent fromDelta(byte[] delta) {
-        return new EncodedContent(DeltaCodec.scanContent(delta), delta);
+        return new EncodedContent(DeltaCodec.scanContent(delta).checksum(), delta);
     }
 }

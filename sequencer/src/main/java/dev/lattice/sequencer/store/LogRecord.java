@@ -1,5 +1,7 @@
 package dev.lattice.sequencer.store;
 
+import dev.lattice.ot.InvalidDeltaException;
+import dev.lattice.ot.Schema;
 import dev.lattice.protocol.Conflict;
 import dev.lattice.protocol.codec.ByteReader;
 import dev.lattice.protocol.codec.ByteWriter;
@@ -13,13 +15,26 @@ public sealed interface LogRecord {
 
     byte[] encode();
 
+    /** Throws {@link MalformedDataException} only if {@code payload} names no document. */
     static LogRecord decode(byte[] payload) {
-        ByteReader reader = StoredFormat.openValue(payload);
+        // Every format version keeps this header.
+        var reader = new ByteReader(payload);
+        int version = reader.readByte();
         int kind = reader.readByte();
         String documentId = reader.readString();
+        try {
+            StoredFormat.requireVersion(version);
+            return readFields(kind, documentId, reader);
+        } catch (MalformedDataException | InvalidDeltaException exception) {
+            return new Uninterpretable(documentId, payload, String.valueOf(exception.getMessage()));
+        }
+    }
+
+    private static LogRecord readFields(int kind, String documentId, ByteReader reader) {
         return switch (kind) {
-            case Creation.KIND -> new Creation(documentId, reader.readInt64(), reader.readBytes());
-            case Edit.KIND -> new Edit(documentId, reader.readVarint(), reader.readBytes());
+            case Creation.KIND ->
+                new Creation(documentId, reader.readInt64(), reader.readBytes(), readSchemaVersion(reader));
+            case Edit.KIND -> new Edit(documentId, reader.readVarint(), reader.readBytes(), readSchemaVersion(reader));
             case ClientClosure.KIND ->
                 new ClientClosure(
                         documentId,
@@ -45,17 +60,41 @@ public sealed interface LogRecord {
                 .writeString(documentId);
     }
 
+    private static int readSchemaVersion(ByteReader reader) {
+        return reader.hasRemaining() ? reader.readVarint32() : Schema.INITIAL_VERSION;
+    }
+
+    /** Appends {@code schemaVersion} unless it is the initial one, which costs a keystroke no byte. */
+    private static byte[] finishRecord(ByteWriter writer, int schemaVersion) {
+        return (schemaVersion == Schema.INITIAL_VERSION ? writer : writer.writeVarint(schemaVersion)).toByteArray();
+    }
+
+    /** A record that this release cannot decode. It stops its document; see {@link HeldRecords}. */
+    record Uninterpretable(String documentId, byte[] payload, String cause) implements LogRecord {
+        @Override
+        public byte[] encode() {
+            return payload;
+        }
+    }
+
     /** A record that takes a number in its document's log. */
     sealed interface Numbered extends LogRecord {
         long seq();
 
         /** The encoded {@link Entry}. */
         byte[] entry();
+
+        /** The lowest schema version that has every construct of the entry. */
+        int schemaVersion();
     }
 
     /** Entry 1. The random {@code nonce} distinguishes this document from any other that has had its ID. */
-    record Creation(String documentId, long nonce, byte[] entry) implements Numbered {
+    record Creation(String documentId, long nonce, byte[] entry, int schemaVersion) implements Numbered {
         private static final int KIND = 1;
+
+        public Creation(String documentId, long nonce, byte[] entry) {
+            this(documentId, nonce, entry, Schema.INITIAL_VERSION);
+        }
 
         @Override
         public long seq() {
@@ -64,10 +103,11 @@ public sealed interface LogRecord {
 
         @Override
         public byte[] encode() {
-            return startRecord(KIND, documentId, entry.length)
-                    .writeInt64(nonce)
-                    .writeBytes(entry)
-                    .toByteArray();
+            return finishRecord(
+                    startRecord(KIND, documentId, entry.length)
+                            .writeInt64(nonce)
+                            .writeBytes(entry),
+                    schemaVersion);
         }
     }
 
@@ -96,15 +136,17 @@ public sealed interface LogRecord {
     }
 
     /** A transformed edit. It also advances its author's row of the deduplication table. */
-    record Edit(String documentId, long seq, byte[] entry) implements Numbered {
+    record Edit(String documentId, long seq, byte[] entry, int schemaVersion) implements Numbered {
         private static final int KIND = 2;
+
+        public Edit(String documentId, long seq, byte[] entry) {
+            this(documentId, seq, entry, Schema.INITIAL_VERSION);
+        }
 
         @Override
         public byte[] encode() {
-            return startRecord(KIND, documentId, entry.length)
-                    .writeVarint(seq)
-                    .writeBytes(entry)
-                    .toByteArray();
+            return finishRecord(
+                    startRecord(KIND, documentId, entry.length).writeVarint(seq).writeBytes(entry), schemaVersion);
         }
     }
 

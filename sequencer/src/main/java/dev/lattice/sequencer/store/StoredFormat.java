@@ -28,11 +28,14 @@ final class StoredFormat {
 
     static ByteReader openValue(byte[] value) {
         var reader = new ByteReader(value);
-        int version = reader.readByte();
+        requireVersion(reader.readByte());
+        return reader;
+    }
+
+    static void requireVersion(int version) {
         if (version != VERSION) {
             throw new MalformedDataException(
                     "Stored format version=" + version + " is not supportedVersion=" + VERSION);
         }
-        return reader;
     }
 }

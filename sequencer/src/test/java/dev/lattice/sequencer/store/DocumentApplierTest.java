@@ -12,6 +12,7 @@ import dev.lattice.protocol.ErrorCode;
 import dev.lattice.protocol.StagedContent;
 import dev.lattice.protocol.codec.ByteReader;
 import dev.lattice.protocol.codec.DeltaCodec;
+import dev.lattice.runtime.storage.KeyValueReader;
 import dev.lattice.runtime.storage.KeyValueStore;
 import dev.lattice.runtime.storage.StorageException;
 import dev.lattice.runtime.storage.WriteBatch;
@@ -171,6 +172,38 @@ class DocumentApplierTest {
         store.write(
                 new WriteBatch().put(new DocumentKeys(SHARD, DOCUMENT_ID).createMetadataKey(), new byte[] {9}), true);
         assertThatThrownBy(() -> createReader().readHead()).hasMessageContaining("format version=9");
+    }
+
+    @Test
+    void holdsEditWithUnknownAttributeAndLaterRecordsThroughCopyUntilDeletion() {
+        createDocument(10);
+        typeEdits(3);
+        byte[] delta = DeltaCodec.encode(Delta.insertAt(0, "x", Attributes.of("bold", true)));
+        delta[delta.length - 2] = 't';
+        addRecord(new LogRecord.Edit(DOCUMENT_ID, 5, new Entry("user", "newer", 1, 0, delta).toBytes()));
+        typeEdits(2);
+        List<LogRecord> heldRecords = new ArrayList<>(unappliedRecords.subList(4, 7));
+        applyRecords();
+        typeEdits(2);
+        heldRecords.addAll(unappliedRecords);
+        applyRecords();
+
+        var copy = new StoredDocument(DOCUMENT_ID);
+        store.scanRange(new byte[] {0}, new byte[] {-1}, stored -> {
+            copy.addStoredValue(stored);
+            return true;
+        });
+        assertThat(copy.readHead())
+                .extracting(DocumentHead::seq, DocumentHead::stopped)
+                .containsExactly(4L, true);
+        assertThat(copy.createReader().readContent(4).getChecksum()).isEqualTo(checksums.get(3));
+        assertThat(copy.listValues())
+                .map(KeyValueReader.KeyValue::value)
+                .containsSequence(heldRecords.stream().map(LogRecord::encode).toList());
+        assertThatThrownBy(() -> DocumentAudit.auditDocument(copy)).hasMessageContaining("stopped after seq=4");
+
+        copy.applyEntries(List.of(new LogEntry(1, 1, new LogRecord.Deletion(DOCUMENT_ID).encode())));
+        assertThat(DocumentAudit.auditDocument(copy).head().deleted()).isTrue();
     }
 
     @Test

@@ -1,0 +1,23 @@
+import { expect, it } from "vitest";
+import { advanceTime, FakeCluster, insertAt, useFakeTimers } from "../support/fake-cluster.js";
+import { MemoryStore } from "../support/memory-store.js";
+
+useFakeTimers();
+
+it("stops on a newer schema with its unsaved text, which an updated client then saves", async () => {
+  const cluster = new FakeCluster("\n");
+  const store = new MemoryStore();
+  const document = await cluster.openDocument({ store: store.openTab() });
+  cluster.ignoresSubmissions = true;
+  void document.submit(insertAt(0, "unsaved")).catch(() => {});
+  cluster.getConnection(document).sendError("unsupported_schema", false);
+  await advanceTime(50);
+  expect([document.error?.code, document.getText()]).toEqual(["unsupported_schema", "unsaved\n"]);
+
+  document.close();
+  await advanceTime(1);
+  cluster.ignoresSubmissions = false;
+  await cluster.openDocument({ store: store.openTab() });
+  await advanceTime(50);
+  expect(cluster.log.getText()).toBe("unsaved\n");
+});
