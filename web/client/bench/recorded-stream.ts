@@ -67,7 +67,7 @@ export async function openCopy(content: Delta, options: OpenOptions): Promise<Co
   const listeners: SocketListener[] = [];
   const openSocket = (_: string, listener: SocketListener) => {
     listeners.push(listener);
-    return { send: () => undefined, hasBufferedBytes: () => false, close: () => undefined };
+    return { send: () => undefined, close: () => undefined };
   };
   const client = new BaseClient({ urls: ["http://gateway.test"], token: "token" }, { ...nodePlatform, openSocket });
   const opening = client.openDocument("contract", options);

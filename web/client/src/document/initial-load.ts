@@ -25,6 +25,11 @@ export class InitialLoad {
     return this.#completion.promise;
   }
 
+  /** Restarts the timeout, because a part of the content has arrived. */
+  handleProgress(): void {
+    if (!this.#hasContent) this.#timer.setDelay(this.#timeoutMillis);
+  }
+
   /** If `recovery` fails, the document stops and calls `fail`. */
   handleContent(recovery: Promise<void> | undefined): void {
     this.#hasContent = true;
@@ -47,7 +52,7 @@ export class InitialLoad {
       return;
     }
     const cause = this.lastError;
-    const message = `Cannot open ${this.#documentId} within timeoutMillis=${this.#timeoutMillis}`;
+    const message = `Cannot open ${this.#documentId}, after no progress for timeoutMillis=${this.#timeoutMillis}`;
     this.fail(new LatticeError(cause?.code ?? "unavailable", cause ? `${message}: ${cause.message}` : message));
   }
 }

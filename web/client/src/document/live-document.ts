@@ -273,6 +273,10 @@ export class LiveDocument extends Emitter<Api.DocumentEvents> implements Api.Lat
     this.#reportStatus();
   }
 
+  handleDownloadProgress(): void {
+    this.#loading?.handleProgress();
+  }
+
   handleConnectionLoss(error: LatticeError): void {
     if (!this.#session.stream.isConnected) this.connectionError = error;
     if (this.#loading !== null && this.seq === 0) {

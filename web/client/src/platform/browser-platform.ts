@@ -11,7 +11,6 @@ export const browserPlatform: Platform = {
     socket.onclose = ({ code }) => listener.handleClose(`closed with code ${code}`);
     return {
       send: (message) => socket.send(message),
-      hasBufferedBytes: () => socket.bufferedAmount > 0,
       close: () => socket.close(),
     };
   },

@@ -11,7 +11,6 @@ export const nodePlatform: Platform = {
     socket.on("close", (code) => listener.handleClose(`closed with code ${code}`));
     return {
       send: (message) => socket.send(message),
-      hasBufferedBytes: () => socket.bufferedAmount > 0,
       // A closing handshake with a silent gateway would keep the process alive for 30 s.
       close: () => socket.terminate(),
     };

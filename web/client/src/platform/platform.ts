@@ -9,8 +9,6 @@ export interface SocketListener {
 
 export interface Socket {
   send(message: EncodedMessage): void;
-  /** Returns whether sent bytes are still waiting for the network. */
-  hasBufferedBytes(): boolean;
   close(): void;
 }
 

@@ -1,7 +1,5 @@
-import type { Edit } from "../delta/edit.js";
 import { INITIAL_SCHEMA_VERSION, SCHEMA_VERSION } from "../delta/schema.js";
 import { ByteWriter } from "./byte-writer.js";
-import { encodeEdit } from "./edit-codec.js";
 import { HIGHEST_FEATURE_LEVEL } from "./feature-level.js";
 
 export const SUBPROTOCOL = "lattice.v1";
@@ -11,8 +9,26 @@ const SUBMIT = 2;
 const SET_PRESENCE = 3;
 const REFRESH_TOKEN = 4;
 const PING = 5;
+const SUBMIT_PART = 6;
 
 export type EncodedMessage = Uint8Array<ArrayBuffer>;
+
+/** The first `receivedBytes` of a snapshot or an EDITS message, from an earlier connection. */
+export interface PartialDownload {
+  readonly seq: number;
+  readonly totalBytes: number;
+  readonly receivedBytes: number;
+  /** From the OPENED that announced the snapshot, or null for entries. */
+  readonly opened: { readonly generation: number; readonly resumeToken: Uint8Array } | null;
+}
+
+export interface Submission {
+  readonly clientSeq: number;
+  readonly baseSeq: number;
+  readonly attempt: number;
+  readonly delta: Uint8Array;
+  readonly isContinuation: boolean;
+}
 
 export interface OpenRequest {
   readonly clientId: string;
@@ -20,6 +36,7 @@ export interface OpenRequest {
   readonly seq: number;
   readonly resumeToken: Uint8Array;
   readonly acceptsSnapshot: boolean;
+  readonly download: PartialDownload | null;
 }
 
 function encodeMessage(type: number, fields: ByteWriter): EncodedMessage {
@@ -27,6 +44,7 @@ function encodeMessage(type: number, fields: ByteWriter): EncodedMessage {
 }
 
 export function encodeOpen(token: string, request: OpenRequest): EncodedMessage {
+  const { download } = request;
   const fields = new ByteWriter()
     .writeVarint(INITIAL_SCHEMA_VERSION)
     .writeString(token)
@@ -36,19 +54,37 @@ export function encodeOpen(token: string, request: OpenRequest): EncodedMessage 
     .writeBytes(request.resumeToken)
     .writeBoolean(request.acceptsSnapshot)
     .writeVarint(HIGHEST_FEATURE_LEVEL)
-    .writeVarint(SCHEMA_VERSION);
+    .writeVarint(SCHEMA_VERSION)
+    .writeVarint(download?.seq ?? 0)
+    .writeVarint(download?.totalBytes ?? 0)
+    .writeVarint(download?.receivedBytes ?? 0)
+    .writeVarint(download?.opened?.generation ?? 0)
+    .writeBytes(download?.opened?.resumeToken ?? new Uint8Array(0));
   return encodeMessage(OPEN, fields);
 }
 
-export function encodeSubmit(
-  clientSeq: number,
-  baseSeq: number,
-  attempt: number,
-  edit: Edit,
-  isContinuation: boolean,
+export function encodeSubmit(submission: Submission): EncodedMessage {
+  return encodeMessage(SUBMIT, writeSubmission(new ByteWriter(), submission));
+}
+
+/** `part.delta` holds the bytes from `offset`. */
+export function encodeSubmitPart(
+  uploadId: number,
+  totalBytes: number,
+  offset: number,
+  part: Submission,
 ): EncodedMessage {
-  const fields = new ByteWriter().writeVarint(clientSeq).writeVarint(baseSeq).writeVarint(attempt);
-  return encodeMessage(SUBMIT, fields.writeBytes(encodeEdit(edit)).writeBoolean(isContinuation));
+  const fields = new ByteWriter().writeVarint(uploadId).writeVarint(totalBytes).writeVarint(offset);
+  return encodeMessage(SUBMIT_PART, writeSubmission(fields, part));
+}
+
+function writeSubmission(fields: ByteWriter, submission: Submission): ByteWriter {
+  return fields
+    .writeVarint(submission.clientSeq)
+    .writeVarint(submission.baseSeq)
+    .writeVarint(submission.attempt)
+    .writeBytes(submission.delta)
+    .writeBoolean(submission.isContinuation);
 }
 
 export function encodeSetPresence(seq: number, anchor: number, head: number): EncodedMessage {
@@ -59,6 +95,7 @@ export function encodeRefreshToken(token: string): EncodedMessage {
   return encodeMessage(REFRESH_TOKEN, new ByteWriter().writeString(token));
 }
 
-export function encodePing(): EncodedMessage {
-  return encodeMessage(PING, new ByteWriter());
+/** An `id` other than 0 asks for a PONG. */
+export function encodePing(id = 0): EncodedMessage {
+  return encodeMessage(PING, new ByteWriter().writeVarint(id));
 }

@@ -6,4 +6,5 @@ export const HIGHEST_FEATURE_LEVEL = 2;
 /** The messages and fields that older gateways would misread, with the level in OPENED that enables each. */
 export const FEATURE_LEVELS = {
   continuations: 2,
+  transferParts: 2,
 } as const;

@@ -2,11 +2,13 @@ import type { Edit } from "../delta/edit.js";
 import { readAuthor, type Author } from "./authors.js";
 import { ByteReader } from "./byte-reader.js";
 import { readEdit } from "./edit-codec.js";
-import { EDITS, readServerMessage, type ServerMessage } from "./server-messages.js";
+import { EDITS, readServerMessage, type MessageOf, type ServerMessage } from "./server-messages.js";
 
 export interface FrameHandler {
   handleEntry(seq: number, author: Author, clientSeq: number, edit: Edit): void;
   handleMessage(message: ServerMessage): void;
+  /** Returns the EDITS messages that `part` completes, if it does. */
+  handleEditsPart(part: MessageOf<"editsPart">): Uint8Array | null;
 }
 
 /** Reads one WebSocket message in steps of one entry or protocol message, so that its caller can pause anywhere. */
@@ -15,6 +17,8 @@ export class FrameReader {
   #messageEnd = 0;
   #nextSeq = 0;
   #remainingEntryCount = 0;
+  /** Reads a page of entries that this frame has completed, before the rest of this frame. */
+  #pageReader: FrameReader | null = null;
 
   constructor(frame: Uint8Array) {
     this.#reader = new ByteReader(frame);
@@ -27,6 +31,7 @@ export class FrameReader {
       this.#readEntry(handler);
       return true;
     }
+    if (this.#pageReader?.readNext(handler)) return true;
     if (this.#messageEnd === reader.bytes.length) return false;
     reader.position = this.#messageEnd;
     reader.limit = reader.bytes.length;
@@ -37,7 +42,12 @@ export class FrameReader {
       this.#remainingEntryCount = reader.readVarint();
     } else {
       const message = readServerMessage(type, reader);
-      if (message !== undefined) handler.handleMessage(message);
+      if (message?.type === "editsPart") {
+        const page = handler.handleEditsPart(message);
+        this.#pageReader = page && new FrameReader(page);
+      } else if (message !== undefined) {
+        handler.handleMessage(message);
+      }
     }
     return true;
   }

@@ -1,4 +1,5 @@
 // Each message's fields are read in the order in which its object literal lists them.
+import { INITIAL_SCHEMA_VERSION } from "../delta/schema.js";
 import type { Role } from "../types.js";
 import { readAuthor } from "./authors.js";
 import { ByteReader } from "./byte-reader.js";
@@ -17,7 +18,9 @@ const DECODERS = {
     headSeq: reader.readVarint(),
     resumeToken: new Uint8Array(reader.readBytes()),
     sendsSnapshot: reader.readBoolean(),
-    featureLevel: reader.position < reader.limit ? reader.readVarint() : INITIAL_FEATURE_LEVEL,
+    featureLevel: readAppendedVarint(reader, INITIAL_FEATURE_LEVEL),
+    schemaVersion: readAppendedVarint(reader, INITIAL_SCHEMA_VERSION),
+    snapshotOffset: readAppendedVarint(reader, 0),
   }),
   17: (reader: ByteReader) => ({
     type: "snapshot" as const,
@@ -63,6 +66,19 @@ const DECODERS = {
     expiresInMillis: reader.readVarint(),
   }),
   27: (reader: ByteReader) => ({ type: "frozen" as const, seq: reader.readVarint() }),
+  29: (reader: ByteReader) => ({ type: "pong" as const, id: reader.readVarint() }),
+  30: (reader: ByteReader) => ({
+    type: "uploaded" as const,
+    uploadId: reader.readVarint(),
+    byteCount: reader.readVarint(),
+  }),
+  31: (reader: ByteReader) => ({
+    type: "editsPart" as const,
+    seq: reader.readVarint(),
+    totalBytes: reader.readVarint(),
+    offset: reader.readVarint(),
+    part: reader.readBytes(),
+  }),
 };
 
 export type ServerMessage = ReturnType<(typeof DECODERS)[keyof typeof DECODERS]>;
@@ -72,6 +88,10 @@ export type PresenceUpdate = ReturnType<typeof readPresenceUpdate>;
 /** Returns undefined for a type from a newer protocol version. */
 export function readServerMessage(type: number, reader: ByteReader): ServerMessage | undefined {
   return (DECODERS as Partial<Record<number, (reader: ByteReader) => ServerMessage>>)[type]?.(reader);
+}
+
+function readAppendedVarint(reader: ByteReader, defaultValue: number): number {
+  return reader.position < reader.limit ? reader.readVarint() : defaultValue;
 }
 
 function readPresenceUpdates(reader: ByteReader): PresenceUpdate[] {

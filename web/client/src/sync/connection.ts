@@ -3,29 +3,27 @@ import { LatticeError } from "../errors.js";
 import type { Platform, Socket, SocketListener } from "../platform/platform.js";
 import type { Author } from "../protocol/authors.js";
 import { encodePing, type EncodedMessage } from "../protocol/client-messages.js";
-import type { ServerMessage } from "../protocol/server-messages.js";
+import { FEATURE_LEVELS } from "../protocol/feature-level.js";
+import type { MessageOf, ServerMessage } from "../protocol/server-messages.js";
 import { Timer } from "../util/timer.js";
 import { Inbox, type InboxHandler } from "./inbox.js";
 
 const ACTIVE_INTERVAL_MILLIS = 500;
 const IDLE_INTERVAL_MILLIS = 4000;
+/** The silence that is tolerated beyond the gateway's announced interval. */
+const SILENCE_MARGIN_MILLIS = 1500;
+/** How long a gateway waits for OPEN, and so how long the token function may take. */
+const OPEN_MESSAGE_TIMEOUT_MILLIS = 10_000;
 /** The protocol requires a message every 30 s, and the next frame may be 4 s away. */
 const PING_INTERVAL_MILLIS = 25_000;
 /** After the event loop was blocked, an expired timer runs before the frames that arrived meanwhile. */
 const SILENCE_CONFIRMATION_MILLIS = 50;
 
-export interface ConnectionTimeouts {
-  /** The longest wait for the first message. */
-  readonly openMillis: number;
-  /** The silence that is tolerated beyond the gateway's announced interval. */
-  readonly graceMillis: number;
-}
-
 export interface ConnectionListener {
   handleSocketOpen(connection: Connection): void;
   handleMessage(connection: Connection, message: ServerMessage): void;
-  /** The connection has closed itself, after processing everything that it received. */
-  handleLoss(connection: Connection, error: LatticeError, wasSilent: boolean): void;
+  /** The connection has ended, after processing what it received. Without `isLinkFailure`, one side gave the other up. */
+  handleLoss(connection: Connection, error: LatticeError, isLinkFailure: boolean): void;
 }
 
 /** One WebSocket to one gateway. It keeps the socket alive and detects silence. */
@@ -33,9 +31,13 @@ export class Connection implements SocketListener, InboxHandler {
   readonly url: string;
   /** Whether an entry or heartbeat has arrived, which shows that the gateway is serving the document. */
   isEstablished = false;
-  readonly #listener: ConnectionListener;
+  /** Whether the gateway accepts SUBMIT_PART and answers PING. */
+  supportsParts = false;
+  /** Whether a page of entries has arrived in part. Only silence ends such a transfer. */
+  isReceivingParts = false;
+  hasUpgradeTimedOut = false;
+  listener: ConnectionListener;
   readonly #receiver: Omit<InboxHandler, "handleMessage">;
-  readonly #graceMillis: number;
   readonly #inbox: Inbox;
   readonly #silenceTimer = new Timer(() => this.#handleSilence());
   #socket: Socket | null;
@@ -43,29 +45,36 @@ export class Connection implements SocketListener, InboxHandler {
   #receivedAtMillis = 0;
   #pingAtMillis = performance.now() + PING_INTERVAL_MILLIS;
   #isSilenceSuspected = false;
+  #isUpgraded = false;
 
   constructor(
     platform: Platform,
     url: string,
-    timeouts: ConnectionTimeouts,
+    upgradeTimeoutMillis: number,
     listener: ConnectionListener,
     receiver: Omit<InboxHandler, "handleMessage">,
   ) {
     this.url = url;
-    this.#listener = listener;
+    this.listener = listener;
     this.#receiver = receiver;
-    this.#graceMillis = timeouts.graceMillis;
     this.#inbox = new Inbox(platform, this);
     this.#socket = platform.openSocket(url, this);
-    this.#silenceTimer.setDelay(timeouts.openMillis);
+    this.#silenceTimer.setDelay(upgradeTimeoutMillis);
+  }
+
+  /** Whether an answer would wait behind messages that have not arrived in full, or are not processed yet. */
+  get isBehind(): boolean {
+    return this.isReceivingParts || this.#inbox.hasBacklog;
   }
 
   send(message: EncodedMessage): void {
     this.#socket?.send(message);
   }
 
-  hasBufferedBytes(): boolean {
-    return this.#socket?.hasBufferedBytes() ?? false;
+  /** Sends OPEN, and starts the wait for its answer. */
+  sendOpenMessage(message: EncodedMessage): void {
+    this.#restartSilenceTimer(IDLE_INTERVAL_MILLIS + SILENCE_MARGIN_MILLIS);
+    this.send(message);
   }
 
   /** Closes the socket and drops unprocessed frames, without calling the listener. */
@@ -75,7 +84,10 @@ export class Connection implements SocketListener, InboxHandler {
   }
 
   handleOpen(): void {
-    if (this.#socket !== null) this.#listener.handleSocketOpen(this);
+    if (this.#socket === null) return;
+    this.#isUpgraded = true;
+    this.#restartSilenceTimer(OPEN_MESSAGE_TIMEOUT_MILLIS);
+    this.listener.handleSocketOpen(this);
   }
 
   handleFrame(frame: Uint8Array): void {
@@ -91,12 +103,12 @@ export class Connection implements SocketListener, InboxHandler {
     if (!this.#inbox.addFrame(frame, nowMillis)) this.handleClose("too many unprocessed messages");
   }
 
-  handleClose(reason: string, wasSilent = false): void {
+  handleClose(reason: string): void {
     if (this.#socket === null) return;
     this.#closeSocket();
     this.#inbox.waitUntilDrained(() => {
       const error = new LatticeError("unavailable", `The connection to ${this.url} failed: ${reason}`);
-      this.#listener.handleLoss(this, error, wasSilent);
+      this.listener.handleLoss(this, error, true);
     });
   }
 
@@ -110,13 +122,21 @@ export class Connection implements SocketListener, InboxHandler {
     if (message.type === "heartbeat") {
       this.isEstablished = true;
       this.#intervalMillis = message.intervalMillis;
+    } else if (message.type === "opened") {
+      this.supportsParts = message.featureLevel >= FEATURE_LEVELS.transferParts;
     }
-    this.#listener.handleMessage(this, message);
+    this.listener.handleMessage(this, message);
+  }
+
+  handleEditsPart(message: MessageOf<"editsPart">): Uint8Array | null {
+    this.isReceivingParts = message.offset + message.part.length < message.totalBytes;
+    this.#intervalMillis = IDLE_INTERVAL_MILLIS;
+    return this.#receiver.handleEditsPart(message);
   }
 
   handleBatchEnd(): void {
     if (this.#socket !== null) {
-      this.#silenceTimer.setDeadline(this.#receivedAtMillis + this.#intervalMillis + this.#graceMillis);
+      this.#silenceTimer.setDeadline(this.#receivedAtMillis + this.#intervalMillis + SILENCE_MARGIN_MILLIS);
     }
     this.#receiver.handleBatchEnd();
   }
@@ -125,9 +145,15 @@ export class Connection implements SocketListener, InboxHandler {
     this.#receiver.handleFailure(error);
   }
 
+  #restartSilenceTimer(delayMillis: number): void {
+    this.#isSilenceSuspected = false;
+    if (this.#socket !== null) this.#silenceTimer.setDelay(delayMillis);
+  }
+
   #handleSilence(): void {
     if (this.#isSilenceSuspected && !this.#inbox.hasBacklog) {
-      this.handleClose("the gateway is silent", true);
+      this.hasUpgradeTimedOut = !this.#isUpgraded;
+      this.handleClose("the gateway is silent");
     } else {
       this.#isSilenceSuspected = true;
       this.#silenceTimer.setDelay(SILENCE_CONFIRMATION_MILLIS);

@@ -1,41 +1,48 @@
+import { LatticeError } from "../errors.js";
 import { encodeSubmit } from "../protocol/client-messages.js";
+import { encodeEdit } from "../protocol/edit-codec.js";
+import type { MessageOf } from "../protocol/server-messages.js";
 import { Timer } from "../util/timer.js";
+import type { Connection } from "./connection.js";
 import type { Stream } from "./stream.js";
 import type { PendingEdit, SyncState } from "./sync-state.js";
+import { PART_BYTES, Upload } from "./upload.js";
 
 const MAX_IN_FLIGHT_COUNT = 8;
-const MIN_STALL_AGE_MILLIS = 250;
-const MIN_RESEND_TIMEOUT_MILLIS = 1000;
-const MAX_BACKOFF_FACTOR = 4;
-/** A larger edit may still be crossing a slow link when its resends time out. */
-const MAX_SMALL_EDIT_BYTES = 64 << 10;
-/** Any usable link carries an edit of this size before its resends time out. */
-const MAX_QUICK_UPLOAD_BYTES = 4 << 10;
-const MAX_UPLOAD_FACTOR = 16;
+const MIN_AGE_LIMIT_MILLIS = 250;
+const SLOW_EDIT_MILLIS = 200;
+const MIN_TIMEOUT_MILLIS = 1000;
+const MAX_TIMEOUT_MILLIS = 4000;
+const MAX_TIMEOUT_COUNT = 3;
 
 /**
- * Decides when pending edits are sent and resent, by the rules under "Editing" in docs/protocol.md.
+ * Decides when pending edits are sent and resent, by the sending policy in docs/protocol.md.
  *
  * States: stopped -> waiting (`start`); waiting -> sending (the awaited seq and time are reached, or the wait times
- * out), which begins a new attempt; sending -> waiting (`waitAndResend`); any -> stopped (`stop`).
+ * out), which begins a new attempt; sending -> waiting (RESEND or RESET); any -> stopped (`stop`).
  */
 export class EditSender {
-  attempt = 0;
   readonly #state: SyncState;
   readonly #stream: Stream;
   readonly #isStored: boolean;
-  readonly #timer = new Timer(() => this.#handleTimeout());
+  readonly #timer = new Timer(() => this.sendEdits());
   #mode: "stopped" | "waiting" | "sending" = "stopped";
+  #attempt = 0;
   /** The number of pending edits, from the oldest, that this attempt has sent. */
   #sentCount = 0;
   #awaitedSeq = 0;
   #notBeforeMillis = 0;
   /** The seq that was reached when the timeout of the wait last restarted. */
   #progressSeq = 0;
+  /** When the current timeout started. */
+  #progressAtMillis = 0;
+  #timeoutMillis = MIN_TIMEOUT_MILLIS;
+  #timeoutCount = 0;
   #minRoundTripMillis: number | null = null;
-  #backoffFactor = 1;
-  /** Doubles with each gateway left since the last acknowledgement, because every reconnect restarts a slow upload. */
-  #uploadFactor = 1;
+  /** A pending edit that is known to be large, which spares encoding it again while it awaits its turn. */
+  #largeEdit: PendingEdit | null = null;
+  /** The transfer of the oldest pending edit, if that is large. */
+  #upload: Upload | null = null;
 
   /** @param isStored whether an edit store holds copies of the pending edits */
   constructor(state: SyncState, stream: Stream, isStored: boolean) {
@@ -44,11 +51,18 @@ export class EditSender {
     this.#isStored = isStored;
   }
 
+  /** The upload of which some bytes have yet to reach the gateway. */
+  get unfinishedUpload(): Upload | null {
+    return this.#upload?.isComplete ? null : this.#upload;
+  }
+
   /** Starts sending on a new connection, once `headSeq` is applied. */
   start(headSeq: number): void {
     this.#mode = "sending";
-    this.#backoffFactor = 1;
-    this.waitAndResend(headSeq, 0);
+    this.#minRoundTripMillis = null;
+    if (this.#upload?.mayBeHeld && this.#largeEdit === this.#state.pendingEdits[0]) this.#upload.restart();
+    else this.#upload = null;
+    this.handleReset(headSeq);
   }
 
   stop(): void {
@@ -56,120 +70,141 @@ export class EditSender {
     this.#timer.cancel();
   }
 
-  /** Sends nothing until `seq` is applied and `delayMillis` have passed, and then resends the pending edits. */
-  waitAndResend(seq: number, delayMillis: number): void {
+  handleResend({ attempt, minBaseSeq, retryAfterMillis }: MessageOf<"resend">): void {
+    // Each edit of a refused attempt gets its own answer. Acting on all of them would multiply the resends.
+    if (attempt !== this.#attempt) return;
+    if (this.#upload !== null && this.#upload.baseSeq < minBaseSeq) this.#upload = null;
+    this.#waitForSeq(minBaseSeq, retryAfterMillis);
+  }
+
+  handleReset(headSeq: number): void {
+    this.#timeoutMillis = MIN_TIMEOUT_MILLIS;
+    this.#waitForSeq(headSeq, 0);
+  }
+
+  handleUploaded(message: MessageOf<"uploaded">): void {
+    this.#timeoutCount = 0;
+    if (this.#upload?.confirmBytes(message)) this.#recordProgress();
+  }
+
+  handleAcknowledgement(pendingEdit: PendingEdit): void {
+    this.#recordProgress();
+    this.#sentCount = Math.max(this.#sentCount - 1, 0);
+    if (this.#upload !== null || pendingEdit === this.#largeEdit) {
+      this.#largeEdit = this.#upload = null;
+    } else if (pendingEdit.sendCount === 1) {
+      // The acknowledgement of a resent edit could answer any of its transmissions.
+      const roundTripMillis = this.#progressAtMillis - pendingEdit.lastSentAtMillis;
+      this.#minRoundTripMillis = Math.min(this.#minRoundTripMillis ?? Infinity, roundTripMillis);
+    }
+  }
+
+  /** Sends whatever the rules allow now. Call it after a local edit or a batch of messages. */
+  sendEdits(): void {
+    const { connection } = this.#stream;
+    if (connection === null || this.#mode === "stopped") return;
+    if (this.#mode === "waiting") this.#continueWait(connection);
+    else if (this.#sentCount > 0 && performance.now() >= this.#getDeadlineMillis()) this.#handleTimeout(connection);
+    if (this.#mode !== "sending") return;
+    this.#sendWindow(connection);
+    if (this.#sentCount === 0) return;
+    const slowAtMillis = this.#state.pendingEdits[0]!.lastSentAtMillis + SLOW_EDIT_MILLIS;
+    const isSlow = performance.now() >= slowAtMillis;
+    this.#timer.setDeadline(Math.min(isSlow ? Infinity : slowAtMillis, this.#getDeadlineMillis()));
+    if (isSlow) this.#stream.handleSlowEdit();
+  }
+
+  #waitForSeq(seq: number, delayMillis: number): void {
     if (this.#mode === "stopped") return;
     if (this.#mode === "sending") this.#awaitedSeq = this.#notBeforeMillis = 0;
     this.#mode = "waiting";
     this.#awaitedSeq = Math.max(this.#awaitedSeq, seq);
-    this.#notBeforeMillis = Math.max(this.#notBeforeMillis, performance.now() + delayMillis);
-    this.#progressSeq = -1;
+    this.#progressAtMillis = performance.now();
+    this.#notBeforeMillis = Math.max(this.#notBeforeMillis, this.#progressAtMillis + delayMillis);
+    this.#timeoutCount = 0;
     this.sendEdits();
   }
 
-  handleAcknowledgement(pendingEdit: PendingEdit): void {
-    this.#uploadFactor = 1;
-    if (this.#mode !== "sending") return;
-    const nowMillis = performance.now();
-    // The acknowledgement of a resent edit could answer either copy.
-    if (pendingEdit.sendCount === 1) {
-      const roundTripMillis = nowMillis - pendingEdit.firstSentAtMillis;
-      this.#minRoundTripMillis = Math.min(this.#minRoundTripMillis ?? Infinity, roundTripMillis);
-    }
-    this.#backoffFactor = 1;
-    this.#sentCount = Math.max(this.#sentCount - 1, 0);
-    this.#timer.setDeadline(this.#sentCount > 0 ? nowMillis + this.#getTimeoutMillis() : Infinity);
-  }
-
-  /** Sends whatever the rules allow now. Call it after a local edit or a batch of entries. */
-  sendEdits(): void {
-    if (this.#mode === "waiting") this.#continueWait();
-    if (this.#mode !== "sending") return;
-    const { pendingEdits, seq } = this.#state;
-    while (this.#sentCount < Math.min(pendingEdits.length, MAX_IN_FLIGHT_COUNT)) {
-      const pendingEdit = pendingEdits[this.#sentCount]!;
-      const nowMillis = performance.now();
-      if (pendingEdit.sendCount === 0) {
-        if (this.#sentCount > 0 && !this.#canPipelineEdit(nowMillis)) return;
-        pendingEdit.firstSentAtMillis = nowMillis;
-      }
-      if (this.#sentCount === 0) this.#timer.setDeadline(nowMillis + this.#getAcknowledgementTimeoutMillis());
-      pendingEdit.sendCount++;
-      this.#sentCount++;
-      const message = encodeSubmit(
-        pendingEdit.clientSeq,
-        seq,
-        this.attempt,
-        pendingEdit.edit,
-        pendingEdit.isContinuation,
-      );
-      pendingEdit.lastSentByteCount = message.length;
-      this.#stream.send(message);
-    }
-  }
-
-  #canPipelineEdit(nowMillis: number): boolean {
-    const { pendingEdits } = this.#state;
-    const stallAgeMillis = Math.max(MIN_STALL_AGE_MILLIS, 2 * (this.#minRoundTripMillis ?? 0));
-    if (nowMillis - pendingEdits[0]!.firstSentAtMillis > stallAgeMillis) return false;
-    // Recovery may send a stored earlier revision of the previous edit under the same clientSeq. If that overtook the
-    // revision in flight, an edit pipelined behind it would apply to text that the log does not have.
-    return !this.#isStored || !pendingEdits[this.#sentCount - 1]!.isComposed;
-  }
-
-  #continueWait(): void {
+  #continueWait(connection: Connection): void {
     const { seq } = this.#state;
-    if (seq >= this.#awaitedSeq) {
-      if (performance.now() >= this.#notBeforeMillis) this.#beginAttempt();
-      else this.#timer.setDeadline(this.#notBeforeMillis);
-    } else if (seq !== this.#progressSeq) {
-      this.#progressSeq = seq;
-      this.#timer.setDeadline(Math.max(this.#notBeforeMillis, performance.now() + this.#getTimeoutMillis()));
+    const nowMillis = performance.now();
+    if (seq !== this.#progressSeq || connection.isReceivingParts) this.#progressAtMillis = nowMillis;
+    this.#progressSeq = seq;
+    const timeoutAtMillis = seq >= this.#awaitedSeq ? 0 : this.#progressAtMillis + MIN_TIMEOUT_MILLIS;
+    const dueAtMillis = Math.max(this.#notBeforeMillis, timeoutAtMillis);
+    if (nowMillis < dueAtMillis) this.#timer.setDeadline(dueAtMillis);
+    else this.#beginAttempt();
+  }
+
+  #handleTimeout(connection: Connection): void {
+    // The answer may be behind a download, and a gateway without parts does not report the progress of an upload.
+    if (connection.isReceivingParts || (this.#upload !== null && !connection.supportsParts)) {
+      this.#recordProgress();
+      return;
+    }
+    this.#progressAtMillis = performance.now();
+    this.#timeoutMillis = Math.min(2 * this.#timeoutMillis, MAX_TIMEOUT_MILLIS);
+    if (++this.#timeoutCount === MAX_TIMEOUT_COUNT) {
+      // Heartbeats show only that the gateway reaches the client, not that the client reaches it.
+      const message = `${connection.url} gave no answer within ${MAX_TIMEOUT_COUNT} timeouts`;
+      this.#stream.abandonConnection(new LatticeError("unavailable", message));
+    } else if (this.unfinishedUpload === null) {
+      this.#beginAttempt();
     }
   }
 
   #beginAttempt(): void {
     this.#mode = "sending";
-    this.attempt++;
+    this.#attempt++;
     this.#sentCount = 0;
-    this.#timer.setDeadline(Infinity);
   }
 
-  #handleTimeout(): void {
-    if (this.#mode === "sending") {
-      if (this.#isAnswerOverdue()) {
-        // The gateway is not silent, but repeated resends got no answer: the link may carry only one direction.
-        if (this.#backoffFactor === MAX_BACKOFF_FACTOR) {
-          this.#uploadFactor = Math.min(this.#uploadFactor * 2, MAX_UPLOAD_FACTOR);
-          this.#stream.connect();
-        }
-        this.#backoffFactor = Math.min(this.#backoffFactor * 2, MAX_BACKOFF_FACTOR);
-      }
-      // An edit that is still uploading is not lost, and a second copy would only delay it.
-      if (this.#stream.hasBufferedBytes()) {
-        this.#timer.setDelay(this.#getAcknowledgementTimeoutMillis());
-        return;
+  #sendWindow(connection: Connection): void {
+    const { pendingEdits, seq: baseSeq } = this.#state;
+    while (this.#upload === null && this.#sentCount < Math.min(pendingEdits.length, MAX_IN_FLIGHT_COUNT)) {
+      const pendingEdit = pendingEdits[this.#sentCount]!;
+      if (this.#sentCount > 0 && !this.#canPipelineEdit(pendingEdit)) return;
+      const { clientSeq, edit, isContinuation } = pendingEdit;
+      const submission = { clientSeq, baseSeq, attempt: this.#attempt, delta: encodeEdit(edit), isContinuation };
+      if (submission.delta.length <= PART_BYTES) {
+        this.#recordTransmission(pendingEdit);
+        connection.send(encodeSubmit(submission));
+      } else {
+        this.#largeEdit = pendingEdit;
+        if (this.#sentCount === 0) this.#upload = new Upload(submission);
       }
     }
-    this.#beginAttempt();
-    this.sendEdits();
+    if (this.#upload === null) return;
+    if (this.#sentCount === 0) this.#recordTransmission(pendingEdits[0]!);
+    this.#upload.sendParts(connection, this.#attempt);
   }
 
-  /** Buffered bytes explain a missing answer, unless only resends have caused them and the oldest edit is small. */
-  #isAnswerOverdue(): boolean {
-    if (!this.#stream.hasBufferedBytes()) return true;
-    return this.#backoffFactor > 1 && this.#getOldestByteCount() <= MAX_SMALL_EDIT_BYTES;
+  #canPipelineEdit(pendingEdit: PendingEdit): boolean {
+    if (pendingEdit === this.#largeEdit) return false;
+    if (pendingEdit.sendCount > 0) return true;
+    const { pendingEdits } = this.#state;
+    // The age rule: late acknowledgements mean an overloaded owner or link, which fewer, composed edits relieve.
+    const ageLimitMillis = Math.max(MIN_AGE_LIMIT_MILLIS, 2 * (this.#minRoundTripMillis ?? 0));
+    if (performance.now() - pendingEdits[0]!.firstSentAtMillis > ageLimitMillis) return false;
+    // Recovery may send a stored earlier revision of the previous edit under the same clientSeq. If that overtook the
+    // revision in flight, an edit pipelined behind it would apply to text that the log does not have.
+    return !this.#isStored || !pendingEdits[this.#sentCount - 1]!.isComposed;
   }
 
-  #getOldestByteCount(): number {
-    return this.#state.pendingEdits[0]?.lastSentByteCount ?? 0;
+  #recordTransmission(pendingEdit: PendingEdit): void {
+    const nowMillis = performance.now();
+    if (pendingEdit.sendCount++ === 0) pendingEdit.firstSentAtMillis = nowMillis;
+    if (this.#sentCount++ === 0) this.#progressAtMillis = nowMillis;
+    pendingEdit.lastSentAtMillis = nowMillis;
   }
 
-  #getAcknowledgementTimeoutMillis(): number {
-    return this.#getTimeoutMillis() * (this.#getOldestByteCount() > MAX_QUICK_UPLOAD_BYTES ? this.#uploadFactor : 1);
+  #recordProgress(): void {
+    this.#progressAtMillis = performance.now();
+    this.#timeoutMillis = MIN_TIMEOUT_MILLIS;
+    this.#timeoutCount = 0;
   }
 
-  #getTimeoutMillis(): number {
-    return Math.max(MIN_RESEND_TIMEOUT_MILLIS, 4 * (this.#minRoundTripMillis ?? 0)) * this.#backoffFactor;
+  #getDeadlineMillis(): number {
+    return this.#progressAtMillis + this.#timeoutMillis;
   }
 }

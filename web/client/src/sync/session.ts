@@ -4,15 +4,16 @@ import { LatticeError } from "../errors.js";
 import type { Platform } from "../platform/platform.js";
 import type { Author } from "../protocol/authors.js";
 import { ByteReader } from "../protocol/byte-reader.js";
-import { ByteWriter } from "../protocol/byte-writer.js";
 import type { OpenRequest } from "../protocol/client-messages.js";
 import { readEdit } from "../protocol/edit-codec.js";
 import type { MessageOf, ServerMessage } from "../protocol/server-messages.js";
 import type { Settings } from "../settings.js";
 import { FEATURE_LEVELS } from "../protocol/feature-level.js";
+import { Download, type Part } from "./download.js";
 import { EditSender } from "./edit-sender.js";
 import { Stream, type StreamListener } from "./stream.js";
 import type { SyncState } from "./sync-state.js";
+import type { Upload } from "./upload.js";
 
 /** The `SyncState` already includes each event when its method is called. An exception fails the session. */
 export interface SessionListener {
@@ -26,6 +27,8 @@ export interface SessionListener {
   handleRejection(error: LatticeError, edits: readonly Edit[]): void;
   /** Receives OPENED, HEARTBEAT, PRESENCE, TOKEN_ACCEPTED and FROZEN. */
   handleMessage?(message: ServerMessage): void;
+  /** A part of a snapshot or of a large page of entries has arrived. */
+  handleDownloadProgress?(): void;
   handleBatchEnd?(): void;
   handleConnectionLoss?(error: LatticeError): void;
   /** The session has stopped for good. */
@@ -38,7 +41,9 @@ export class Session implements StreamListener {
   readonly sender: EditSender;
   readonly #state: SyncState;
   readonly #listener: SessionListener;
-  #snapshot: { opened: MessageOf<"opened">; parts: ByteWriter; byteCount: number } | null = null;
+  /** The snapshot that the current connection is sending, and the offset of its next part. */
+  #snapshot: { opened: MessageOf<"opened">; offset: number } | null = null;
+  #download: Download | null = null;
   /** Takes effect once the stream has reached its `lastSeq`. */
   #rejection: MessageOf<"rejected"> | null = null;
   #isStopped = false;
@@ -66,7 +71,15 @@ export class Session implements StreamListener {
     const { clientId, generation, seq, resumeToken, pendingEdits } = this.#state;
     // During a move, the current connection could advance past the snapshot.
     const acceptsSnapshot = pendingEdits.length === 0 && !this.stream.isConnected;
-    return { clientId, generation, seq, resumeToken, acceptsSnapshot };
+    return { clientId, generation, seq, resumeToken, acceptsSnapshot, download: this.#download };
+  }
+
+  getUnfinishedUpload(): Upload | null {
+    return this.sender.unfinishedUpload;
+  }
+
+  handleEditsPart(part: MessageOf<"editsPart">): Uint8Array | null {
+    return this.#addPart(part, null);
   }
 
   handleEntry(seq: number, author: Author, clientSeq: number, logged: Edit): void {
@@ -97,11 +110,13 @@ export class Session implements StreamListener {
         this.#handleSnapshotPart(message);
         break;
       case "resend":
-        if (message.attempt !== this.sender.attempt) break;
-        this.sender.waitAndResend(message.minBaseSeq, message.retryAfterMillis);
+        this.sender.handleResend(message);
+        break;
+      case "uploaded":
+        this.sender.handleUploaded(message);
         break;
       case "reset":
-        this.sender.waitAndResend(message.headSeq, 0);
+        this.sender.handleReset(message.headSeq);
         break;
       case "rejected":
         if (message.clientId !== this.#state.clientId) break;
@@ -148,7 +163,8 @@ export class Session implements StreamListener {
     state.user = opened.user;
     state.featureLevel = opened.featureLevel;
     this.sender.stop();
-    this.#snapshot = opened.sendsSnapshot ? { opened, parts: new ByteWriter(), byteCount: 0 } : null;
+    this.#snapshot = opened.sendsSnapshot ? { opened, offset: opened.snapshotOffset } : null;
+    if (opened.snapshotOffset === 0 && this.#download?.opened) this.#download = null;
     if (!opened.sendsSnapshot) this.#startStreaming(opened);
     this.#listener.handleMessage?.(opened);
   }
@@ -156,9 +172,9 @@ export class Session implements StreamListener {
   #handleSnapshotPart({ seq, checksum, totalBytes, part }: MessageOf<"snapshot">): void {
     const snapshot = this.#snapshot;
     if (snapshot === null) throw new LatticeError("protocol_error", `The snapshot at seq=${seq} was not announced`);
-    snapshot.parts.writeRaw(part);
-    snapshot.byteCount += part.length;
-    if (snapshot.byteCount < totalBytes) return;
+    const content = this.#addPart({ seq, totalBytes, offset: snapshot.offset, part }, snapshot.opened);
+    snapshot.offset += part.length;
+    if (content === null) return;
     this.#snapshot = null;
     if (this.#state.pendingEdits.length > 0) {
       // These edits were typed since OPEN. Only the missed entries can transform them, so ask for those instead.
@@ -166,11 +182,26 @@ export class Session implements StreamListener {
       this.stream.connect();
       return;
     }
-    const { ops } = readEdit(new ByteReader(snapshot.parts.toBytes()));
+    const { ops } = readEdit(new ByteReader(content));
     this.#state.seq = seq;
     this.#state.typingRun.clear();
     this.#startStreaming(snapshot.opened);
     this.#listener.handleSnapshot?.(ops, checksum);
+  }
+
+  /** Returns the whole transfer once `part` has completed it. */
+  #addPart(part: Part, opened: MessageOf<"opened"> | null): Uint8Array | null {
+    if (part.offset === 0) this.#download = new Download(part.seq, part.totalBytes, opened);
+    if (!this.#download?.acceptsPart(opened !== null, part)) {
+      // During a move, the previous connection has finished the download that OPEN described.
+      const message = `The part at seq=${part.seq} and offset=${part.offset} continues no download`;
+      this.stream.abandonConnection(new LatticeError("unavailable", message));
+      return null;
+    }
+    const content = this.#download.addPart(part);
+    if (content !== null) this.#download = null;
+    this.#listener.handleDownloadProgress?.();
+    return content;
   }
 
   #startStreaming(opened: MessageOf<"opened">): void {

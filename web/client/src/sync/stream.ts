@@ -6,14 +6,13 @@ import type { Settings } from "../settings.js";
 import { getBackoffMillis } from "../util/random.js";
 import { Timer } from "../util/timer.js";
 import { Connection, type ConnectionListener } from "./connection.js";
+import { GatewayProbe, type ProbeHandler } from "./gateway-probe.js";
 import { GatewaySelector } from "./gateway-selector.js";
 import type { InboxHandler } from "./inbox.js";
+import type { Upload } from "./upload.js";
 
-const MIN_OPEN_TIMEOUT_MILLIS = 3000;
-const MAX_OPEN_TIMEOUT_MILLIS = 10_000;
-const OPEN_TIMEOUT_STEP_MILLIS = 1000;
-const SILENCE_GRACE_MILLIS = 1500;
-const MAX_SILENCE_GRACE_MILLIS = 96_000;
+const MIN_UPGRADE_TIMEOUT_MILLIS = 3000;
+const MAX_UPGRADE_TIMEOUT_MILLIS = 24_000;
 /** Long enough for a gateway to restart and warm up. */
 const MIN_RETURN_DELAY_MILLIS = 30_000;
 const TOKEN_REFRESH_MARGIN_MILLIS = 60_000;
@@ -21,6 +20,7 @@ const MIN_TOKEN_REFRESH_DELAY_MILLIS = 250;
 
 export interface StreamListener extends InboxHandler {
   createOpenRequest(): OpenRequest;
+  getUnfinishedUpload(): Upload | null;
   /** A connection, or an attempt to open one, has failed. The stream will retry. */
   handleConnectionLoss(error: LatticeError): void;
 }
@@ -29,7 +29,7 @@ export interface StreamListener extends InboxHandler {
  * Keeps one document connected to some gateway: reconnects with backoff, moves between gateways, and refreshes the
  * token. A candidate connection replaces the current one when it receives OPENED, so only one delivers entries.
  */
-export class Stream implements ConnectionListener {
+export class Stream implements ConnectionListener, ProbeHandler {
   readonly #platform: Platform;
   readonly #settings: Settings;
   readonly #listener: StreamListener;
@@ -42,7 +42,13 @@ export class Stream implements ConnectionListener {
   /** Whether the candidate is a return to the preferred gateway, whose failure changes nothing. */
   #isReturning = false;
   #failureCount = 0;
-  #graceMillis = SILENCE_GRACE_MILLIS;
+  #upgradeTimeoutCount = 0;
+  /** Whether a candidate is scheduled or in progress, other than for a return. */
+  #isReconnecting = false;
+  /** The gateway that holds the start of an upload, and so gets the next attempt. */
+  #uploadUrl: string | null = null;
+  /** Null until the current connection has a slow edit. */
+  #probe: GatewayProbe | null = null;
   #tokenExpiresAtMillis = 0;
 
   constructor(platform: Platform, settings: Settings, documentId: string, listener: StreamListener) {
@@ -58,11 +64,18 @@ export class Stream implements ConnectionListener {
     return this.#current !== null;
   }
 
+  get connection(): Connection | null {
+    return this.#current;
+  }
+
   /** Starts opening a connection, unless that is in progress. The current connection serves until then. */
   connect(): void {
     if (this.#candidate !== null) return;
     this.#retryTimer.cancel();
-    this.#openCandidate(this.#selector.selectNextUrl(this.#current?.url));
+    this.#stopProbe();
+    this.#isReconnecting = true;
+    this.#openCandidate(this.#uploadUrl ?? this.#selector.selectNextUrl(this.#failureCount <= 1, this.#current?.url));
+    this.#uploadUrl = null;
   }
 
   /** Like `connect`, but abandons an attempt in progress, because its OPEN may be out of date. */
@@ -75,6 +88,7 @@ export class Stream implements ConnectionListener {
     this.#current?.close();
     this.#current = null;
     this.#closeCandidate();
+    this.#stopProbe();
     this.#returnTimer.cancel();
     this.#retryTimer.cancel();
     this.#refreshTimer.cancel();
@@ -89,14 +103,36 @@ export class Stream implements ConnectionListener {
     this.#current?.send(message);
   }
 
-  hasBufferedBytes(): boolean {
-    return this.#current?.hasBufferedBytes() ?? false;
+  handleSlowEdit(): void {
+    if (!this.#current?.supportsParts || this.#isReconnecting) return;
+    this.#probe ??= new GatewayProbe(this.#current, this);
+    this.#probe.handleSlowEdit();
+  }
+
+  isTransferring(): boolean {
+    return this.#listener.getUnfinishedUpload() !== null || this.#current?.isBehind === true;
+  }
+
+  connectAlternative(listener: ConnectionListener): Connection {
+    const url = this.#selector.drawAlternativeUrl(this.#current!.url);
+    return new Connection(this.#platform, url, MIN_UPGRADE_TIMEOUT_MILLIS, listener, this.#listener);
+  }
+
+  handleFasterGateway(connection: Connection): void {
+    this.#closeCandidate();
+    this.#returnTimer.cancel();
+    this.#selector.preferUrl(connection.url);
+    connection.listener = this;
+    this.#candidate = connection;
+    this.#isReconnecting = true;
+    this.handleSocketOpen(connection);
   }
 
   handleSocketOpen(connection: Connection): void {
     this.#settings.getToken().then(
       (token) => {
-        if (connection === this.#candidate) connection.send(encodeOpen(token, this.#listener.createOpenRequest()));
+        if (connection === this.#candidate)
+          connection.sendOpenMessage(encodeOpen(token, this.#listener.createOpenRequest()));
       },
       (error: unknown) => this.handleLoss(connection, error as LatticeError, false),
     );
@@ -114,10 +150,11 @@ export class Stream implements ConnectionListener {
       this.#scheduleTokenRefresh();
     }
     if (message.type === "move") this.#scheduleRetry(connection, 0);
+    else if (message.type === "pong") this.#probe?.handleMessage(connection, message);
     else this.#listener.handleMessage(message);
   }
 
-  handleLoss(connection: Connection, error: LatticeError, wasSilent: boolean, retryAfterMillis = 0): void {
+  handleLoss(connection: Connection, error: LatticeError, isLinkFailure: boolean, retryAfterMillis = 0): void {
     connection.close();
     if (connection === this.#candidate && this.#isReturning) {
       this.#closeCandidate();
@@ -127,12 +164,11 @@ export class Stream implements ConnectionListener {
     }
     if (connection === this.#candidate) {
       this.#candidate = null;
+      if (connection.hasUpgradeTimedOut) this.#upgradeTimeoutCount++;
     } else if (connection === this.#current) {
       this.#current = null;
       this.#refreshTimer.cancel();
-      // On a slow link, one large message looks like silence. Without a longer grace, no attempt would receive it.
-      if (connection.isEstablished) this.#graceMillis = SILENCE_GRACE_MILLIS;
-      else if (wasSilent) this.#graceMillis = Math.min(this.#graceMillis * 2, MAX_SILENCE_GRACE_MILLIS);
+      if (isLinkFailure && this.#listener.getUnfinishedUpload()?.isPartlyConfirmed) this.#uploadUrl = connection.url;
     } else {
       return;
     }
@@ -141,12 +177,15 @@ export class Stream implements ConnectionListener {
   }
 
   #openCandidate(url: string): void {
-    const openMillis = Math.min(
-      MIN_OPEN_TIMEOUT_MILLIS + this.#failureCount * OPEN_TIMEOUT_STEP_MILLIS,
-      MAX_OPEN_TIMEOUT_MILLIS,
-    );
-    const timeouts = { openMillis, graceMillis: this.#graceMillis };
-    this.#candidate = new Connection(this.#platform, url, timeouts, this, this.#listener);
+    // With a fixed timeout, a gateway with a backlog of handshakes would serve only clients that have left.
+    const roundCount = Math.floor(this.#upgradeTimeoutCount / this.#selector.attemptsPerRound);
+    const timeoutMillis = Math.min(MIN_UPGRADE_TIMEOUT_MILLIS * 2 ** roundCount, MAX_UPGRADE_TIMEOUT_MILLIS);
+    this.#candidate = new Connection(this.#platform, url, timeoutMillis, this, this.#listener);
+  }
+
+  #stopProbe(): void {
+    this.#probe?.finish();
+    this.#probe = null;
   }
 
   #closeCandidate(): void {
@@ -156,7 +195,7 @@ export class Stream implements ConnectionListener {
   }
 
   #scheduleReturn(): void {
-    if (this.#current?.url === this.#selector.preferredUrl) this.#selector.handleReturn();
+    if (this.#current?.url === this.#selector.preferredUrl) this.#selector.preferUrl(this.#current.url);
     else this.#returnTimer.setDelay(MIN_RETURN_DELAY_MILLIS * (1 + Math.random()));
   }
 
@@ -167,6 +206,8 @@ export class Stream implements ConnectionListener {
   }
 
   #scheduleRetry(previous: Connection, retryAfterMillis: number): void {
+    this.#stopProbe();
+    this.#isReconnecting = true;
     // A return must not delay a move that is necessary.
     this.#returnTimer.cancel();
     if (this.#isReturning) this.#closeCandidate();
@@ -181,7 +222,10 @@ export class Stream implements ConnectionListener {
     this.#current?.close();
     this.#current = connection;
     this.#candidate = null;
-    this.#isReturning = false;
+    this.#isReturning = this.#isReconnecting = false;
+    this.#upgradeTimeoutCount = 0;
+    this.#uploadUrl = null;
+    this.#stopProbe();
     this.#returnTimer.cancel();
     this.#scheduleReturn();
   }

@@ -15,7 +15,7 @@ export class PendingEdit {
   readonly saved = new Deferred<number>();
   sendCount = 0;
   firstSentAtMillis = 0;
-  lastSentByteCount = 0;
+  lastSentAtMillis = 0;
   /**
    * Whether later edits were composed into this one. An earlier revision may then exist under the same `clientSeq`, in
    * the edit store or in a copy of it, and reach the log first.

@@ -7,7 +7,7 @@ import { ByteWriter } from "../../src/protocol/byte-writer.js";
 import { encodeEdit, readEdit } from "../../src/protocol/edit-codec.js";
 import type { FakeCluster } from "./fake-cluster.js";
 import { computeChecksum, type Submission } from "./fake-log.js";
-import { encodeEdits, encodeMessage, writeUint32 } from "./server-encoding.js";
+import { encodeEdits, encodeMessage, readSubmit, writeUint32 } from "./server-encoding.js";
 
 const HEARTBEAT_INTERVAL_MILLIS = 500;
 const SNAPSHOT_PART_BYTES = 64 << 10;
@@ -28,12 +28,12 @@ export class FakeConnection implements Socket {
   dropsOutput = false;
   /** Keeps what the client sends, even past a close, until `releaseInput`. */
   holdsInput = false;
-  isSendBufferFull = false;
   /** The `seq` of an OPEN that a scripted cluster leaves to the test. */
   unansweredOpenSeq: number | null = null;
   readonly receivedTypes: number[] = [];
   #heldInput: Uint8Array[] = [];
   #sentSeq: number | null = null;
+  #upload = new ByteWriter();
   #expiresAtMillis = Infinity;
   #heartbeatTimer: ReturnType<typeof setInterval> | undefined;
 
@@ -53,10 +53,6 @@ export class FakeConnection implements Socket {
       if (this.holdsInput) this.#heldInput.push(message);
       else this.#handleMessage(message);
     });
-  }
-
-  hasBufferedBytes(): boolean {
-    return this.isSendBufferFull;
   }
 
   close(): void {
@@ -128,7 +124,9 @@ export class FakeConnection implements Socket {
     reader.readFieldEnd();
     this.receivedTypes.push(type);
     if (type === 1) this.#handleOpen(reader);
-    if (type === 2) this.#handleSubmit(reader);
+    if (type === 2) this.#handleSubmit(readSubmit(reader));
+    if (type === 5) this.#handlePing(reader.readVarint());
+    if (type === 6) this.#handleSubmitPart(reader);
     if (type === 3) {
       const position = [reader.readVarint(), reader.readVarint(), reader.readVarint()];
       this.cluster.connections.forEach((connection) => connection.sendPresence(this, true, position));
@@ -195,11 +193,30 @@ export class FakeConnection implements Socket {
     this.sendMessage(19, writeUint32(fields.writeBoolean(sendsChecksums), checksum));
   }
 
-  #handleSubmit(reader: ByteReader): void {
+  #handlePing(id: number): void {
+    if (id !== 0) this.sendMessage(29, new ByteWriter().writeVarint(id));
+  }
+
+  /** Unlike a real gateway, this keeps an upload only for one connection. */
+  #handleSubmitPart(reader: ByteReader): void {
+    const [uploadId, totalBytes, offset] = [reader.readVarint(), reader.readVarint(), reader.readVarint()];
+    const part = readSubmit(reader);
+    if (offset === 0) this.#upload = new ByteWriter();
+    this.#upload.writeRaw(part.delta);
+    const byteCount = offset + part.delta.length;
+    this.sendMessage(30, new ByteWriter().writeVarint(uploadId).writeVarint(byteCount));
+    if (byteCount === totalBytes) this.#handleSubmit({ ...part, delta: this.#upload.toBytes() });
+  }
+
+  #handleSubmit({
+    clientSeq,
+    baseSeq,
+    attempt,
+    delta: encodedDelta,
+    isContinuation,
+  }: ReturnType<typeof readSubmit>): void {
     const { user, clientId } = this;
-    const [clientSeq, baseSeq, attempt] = [reader.readVarint(), reader.readVarint(), reader.readVarint()];
-    const delta = new Delta(readEdit(new ByteReader(reader.readBytes())).toOps());
-    const isContinuation = reader.readBoolean();
+    const delta = new Delta(readEdit(new ByteReader(encodedDelta)).toOps());
     const submission: Submission = { user, clientId, clientSeq, baseSeq, attempt, delta, isContinuation };
     this.cluster.submissions.push(submission);
     if (this.cluster.ignoresSubmissions) return;

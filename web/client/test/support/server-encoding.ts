@@ -1,4 +1,5 @@
 import { Edit } from "../../src/delta/edit.js";
+import type { ByteReader } from "../../src/protocol/byte-reader.js";
 import { ByteWriter } from "../../src/protocol/byte-writer.js";
 import { encodeEdit } from "../../src/protocol/edit-codec.js";
 import { EDITS } from "../../src/protocol/server-messages.js";
@@ -19,6 +20,16 @@ export function encodeEdits(firstSeq: number, entries: readonly LogEntry[]): Uin
     fields.writeBytes(entry.writeBytes(encodeEdit(Edit.fromOps(delta.ops))).toBytes());
   }
   return encodeMessage(EDITS, fields);
+}
+
+export function readSubmit(reader: ByteReader) {
+  return {
+    clientSeq: reader.readVarint(),
+    baseSeq: reader.readVarint(),
+    attempt: reader.readVarint(),
+    delta: reader.readBytes(),
+    isContinuation: reader.readBoolean(),
+  };
 }
 
 export function writeUint32(writer: ByteWriter, value: number): ByteWriter {

@@ -123,18 +123,25 @@ describe("reconnecting", () => {
     expect([cluster.log.getText(), document.status, cluster.snapshotCount]).toEqual(["A\n", "saved", 1]);
   });
 
-  it("leaves a silent gateway for another, and is not saved meanwhile", async () => {
-    const cluster = new FakeCluster("\n");
-    const document = await cluster.openDocument();
-    await advanceTime(600);
-    const statuses = recordEvents(document, "status");
-    const silent = cluster.getConnection(document);
-    silent.dropsOutput = silent.holdsInput = true;
-    void document.submit(insertAt(0, "A"));
-    await advanceTime(2300);
-    expect(statuses).toEqual(["saving", "offline", "saving", "saved"]);
-    expect(cluster.getConnection(document).url).not.toBe(silent.url);
-  });
+  it.for([
+    { featureLevel: 1, millis: 2300, expectedStatuses: ["saving", "offline", "saving", "saved"] },
+    { featureLevel: 2, millis: 1000, expectedStatuses: ["saving", "saved"] },
+  ])(
+    "leaves a silent gateway within $millis ms at level $featureLevel",
+    async ({ featureLevel, millis, expectedStatuses }) => {
+      const cluster = new FakeCluster("\n");
+      cluster.featureLevel = featureLevel;
+      const document = await cluster.openDocument();
+      await advanceTime(600);
+      const statuses = recordEvents(document, "status");
+      const silent = cluster.getConnection(document);
+      silent.dropsOutput = silent.holdsInput = true;
+      void document.submit(insertAt(0, "A"));
+      await advanceTime(millis);
+      expect(statuses).toEqual(expectedStatuses);
+      expect(cluster.getConnection(document).url).not.toBe(silent.url);
+    },
+  );
 
   it("leaves a gateway that sends heartbeats but receives nothing", async () => {
     const cluster = new FakeCluster("\n");
@@ -144,44 +151,6 @@ describe("reconnecting", () => {
     await advanceTime(7500);
     expect([document.status, cluster.log.getText()]).toEqual(["saved", "A\n"]);
   });
-
-  it.for([
-    { editLength: 3000, expectedStatus: "saved" },
-    { editLength: 100_000, expectedStatus: "saving" },
-  ])(
-    "is $expectedStatus after resends of $editLength characters have filled the send buffer",
-    async ({ editLength, expectedStatus }) => {
-      const cluster = new FakeCluster("\n");
-      const document = await cluster.openDocument();
-      const blocked = cluster.getConnection(document);
-      blocked.holdsInput = true;
-      void document.submit(insertAt(0, "x".repeat(editLength)));
-      await advanceTime(1500);
-      blocked.isSendBufferFull = true;
-      await advanceTime(6000);
-      expect(document.status).toBe(expectedStatus);
-    },
-  );
-
-  it.for([
-    { editLength: 3000, expectedConnectionCount: 3 },
-    { editLength: 60_000, expectedConnectionCount: 2 },
-  ])(
-    "allows a longer upload on the next connection only if $editLength characters may need it",
-    async ({ editLength, expectedConnectionCount }) => {
-      const cluster = new FakeCluster("\n");
-      const document = await cluster.openDocument();
-      cluster.ignoresSubmissions = true;
-      void document.submit(insertAt(0, "x".repeat(editLength)));
-      await advanceTime(7500);
-      expect(cluster.connectionCount).toBe(2);
-      await advanceTime(7500);
-      expect(cluster.connectionCount).toBe(expectedConnectionCount);
-      cluster.ignoresSubmissions = false;
-      await advanceTime(7000);
-      expect([document.status, cluster.log.getText().length]).toEqual(["saved", editLength + 1]);
-    },
-  );
 
   it("opens the next connection before it closes a draining one", async () => {
     const cluster = new FakeCluster("\n");

@@ -13,9 +13,6 @@ public interface ClientTransport {
         /** Sends one binary message. Valid after {@link Listener#onOpen}. */
         void send(byte[] message);
 
-        /** Returns false while earlier messages fill the send buffer. */
-        boolean isWritable();
-
         void setReadingPaused(boolean paused);
 
         /** Closes the connection. The client ignores later calls to its listener. */

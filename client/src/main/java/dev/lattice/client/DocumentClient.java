@@ -34,6 +34,7 @@ public final class DocumentClient {
     private final PendingEdits pendingEdits = new PendingEdits();
     private final EditSender sender;
     private final StreamApplier stream;
+    private final PartAssembler parts;
     private final GatewayConnector connector;
     private final Presence presence;
 
@@ -45,7 +46,6 @@ public final class DocumentClient {
     private long generation;
     private int featureLevel = FeatureLevel.INITIAL;
     private long catchUpSeq = NOT_CATCHING_UP;
-    private @Nullable SnapshotAssembler snapshotAssembler;
 
     /** A rejection that takes effect once its {@code lastSeq} is applied. It outlives the connection. */
     private ServerMessage.@Nullable Rejected rejected;
@@ -64,6 +64,7 @@ public final class DocumentClient {
         this.listener = listener;
         this.sender = new EditSender(environment.loop(), environment.settings().windowSize(), pendingEdits);
         this.stream = new StreamApplier(copy, pendingEdits, sender);
+        this.parts = new PartAssembler(listener);
         this.connector = new GatewayConnector(environment, documentId, tokenProvider, new StreamHandler());
         this.presence = new Presence(environment, copy, pendingEdits, this::sendSelection);
     }
@@ -195,7 +196,7 @@ public final class DocumentClient {
         }
         if (!Feature.CONTINUATIONS.isEnabledAt(opened.featureLevel()) && pendingEdits.hasContinuation()) {
             // This gateway has not learned of the cluster's level yet, and a flag cannot be withdrawn.
-            connector.onFailure(connection, "Pending edits need more than featureLevel=" + opened.featureLevel());
+            connection.abandon("Pending edits need more than featureLevel=" + opened.featureLevel());
             return;
         }
         user = opened.user();
@@ -204,7 +205,7 @@ public final class DocumentClient {
         stream.setAuthor(user, clientId);
         sender.stop();
         catchUpSeq = NOT_CATCHING_UP;
-        snapshotAssembler = opened.sendsSnapshot() ? new SnapshotAssembler(opened) : null;
+        parts.handleOpened(opened);
         if (!opened.sendsSnapshot()) {
             startStream(connection, opened);
             finishInput();
@@ -221,28 +222,29 @@ public final class DocumentClient {
         presence.announceSelection();
     }
 
-    private void handleSnapshotPart(ServerMessage.Snapshot part) {
-        SnapshotAssembler assembler = snapshotAssembler;
-        if (assembler == null) {
-            throw new MalformedDataException("OPENED did not announce the SNAPSHOT at seq=" + part.seq());
-        }
+    private void handleSnapshotPart(GatewayConnection connection, ServerMessage.Snapshot part) {
+        ServerMessage.Opened opened = parts.getSnapshotAnnouncement();
+        ByteReader encodedContent = parts.addSnapshotPart(connection, part);
         if (!pendingEdits.isEmpty()) {
             // Edits typed since OPEN cannot be rebased onto a snapshot. The next resume asks for the entries.
             connector.reconnect();
             return;
         }
-        Delta content = stream.applySnapshotPart(assembler, part);
-        if (content != null) {
-            snapshotAssembler = null;
+        if (encodedContent != null) {
+            Delta content = stream.applySnapshot(encodedContent, part.seq(), part.checksum());
             presence.handleSnapshot(part.seq());
-            startStream(Objects.requireNonNull(connector.getActiveConnection()), assembler.getOpened());
+            startStream(connection, Objects.requireNonNull(opened));
             listener.onSnapshot(part.seq(), content);
         }
     }
 
+    private boolean isAwaitingSnapshot() {
+        return parts.getSnapshotAnnouncement() != null;
+    }
+
     private void handleEntries(GatewayConnection connection, long firstSeq, int entryCount, ByteReader entries) {
-        if (snapshotAssembler != null || firstSeq > getSeq() + 1) {
-            connector.onFailure(connection, "Entries from firstSeq=" + firstSeq + " do not follow seq=" + getSeq());
+        if (isAwaitingSnapshot() || firstSeq > getSeq() + 1) {
+            connection.abandon("Entries from firstSeq=" + firstSeq + " do not follow seq=" + getSeq());
             return;
         }
         var entry = new ReceivedEntry();
@@ -258,13 +260,20 @@ public final class DocumentClient {
         finishInput();
     }
 
-    private void handleMessage(ServerMessage message) {
+    private void handleMessage(GatewayConnection connection, ServerMessage message) {
         if (message instanceof ServerMessage.Heartbeat heartbeat) {
-            if (heartbeat.hasChecksum() && heartbeat.seq() == getSeq() && snapshotAssembler == null) {
+            if (heartbeat.hasChecksum() && heartbeat.seq() == getSeq() && !isAwaitingSnapshot()) {
                 stream.verifyChecksum(heartbeat.checksum());
             }
         } else if (message instanceof ServerMessage.Snapshot part) {
-            handleSnapshotPart(part);
+            handleSnapshotPart(connection, part);
+        } else if (message instanceof ServerMessage.EditsPart part) {
+            ByteReader page = parts.addEditsPart(connection, part);
+            if (page != null) {
+                connection.onMessage(page);
+            }
+        } else if (message instanceof ServerMessage.Uploaded uploaded) {
+            sender.handleUploaded(uploaded);
         } else if (message instanceof ServerMessage.Resend resend) {
             sender.handleResend(resend);
         } else if (message instanceof ServerMessage.Reset reset) {
@@ -306,7 +315,7 @@ public final class DocumentClient {
 
     private void sendSelection(int anchor, int head) {
         GatewayConnection connection = connector.getActiveConnection();
-        if (connection != null && snapshotAssembler == null) {
+        if (connection != null && !isAwaitingSnapshot()) {
             connection.send(new ClientMessage.SetPresence(getSeq(), anchor, head));
         }
     }
@@ -361,7 +370,16 @@ public final class DocumentClient {
             // During a move the old connection still advances the copy, which a snapshot could then rewind.
             boolean acceptsSnapshot = pendingEdits.isEmpty() && connector.getActiveConnection() == null;
             return new ClientMessage.Open(
-                    Schema.INITIAL_VERSION, token, clientId, generation, getSeq(), resumeToken, acceptsSnapshot);
+                    Schema.INITIAL_VERSION,
+                    token,
+                    clientId,
+                    generation,
+                    getSeq(),
+                    resumeToken,
+                    acceptsSnapshot,
+                    FeatureLevel.HIGHEST,
+                    Schema.VERSION,
+                    parts.describeProgress());
         }
 
         @Override
@@ -370,8 +388,8 @@ public final class DocumentClient {
         }
 
         @Override
-        public void onMessage(ServerMessage message) {
-            handleMessage(message);
+        public void onMessage(GatewayConnection connection, ServerMessage message) {
+            handleMessage(connection, message);
         }
 
         @Override
@@ -382,7 +400,6 @@ public final class DocumentClient {
         @Override
         public void onDisconnected() {
             sender.stop();
-            snapshotAssembler = null;
             catchUpSeq = NOT_CATCHING_UP;
             updateStatus();
         }
@@ -390,6 +407,16 @@ public final class DocumentClient {
         @Override
         public void onConnectionFailure(String cause) {
             listener.onConnectionFailure(cause);
+        }
+
+        @Override
+        public boolean isUploading() {
+            return sender.isUploading();
+        }
+
+        @Override
+        public boolean hasResumableUpload() {
+            return sender.hasResumableUpload();
         }
 
         @Override

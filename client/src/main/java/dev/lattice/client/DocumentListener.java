@@ -7,6 +7,9 @@ public interface DocumentListener {
     /** The copy was replaced by the content at {@code seq}: on the first open, or after a very long absence. */
     default void onSnapshot(long seq, Delta content) {}
 
+    /** A part of a snapshot or of a large page of entries has arrived. */
+    default void onDownloadProgress(int receivedBytes, int totalBytes) {}
+
     /** The next entry of the log was applied. An own entry is the acknowledgement of its {@code clientSeq}. */
     default void onEntry(ReceivedEntry entry) {}
 

@@ -1,5 +1,6 @@
 package dev.lattice.client;
 
+import dev.lattice.protocol.Limits;
 import dev.lattice.protocol.client.ClientMessage;
 import dev.lattice.protocol.client.ServerMessage;
 import dev.lattice.protocol.codec.DeltaCodec;
@@ -8,26 +9,17 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decides when pending edits are sent and sent again.
+ * Decides when pending edits are sent and sent again, by the sending policy in docs/protocol.md.
  *
  * <p>It is <em>stopped</em> without a connection and after a rejection, <em>waiting</em> until it may resend, and
- * otherwise <em>sending</em> within the window and the age rule. Only the end of a wait and an acknowledgement timeout
- * raise {@code attempt}.
+ * otherwise <em>sending</em>. Only the end of a wait and a timeout raise {@code attempt}.
  */
 final class EditSender {
     private static final long MIN_AGE_LIMIT_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+    private static final long SLOW_EDIT_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
     private static final long MIN_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
     private static final int MAX_BACKOFF_EXPONENT = 2;
-    private static final int MAX_UNANSWERED_RESEND_COUNT = 2;
-    private static final int SMOOTHING_DIVISOR = 8;
-
-    /** A larger edit may still be crossing a slow link when its resends time out. */
-    private static final int MAX_SMALL_EDIT_BYTES = 64 << 10;
-
-    /** Any usable link carries an edit of this size before its resends time out. */
-    private static final int MAX_QUICK_UPLOAD_BYTES = 4 << 10;
-
-    private static final int MAX_UPLOAD_EXPONENT = 4;
+    private static final int MAX_TIMEOUT_COUNT = 3;
 
     private final EventLoop loop;
     private final int windowSize;
@@ -39,21 +31,26 @@ final class EditSender {
 
     private long seq;
     private long attempt;
+
+    /** The number of pending edits, from the oldest, that this attempt has sent. */
+    private int sentCount;
+
     private boolean waiting;
     private long awaitedSeq;
     private long earliestResendNanos;
 
-    /** While waiting, the time of the last entry. While sending, the time of the last acknowledgement. */
+    /** When the current timeout started. */
     private long lastProgressNanos;
 
     private int backoffExponent;
-    private int unansweredResendCount;
-
-    /** Rises with each gateway left since the last acknowledgement, because every reconnect restarts a slow upload. */
-    private int uploadExponent;
-
+    private int timeoutCount;
     private long minRoundTripNanos;
-    private long smoothedRoundTripNanos;
+
+    /** A pending edit that is known to be large, which spares encoding it again while it awaits its turn. */
+    private PendingEdits.@Nullable Edit largeEdit;
+
+    /** The transfer of the oldest pending edit, if that is large. */
+    private @Nullable Upload upload;
 
     EditSender(EventLoop loop, int windowSize, PendingEdits pendingEdits) {
         this.loop = loop;
@@ -66,9 +63,14 @@ final class EditSender {
     void start(GatewayConnection newConnection, long headSeq) {
         connection = newConnection;
         waiting = false;
-        backoffExponent = 0;
         minRoundTripNanos = 0;
-        waitForSeq(headSeq, 0);
+        boolean isOldestEdit = !pendingEdits.isEmpty() && pendingEdits.get(0) == largeEdit;
+        if (upload != null && isOldestEdit && upload.mayBeHeld(loop.getNanoTime())) {
+            upload.restart();
+        } else {
+            upload = null;
+        }
+        handleReset(headSeq);
     }
 
     void stop() {
@@ -76,9 +78,22 @@ final class EditSender {
         timer.cancel();
     }
 
+    /** Returns whether bytes of a large edit have yet to reach the gateway. */
+    boolean isUploading() {
+        return upload != null && !upload.isComplete();
+    }
+
+    /** Returns whether the gateway holds the start of an unfinished upload. */
+    boolean hasResumableUpload() {
+        return upload != null && upload.isPartlyConfirmed();
+    }
+
     void handleResend(ServerMessage.Resend resend) {
         // Each edit of a refused attempt gets its own answer. Acting on all of them would multiply the resends.
         if (resend.attempt() == attempt) {
+            if (upload != null && upload.getBaseSeq() < resend.minBaseSeq()) {
+                upload = null;
+            }
             waitForSeq(resend.minBaseSeq(), TimeUnit.MILLISECONDS.toNanos(resend.retryAfterMillis()));
         }
     }
@@ -86,6 +101,13 @@ final class EditSender {
     void handleReset(long headSeq) {
         backoffExponent = 0;
         waitForSeq(headSeq, 0);
+    }
+
+    void handleUploaded(ServerMessage.Uploaded uploaded) {
+        timeoutCount = 0;
+        if (upload != null && upload.confirmBytes(uploaded, loop.getNanoTime())) {
+            recordProgress();
+        }
     }
 
     /** Records the last applied entry, which is the base of all pending edits. */
@@ -97,16 +119,16 @@ final class EditSender {
     }
 
     void handleAcknowledgement(PendingEdits.Edit edit) {
-        lastProgressNanos = loop.getNanoTime();
-        backoffExponent = 0;
-        unansweredResendCount = 0;
-        uploadExponent = 0;
-        // The acknowledgement of a resent edit could answer any of its transmissions.
-        if (edit.sendCount == 1) {
+        recordProgress();
+        sentCount = Math.max(0, sentCount - 1);
+        if (edit == largeEdit) {
+            largeEdit = null;
+        } else if (edit.sendCount == 1) {
+            // The acknowledgement of a resent edit could answer any of its transmissions.
             long sampleNanos = lastProgressNanos - edit.lastSentNanos;
             minRoundTripNanos = minRoundTripNanos == 0 ? sampleNanos : Math.min(minRoundTripNanos, sampleNanos);
-            smoothedRoundTripNanos += (sampleNanos - smoothedRoundTripNanos) / SMOOTHING_DIVISOR;
         }
+        upload = null;
     }
 
     /** Sends what the rules allow now. Call it after each input. */
@@ -117,39 +139,21 @@ final class EditSender {
         }
         long nowNanos = loop.getNanoTime();
         if (waiting) {
-            long dueNanos =
-                    Math.max(earliestResendNanos, seq >= awaitedSeq ? 0 : lastProgressNanos + getTimeoutNanos());
-            if (nowNanos < dueNanos) {
-                timer.scheduleBy(dueNanos);
-                return;
-            }
-            waiting = false;
-            resendEdits(target, nowNanos);
-        } else if (pendingEdits.hasSentEdit() && nowNanos >= getAcknowledgementDeadlineNanos()) {
-            backoffExponent = Math.min(backoffExponent + 1, MAX_BACKOFF_EXPONENT);
-            lastProgressNanos = nowNanos;
-            // Heartbeats show only that the gateway reaches the client, not that the client reaches it.
-            if (isAnswerOverdue(target) && ++unansweredResendCount > MAX_UNANSWERED_RESEND_COUNT) {
-                uploadExponent = Math.min(uploadExponent + 1, MAX_UPLOAD_EXPONENT);
-                target.onClose("No answer to resendCount=" + MAX_UNANSWERED_RESEND_COUNT + " resends");
-                return;
-            }
-            // A full send buffer still holds the previous transmission.
-            if (target.isWritable()) {
-                resendEdits(target, nowNanos);
+            continueWait(target, nowNanos);
+        } else if (sentCount > 0 && nowNanos >= getDeadlineNanos()) {
+            handleTimeout(target);
+        }
+        if (waiting || target.isClosed()) {
+            return;
+        }
+        sendWindow(target, nowNanos);
+        if (sentCount > 0) {
+            long slowNanos = pendingEdits.get(0).lastSentNanos + SLOW_EDIT_NANOS;
+            timer.scheduleBy(nowNanos < slowNanos ? Math.min(slowNanos, getDeadlineNanos()) : getDeadlineNanos());
+            if (nowNanos >= slowNanos) {
+                target.reportSlowEdit();
             }
         }
-        sendNewEdits(target, nowNanos);
-        if (pendingEdits.hasSentEdit()) {
-            timer.scheduleBy(getAcknowledgementDeadlineNanos());
-        }
-    }
-
-    /** A full send buffer explains a missing answer, unless only resends have filled it and the oldest edit is small. */
-    private boolean isAnswerOverdue(GatewayConnection target) {
-        return !target.isReadingPaused()
-                && (target.isWritable()
-                        || (unansweredResendCount > 0 && pendingEdits.get(0).lastSentBytes <= MAX_SMALL_EDIT_BYTES));
     }
 
     private void waitForSeq(long minSeq, long delayNanos) {
@@ -158,44 +162,91 @@ final class EditSender {
         earliestResendNanos = Math.max(waiting ? earliestResendNanos : 0, nowNanos + delayNanos);
         lastProgressNanos = nowNanos;
         waiting = true;
-        unansweredResendCount = 0;
+        timeoutCount = 0;
     }
 
-    private void resendEdits(GatewayConnection target, long nowNanos) {
-        attempt++;
-        for (int index = 0; index < pendingEdits.size() && pendingEdits.get(index).sendCount > 0; index++) {
-            sendEdit(target, pendingEdits.get(index), nowNanos);
+    private void continueWait(GatewayConnection target, long nowNanos) {
+        if (target.isReceivingParts()) {
+            lastProgressNanos = nowNanos;
+        }
+        long dueNanos = Math.max(earliestResendNanos, seq >= awaitedSeq ? 0 : lastProgressNanos + MIN_TIMEOUT_NANOS);
+        if (nowNanos < dueNanos) {
+            timer.scheduleBy(dueNanos);
+        } else {
+            waiting = false;
+            beginAttempt();
         }
     }
 
-    private void sendNewEdits(GatewayConnection target, long nowNanos) {
-        // The age rule: late acknowledgements mean an overloaded owner, which fewer, composed edits relieve.
-        long ageLimitNanos = Math.max(MIN_AGE_LIMIT_NANOS, 2 * minRoundTripNanos);
-        if (pendingEdits.hasSentEdit() && nowNanos - pendingEdits.get(0).lastSentNanos > ageLimitNanos) {
+    private void handleTimeout(GatewayConnection target) {
+        // The answer may be behind a download, and a gateway without parts does not report the progress of an upload.
+        if (target.isReceivingParts() || target.isReadingPaused() || (upload != null && !target.supportsParts())) {
+            recordProgress();
             return;
         }
-        for (int index = 0; index < Math.min(pendingEdits.size(), windowSize); index++) {
-            if (pendingEdits.get(index).sendCount == 0) {
-                sendEdit(target, pendingEdits.get(index), nowNanos);
-            }
+        lastProgressNanos = loop.getNanoTime();
+        backoffExponent = Math.min(backoffExponent + 1, MAX_BACKOFF_EXPONENT);
+        if (++timeoutCount == MAX_TIMEOUT_COUNT) {
+            // Heartbeats show only that the gateway reaches the client, not that the client reaches it.
+            target.abandon("No answer within timeoutCount=" + MAX_TIMEOUT_COUNT + " timeouts");
+        } else if (!isUploading()) {
+            beginAttempt();
         }
     }
 
-    private void sendEdit(GatewayConnection target, PendingEdits.Edit edit, long nowNanos) {
-        edit.sendCount++;
+    private void beginAttempt() {
+        attempt++;
+        sentCount = 0;
+    }
+
+    private void sendWindow(GatewayConnection target, long nowNanos) {
+        while (upload == null && sentCount < Math.min(pendingEdits.size(), windowSize)) {
+            PendingEdits.Edit edit = pendingEdits.get(sentCount);
+            if (sentCount > 0 && !canPipelineEdit(edit, nowNanos)) {
+                return;
+            }
+            var submit = new ClientMessage.Submit(
+                    edit.clientSeq, seq, attempt, DeltaCodec.encode(edit.delta), edit.continuation);
+            if (submit.delta().length <= Limits.PART_BYTES) {
+                recordTransmission(edit, nowNanos);
+                target.send(submit);
+            } else {
+                largeEdit = edit;
+                upload = sentCount == 0 ? new Upload(loop.getRandom(), submit) : null;
+            }
+        }
+        if (upload != null) {
+            if (sentCount == 0) {
+                recordTransmission(pendingEdits.get(0), nowNanos);
+            }
+            upload.sendParts(target, attempt);
+        }
+    }
+
+    private boolean canPipelineEdit(PendingEdits.Edit edit, long nowNanos) {
+        // The age rule: late acknowledgements mean an overloaded owner or link, which fewer, composed edits relieve.
+        long ageLimitNanos = Math.max(MIN_AGE_LIMIT_NANOS, 2 * minRoundTripNanos);
+        return edit != largeEdit
+                && (edit.sendCount > 0 || nowNanos - pendingEdits.get(0).firstSentNanos <= ageLimitNanos);
+    }
+
+    private void recordTransmission(PendingEdits.Edit edit, long nowNanos) {
+        if (edit.sendCount++ == 0) {
+            edit.firstSentNanos = nowNanos;
+        }
+        if (sentCount++ == 0) {
+            lastProgressNanos = nowNanos;
+        }
         edit.lastSentNanos = nowNanos;
-        byte[] delta = DeltaCodec.encode(edit.delta);
-        edit.lastSentBytes = delta.length;
-        target.send(new ClientMessage.Submit(edit.clientSeq, seq, attempt, delta, edit.continuation));
     }
 
-    private long getAcknowledgementDeadlineNanos() {
-        PendingEdits.Edit oldest = pendingEdits.get(0);
-        int exponent = backoffExponent + (oldest.lastSentBytes > MAX_QUICK_UPLOAD_BYTES ? uploadExponent : 0);
-        return Math.max(oldest.lastSentNanos, lastProgressNanos) + (getTimeoutNanos() << exponent);
+    private void recordProgress() {
+        lastProgressNanos = loop.getNanoTime();
+        backoffExponent = 0;
+        timeoutCount = 0;
     }
 
-    private long getTimeoutNanos() {
-        return Math.max(MIN_TIMEOUT_NANOS, 4 * smoothedRoundTripNanos);
+    private long getDeadlineNanos() {
+        return lastProgressNanos + (MIN_TIMEOUT_NANOS << backoffExponent);
     }
 }

@@ -1,6 +1,7 @@
 package dev.lattice.client;
 
 import dev.lattice.protocol.ErrorCode;
+import dev.lattice.protocol.Feature;
 import dev.lattice.protocol.client.ClientMessage;
 import dev.lattice.protocol.client.ServerMessage;
 import dev.lattice.protocol.codec.ByteReader;
@@ -20,7 +21,10 @@ final class GatewayConnection implements ClientTransport.Listener {
         /** {@code entries} holds {@code entryCount} length-delimited entries, which are not copied or decoded. */
         void onEntries(GatewayConnection connection, long firstSeq, int entryCount, ByteReader entries);
 
-        void onFailure(GatewayConnection connection, String cause);
+        /** {@code isLinkFailure} is false if the client itself has given the gateway up. */
+        void onFailure(GatewayConnection connection, String cause, boolean isLinkFailure);
+
+        default void onSlowEdit() {}
 
         void onError(ClientException error);
     }
@@ -35,15 +39,17 @@ final class GatewayConnection implements ClientTransport.Listener {
     private static final long PING_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(25);
 
     private final EventLoop loop;
-    private final Handler handler;
     private final URI gatewayUrl;
     private final DeadlineTimer timer;
     private final ClientTransport.Socket socket;
+    private Handler handler;
     private long allowedSilenceNanos;
     private long lastReceivedNanos;
     private long lastSentNanos;
     private boolean readingPaused;
     private boolean upgraded;
+    private boolean supportsParts;
+    private boolean receivingParts;
     private boolean deadlineExtended;
     private boolean timedOut;
     private boolean closed;
@@ -80,8 +86,27 @@ final class GatewayConnection implements ClientTransport.Listener {
         return readingPaused;
     }
 
-    boolean isWritable() {
-        return socket.isWritable();
+    /** Returns whether the gateway accepts {@code SUBMIT_PART} and answers {@code PING}. */
+    boolean supportsParts() {
+        return supportsParts;
+    }
+
+    /** Returns whether a page of entries has arrived in part. Only silence ends such a transfer. */
+    boolean isReceivingParts() {
+        return receivingParts;
+    }
+
+    void setHandler(Handler newHandler) {
+        handler = newHandler;
+    }
+
+    void reportSlowEdit() {
+        handler.onSlowEdit();
+    }
+
+    /** Makes the client continue on another gateway. */
+    void abandon(String cause) {
+        handler.onFailure(this, cause, false);
     }
 
     void send(ClientMessage message) {
@@ -150,7 +175,7 @@ final class GatewayConnection implements ClientTransport.Listener {
     @Override
     public void onClose(String cause) {
         if (!closed) {
-            handler.onFailure(this, cause);
+            handler.onFailure(this, cause, true);
         }
     }
 
@@ -165,6 +190,11 @@ final class GatewayConnection implements ClientTransport.Listener {
         ServerMessage message = ServerMessage.readFrom(reader);
         if (message instanceof ServerMessage.Heartbeat heartbeat) {
             setHeartbeatInterval(TimeUnit.MILLISECONDS.toNanos(heartbeat.intervalMillis()));
+        } else if (message instanceof ServerMessage.EditsPart part) {
+            receivingParts = part.offset() + part.part().length < part.totalBytes();
+            setHeartbeatInterval(IDLE_HEARTBEAT_INTERVAL_NANOS);
+        } else if (message instanceof ServerMessage.Opened opened) {
+            supportsParts = Feature.TRANSFER_PARTS.isEnabledAt(opened.featureLevel());
         }
         if (message != null) {
             handler.onMessage(this, message);
@@ -185,7 +215,7 @@ final class GatewayConnection implements ClientTransport.Listener {
         if (!readingPaused && nowNanos - lastReceivedNanos >= allowedSilenceNanos) {
             timedOut = true;
             handler.onFailure(
-                    this, "Nothing received for " + TimeUnit.NANOSECONDS.toMillis(allowedSilenceNanos) + " ms");
+                    this, "Nothing received for " + TimeUnit.NANOSECONDS.toMillis(allowedSilenceNanos) + " ms", true);
             return;
         }
         if (upgraded && nowNanos - lastSentNanos >= PING_INTERVAL_NANOS) {

@@ -15,16 +15,17 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A connection is the <em>candidate</em> until it receives {@code OPENED}, and then the <em>active</em> one. After
  * {@code MOVE} both exist, and the active one works until its successor has opened. A <em>return</em> to the
- * preferred gateway works in the same way, but its failure changes nothing.
+ * preferred gateway works in the same way, but its failure changes nothing. A {@link GatewayProbe} may supply
+ * the candidate.
  */
-final class GatewayConnector implements GatewayConnection.Handler {
+final class GatewayConnector implements GatewayConnection.Handler, GatewayProbe.Handler {
     /** Receives the messages of the active connection. */
     interface Handler {
         ClientMessage.Open createOpenMessage(String token);
 
         void onOpened(GatewayConnection connection, ServerMessage.Opened opened);
 
-        void onMessage(ServerMessage message);
+        void onMessage(GatewayConnection connection, ServerMessage message);
 
         void onEntries(GatewayConnection connection, long firstSeq, int entryCount, ByteReader entries);
 
@@ -32,6 +33,11 @@ final class GatewayConnector implements GatewayConnection.Handler {
         void onDisconnected();
 
         void onConnectionFailure(String cause);
+
+        boolean isUploading();
+
+        /** Returns whether the active connection's gateway holds bytes that another would have to receive again. */
+        boolean hasResumableUpload();
 
         void onError(ClientException error);
     }
@@ -61,6 +67,9 @@ final class GatewayConnector implements GatewayConnection.Handler {
     private final DeadlineTimer returnTimer;
     private @Nullable GatewayConnection active;
     private @Nullable GatewayConnection candidate;
+
+    /** Null until the active connection has a slow edit. */
+    private @Nullable GatewayProbe probe;
 
     /** Whether a candidate is scheduled or in progress, other than for a return. */
     private boolean connecting;
@@ -124,7 +133,7 @@ final class GatewayConnector implements GatewayConnection.Handler {
                 return;
             }
             if (token == null) {
-                onFailure(connection, "The token provider returned no token");
+                connection.abandon("The token provider returned no token");
             } else {
                 tokenRefreshedSinceOpen = false;
                 connection.send(handler.createOpenMessage(token));
@@ -140,16 +149,20 @@ final class GatewayConnector implements GatewayConnection.Handler {
             if (message instanceof ServerMessage.Opened opened) {
                 activateCandidate(connection, opened);
             } else if (message instanceof ServerMessage.Move) {
-                onFailure(connection, "The gateway is stopping or cut off");
+                connection.abandon("The gateway is stopping or cut off");
             }
         } else if (message instanceof ServerMessage.Move) {
             resetBackoffIfStable();
             scheduleConnectElsewhere(0);
+        } else if (message instanceof ServerMessage.Pong pong) {
+            if (probe != null) {
+                probe.handleActivePong(pong);
+            }
         } else {
             if (message instanceof ServerMessage.TokenAccepted accepted) {
                 tokenCache.setRemainingLifetime(accepted.expiresInMillis());
             }
-            handler.onMessage(message);
+            handler.onMessage(connection, message);
         }
     }
 
@@ -162,8 +175,40 @@ final class GatewayConnector implements GatewayConnection.Handler {
     }
 
     @Override
-    public void onFailure(GatewayConnection connection, String cause) {
-        handleFailure(connection, cause, 0);
+    public void onFailure(GatewayConnection connection, String cause, boolean isLinkFailure) {
+        handleFailure(connection, cause, 0, isLinkFailure && connection == active && handler.hasResumableUpload());
+    }
+
+    @Override
+    public void onSlowEdit() {
+        if (active != null && !connecting && active.supportsParts()) {
+            if (probe == null) {
+                probe = new GatewayProbe(loop, active, this);
+            }
+            probe.handleSlowEdit();
+        }
+    }
+
+    @Override
+    public boolean isTransferring() {
+        return readingPaused || handler.isUploading() || (active != null && active.isReceivingParts());
+    }
+
+    @Override
+    public GatewayConnection connectAlternative(GatewayConnection.Handler connectionHandler) {
+        URI url = selector.drawAlternativeUrl(loop.getRandom());
+        return new GatewayConnection(environment, url, documentId, MIN_UPGRADE_TIMEOUT_NANOS, connectionHandler);
+    }
+
+    @Override
+    public void onFasterGateway(GatewayConnection connection) {
+        resetBackoffIfStable();
+        closeCandidate();
+        selector.preferUrl(connection.getGatewayUrl());
+        connection.setHandler(this);
+        candidate = connection;
+        connecting = true;
+        onUpgraded(connection);
     }
 
     @Override
@@ -185,10 +230,11 @@ final class GatewayConnector implements GatewayConnection.Handler {
         handleFailure(
                 connection,
                 failure.code() + ": " + failure.message(),
-                TimeUnit.MILLISECONDS.toNanos(failure.retryAfterMillis()));
+                TimeUnit.MILLISECONDS.toNanos(failure.retryAfterMillis()),
+                false);
     }
 
-    private void handleFailure(GatewayConnection connection, String cause, long minDelayNanos) {
+    private void handleFailure(GatewayConnection connection, String cause, long minDelayNanos, boolean keepsGateway) {
         connection.close();
         if (connection == candidate && !connecting) {
             candidate = null;
@@ -207,7 +253,11 @@ final class GatewayConnector implements GatewayConnection.Handler {
             candidate = null;
             connecting = false;
         }
-        scheduleConnectElsewhere(minDelayNanos);
+        if (keepsGateway && !connecting) {
+            scheduleConnect(minDelayNanos);
+        } else {
+            scheduleConnectElsewhere(minDelayNanos);
+        }
         if (wasActive) {
             handler.onDisconnected();
         }
@@ -223,6 +273,7 @@ final class GatewayConnector implements GatewayConnection.Handler {
         }
         returnTimer.cancel();
         scheduleReturn();
+        stopProbe();
         active = connection;
         candidate = null;
         connecting = false;
@@ -309,5 +360,13 @@ final class GatewayConnector implements GatewayConnection.Handler {
             candidate.close();
         }
         candidate = null;
+        stopProbe();
+    }
+
+    private void stopProbe() {
+        if (probe != null) {
+            probe.finishProbe();
+        }
+        probe = null;
     }
 }

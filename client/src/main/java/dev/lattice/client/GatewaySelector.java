@@ -1,9 +1,13 @@
 package dev.lattice.client;
 
-import java.math.BigInteger;
 import java.net.URI;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -19,8 +23,10 @@ final class GatewaySelector {
     private final List<URI> urls;
     private int index;
     private int preferredIndex;
-    private int stride;
     private int returnFailureCount;
+
+    /** The gateways that have failed since the last stable connection. */
+    private Set<URI> failedUrls = Set.of();
 
     GatewaySelector(List<URI> urls) {
         this.urls = urls;
@@ -44,17 +50,29 @@ final class GatewaySelector {
         return Math.max(1, Math.min(MAX_ATTEMPTS_PER_ROUND, urls.size() / 2));
     }
 
-    /** Selects another gateway than the selected one and {@code excludedUrl}, if there is one. */
+    /** Selects another gateway than the selected one and {@code excludedUrl}. Each is tried once before any is repeated. */
     void selectNext(RandomGenerator random, boolean isFirstAttempt, @Nullable URI excludedUrl) {
-        if (urls.size() > 1) {
-            if (isFirstAttempt || stride == 0) {
-                stride = drawStride(random);
-            }
-            index = (index + stride) % urls.size();
-            if (getSelectedUrl().equals(excludedUrl)) {
-                index = (index + 1) % urls.size();
-            }
+        var avoidedUrls =
+                new HashSet<>(List.of(getSelectedUrl(), Objects.requireNonNullElse(excludedUrl, getSelectedUrl())));
+        if (!isFirstAttempt) {
+            var allFailedUrls = new HashSet<>(failedUrls);
+            allFailedUrls.addAll(avoidedUrls);
+            avoidedUrls = allFailedUrls.containsAll(urls) ? avoidedUrls : allFailedUrls;
         }
+        failedUrls = avoidedUrls;
+        URI url = drawUrl(random, avoidedUrls);
+        if (url != null) {
+            index = urls.indexOf(url);
+        }
+    }
+
+    /** Returns a gateway to compare with the selected one. A single URL may be a load balancer, and is its own alternative. */
+    URI drawAlternativeUrl(RandomGenerator random) {
+        return Objects.requireNonNullElse(drawUrl(random, Set.of(getSelectedUrl())), getSelectedUrl());
+    }
+
+    void preferUrl(URI url) {
+        selectFirst(urls.indexOf(url));
     }
 
     void handleReturn() {
@@ -70,17 +88,22 @@ final class GatewaySelector {
         }
     }
 
-    /**
-     * Returns a random stride that reaches every gateway. With one stride for all clients, those who find several
-     * adjacent gateways down, as in a rolling restart, would all land on the next one.
-     */
-    private int drawStride(RandomGenerator random) {
-        int candidate;
-        do {
-            candidate = random.nextInt(1, urls.size());
-        } while (!BigInteger.valueOf(candidate)
-                .gcd(BigInteger.valueOf(urls.size()))
-                .equals(BigInteger.ONE));
-        return candidate;
+    /** Returns a random gateway outside {@code avoidedUrls}, on a host with the fewest of those, or null if there is none. */
+    private @Nullable URI drawUrl(RandomGenerator random, Set<URI> avoidedUrls) {
+        Map<String, Integer> avoidedCountByHost = new HashMap<>();
+        avoidedUrls.forEach(url -> avoidedCountByHost.merge(url.getHost(), 1, Integer::sum));
+        List<URI> bestUrls = new ArrayList<>();
+        int minCount = Integer.MAX_VALUE;
+        for (URI url : urls) {
+            int count = avoidedCountByHost.getOrDefault(url.getHost(), 0);
+            if (count <= minCount && !avoidedUrls.contains(url)) {
+                if (count < minCount) {
+                    bestUrls.clear();
+                    minCount = count;
+                }
+                bestUrls.add(url);
+            }
+        }
+        return bestUrls.isEmpty() ? null : bestUrls.get(random.nextInt(bestUrls.size()));
     }
 }

@@ -23,9 +23,9 @@ final class PendingEdits {
         /** Never changes once the edit was sent. */
         boolean continuation;
 
+        long firstSentNanos;
         long lastSentNanos;
         int sendCount;
-        int lastSentBytes;
 
         Edit(long clientSeq, Delta delta, boolean continuation) {
             this.clientSeq = clientSeq;

@@ -4,8 +4,8 @@ import dev.lattice.ot.Delta;
 import dev.lattice.ot.InvalidDeltaException;
 import dev.lattice.protocol.client.ServerMessage;
 import dev.lattice.protocol.codec.ByteReader;
+import dev.lattice.protocol.codec.DeltaCodec;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Applies snapshots, entries and rejections to the copy and the pending edits, and checks that they agree with the
@@ -33,17 +33,14 @@ final class StreamApplier {
         encodedAuthor = ReceivedEntry.encodeAuthor(user, clientId);
     }
 
-    /** Returns the content once {@code part} has completed it, and null before. */
-    @Nullable
-    Delta applySnapshotPart(SnapshotAssembler assembler, ServerMessage.Snapshot part) {
+    /** Replaces the copy, and returns its new content. */
+    Delta applySnapshot(ByteReader encodedContent, long snapshotSeq, int checksum) {
         try {
-            Delta content = assembler.addPart(part);
-            if (content != null) {
-                copy.loadContent(content);
-                pendingEdits.getTypingRun().clear();
-                setSeq(part.seq());
-                verifyChecksum(part.checksum());
-            }
+            Delta content = DeltaCodec.decode(encodedContent);
+            copy.loadContent(content);
+            pendingEdits.getTypingRun().clear();
+            setSeq(snapshotSeq);
+            verifyChecksum(checksum);
             return content;
         } catch (InvalidDeltaException exception) {
             throw new ClientException(ClientException.PROTOCOL_ERROR, "Invalid snapshot: " + exception.getMessage());

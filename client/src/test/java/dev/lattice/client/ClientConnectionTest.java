@@ -88,6 +88,8 @@ class ClientConnectionTest {
 
     @Test
     void leavesGatewayThatSendsHeartbeatsButAnswersNoEdit() {
+        // At a higher level, the client would compare gateways and leave sooner.
+        fixture.featureLevel = 1;
         FakeSocket socket = fixture.openDocument("\n");
         fixture.submit(Delta.insertAt(0, "A"));
 
@@ -268,6 +270,24 @@ class ClientConnectionTest {
         largeFixture.advanceMillis(3000);
 
         assertThat(largeFixture.transport.sockets).hasSizeGreaterThan(12);
+    }
+
+    @Test
+    void triesEveryHostBeforeSecondPortAndEveryGatewayBeforeRepeat() {
+        List<URI> urls = IntStream.range(0, 12)
+                .mapToObj(index -> URI.create("http://host-" + index / 3 + ":" + (8080 + index)))
+                .toList();
+        var largeFixture = new ClientFixture(ClientSettings.forGateways(urls));
+        largeFixture.transport.refusingGateways.addAll(urls);
+
+        largeFixture.client.open();
+        largeFixture.advanceMillis(3000);
+
+        List<URI> triedUrls = largeFixture.transport.sockets.stream()
+                .map(socket -> socket.gatewayUrl)
+                .toList();
+        assertThat(triedUrls.subList(0, 4)).map(URI::getHost).doesNotHaveDuplicates();
+        assertThat(triedUrls.subList(0, 12)).containsExactlyInAnyOrderElementsOf(urls);
     }
 
     @Test

@@ -19,8 +19,6 @@ import dev.lattice.protocol.codec.DeltaCodec;
 import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 
 /** The editing rules that test-vectors/client-scenarios.json does not cover. */
 class ClientEditingTest {
@@ -37,67 +35,6 @@ class ClientEditingTest {
 
         assertThat(clientSeqs).containsExactly(1L, 2L, 2L);
         assertThat(getSentDeltas(socket)).containsExactly(insertAt(0, "A"), Delta.EMPTY);
-    }
-
-    @Test
-    void ageLimitGrowsWithMinimumRoundTrip() {
-        FakeSocket socket = fixture.openDocument("\n");
-        fixture.submit(insertAt(0, "A"));
-        fixture.advanceMillis(300);
-        fixture.deliverEntries(fixture.createOwnEntry(1, insertAt(0, "A")));
-
-        fixture.submit(insertAt(1, "B"));
-        fixture.advanceMillis(590);
-        fixture.submit(insertAt(2, "C"));
-        fixture.advanceMillis(20);
-        fixture.submit(insertAt(3, "D"));
-
-        assertThat(getSentDeltas(socket)).map(Delta::getInsertedText).containsExactly("A", "B", "C");
-    }
-
-    @Test
-    void doesNotResendIntoFullSendBuffer() {
-        FakeSocket socket = fixture.openDocument("\n");
-        fixture.submit(insertAt(0, "A"));
-        socket.writable = false;
-        fixture.advanceWithHeartbeats(20_000);
-        assertThat(getSentDeltas(socket)).hasSize(1);
-
-        socket.writable = true;
-        fixture.advanceWithHeartbeats(4000);
-
-        assertThat(getSentDeltas(socket)).hasSize(2);
-    }
-
-    @ParameterizedTest
-    @CsvSource({"3000, true", "100000, false"})
-    void leavesGatewayThatAnswersNoSmallEditAlthoughResendsFillSendBuffer(int editLength, boolean expectedClosed) {
-        FakeSocket socket = fixture.openDocument("\n");
-        fixture.submit(insertAt(0, "x".repeat(editLength)));
-        fixture.advanceWithHeartbeats(2000);
-        assertThat(getSentDeltas(socket)).hasSize(2);
-        socket.writable = false;
-
-        fixture.advanceWithHeartbeats(6000);
-
-        assertThat(socket.closed).isEqualTo(expectedClosed);
-        assertThat(getSentDeltas(socket)).hasSize(2);
-    }
-
-    @ParameterizedTest
-    @CsvSource({"3000, true", "60000, false"})
-    void allowsLongerUploadAfterLeavingGateway(int editLength, boolean expectedClosed) {
-        FakeSocket firstSocket = fixture.openDocument("\n");
-        fixture.submit(insertAt(0, "x".repeat(editLength)));
-        fixture.advanceWithHeartbeats(7100);
-        assertThat(firstSocket.closed).isTrue();
-        FakeSocket secondSocket = fixture.waitForOpenMessage();
-        secondSocket.deliverMessages(fixture.createOpened(1, false));
-
-        fixture.advanceWithHeartbeats(7100);
-
-        assertThat(secondSocket.closed).isEqualTo(expectedClosed);
-        assertThat(getSentDeltas(secondSocket)).isNotEmpty();
     }
 
     @Test

@@ -13,12 +13,20 @@ import java.util.List;
 
 /** A transport whose gateway side is scripted by the test. Connections open at once, unless the gateway is down. */
 final class FakeTransport implements ClientTransport {
+    /** Sees the client's actions on all connections in order. */
+    interface Observer {
+        default void onConnect(FakeSocket socket) {}
+
+        default void onSend(FakeSocket socket, ClientMessage message) {}
+
+        default void onClose(FakeSocket socket) {}
+    }
+
     final class FakeSocket implements Socket {
         final URI gatewayUrl;
         final Listener listener;
         final long connectNanos = loop.getNanoTime();
         final List<ClientMessage> messages = new ArrayList<>();
-        boolean writable = true;
         boolean readingPaused;
         boolean closed;
 
@@ -48,11 +56,7 @@ final class FakeTransport implements ClientTransport {
         public void send(byte[] message) {
             assertThat(closed).as("closed").isFalse();
             messages.add(ClientMessage.readFrom(new ByteReader(message)));
-        }
-
-        @Override
-        public boolean isWritable() {
-            return writable;
+            observer.onSend(this, messages.get(messages.size() - 1));
         }
 
         @Override
@@ -63,12 +67,14 @@ final class FakeTransport implements ClientTransport {
         @Override
         public void close() {
             closed = true;
+            observer.onClose(this);
         }
     }
 
     final List<FakeSocket> sockets = new ArrayList<>();
     final List<URI> refusingGateways = new ArrayList<>();
     final List<URI> frozenGateways = new ArrayList<>();
+    Observer observer = new Observer() {};
     private final EventLoop loop;
 
     FakeTransport(EventLoop loop) {
@@ -79,6 +85,7 @@ final class FakeTransport implements ClientTransport {
     public Socket connect(URI gatewayUrl, String documentId, Listener listener) {
         var socket = new FakeSocket(gatewayUrl, listener);
         sockets.add(socket);
+        observer.onConnect(socket);
         if (refusingGateways.contains(gatewayUrl)) {
             loop.execute(() -> listener.onClose("Connection refused"));
         } else if (!frozenGateways.contains(gatewayUrl)) {

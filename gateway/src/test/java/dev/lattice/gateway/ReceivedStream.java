@@ -16,7 +16,8 @@ import java.util.Objects;
 public final class ReceivedStream {
     public final List<ServerMessage> messages = new ArrayList<>();
     public final List<byte[]> entries = new ArrayList<>();
-    private final ByteWriter snapshot = new ByteWriter();
+    final ByteWriter snapshot = new ByteWriter();
+    final ByteWriter page = new ByteWriter();
     private boolean snapshotPending;
     private long seq;
 
@@ -38,6 +39,12 @@ public final class ReceivedStream {
                 assertThat(edits.firstSeq()).isEqualTo(seq + 1);
                 entries.addAll(edits.entries());
                 seq += edits.entries().size();
+            } else if (message instanceof ServerMessage.EditsPart part) {
+                assertThat(part.offset()).isEqualTo(page.size());
+                if (page.writeRaw(part.part()).size() == part.totalBytes()) {
+                    addMessage(page.toByteArray());
+                    page.clear();
+                }
             } else if (message instanceof ServerMessage.Heartbeat heartbeat) {
                 assertThat(heartbeat.seq()).isEqualTo(seq);
             }

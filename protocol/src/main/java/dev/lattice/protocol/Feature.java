@@ -7,7 +7,7 @@ public enum Feature {
     /** Stored conflict records. */
     CONFLICTS(2),
     /** SUBMIT_PART, EDITS_PART and PONG. */
-    TRANSFER_PARTS(3);
+    TRANSFER_PARTS(2);
 
     private final int level;
 

@@ -14,11 +14,6 @@ record ChannelSocket(Channel channel) implements ClientTransport.Socket {
     }
 
     @Override
-    public boolean isWritable() {
-        return channel.isWritable();
-    }
-
-    @Override
     public void setReadingPaused(boolean paused) {
         channel.config().setAutoRead(!paused);
     }

@@ -56,7 +56,7 @@ public final class LatticeClient implements AutoCloseable {
 
     /**
      * Opens an existing document. The future fails with a {@link ClientException} on a permanent error, or if the
-     * content has not arrived after {@link SharedDocument#OPEN_TIMEOUT}.
+     * content has made no progress for {@link SharedDocument#OPEN_TIMEOUT}.
      */
     public synchronized CompletableFuture<SharedDocument> openDocument(String documentId, DocumentListener listener) {
         if (closed) {

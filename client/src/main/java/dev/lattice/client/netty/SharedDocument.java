@@ -16,6 +16,7 @@ import dev.lattice.protocol.ErrorCode;
 import dev.lattice.runtime.EventLoop;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -38,6 +39,7 @@ public final class SharedDocument implements AutoCloseable {
     private final Consumer<SharedDocument> onClose;
     private final CompletableFuture<SharedDocument> openFuture = new CompletableFuture<>();
     private final ArrayDeque<PendingSave> pendingSaves = new ArrayDeque<>();
+    private volatile EventLoop.@Nullable Timer openTimer;
     private String lastConnectionFailure = "none";
     private @Nullable ClientException error;
     private boolean closed;
@@ -123,21 +125,28 @@ public final class SharedDocument implements AutoCloseable {
     CompletableFuture<SharedDocument> open() {
         loop.execute(() -> {
             client.open();
-            EventLoop.Timer timeout = loop.schedule(
-                    OPEN_TIMEOUT.toNanos(),
-                    () -> failFutures(new ClientException(
-                            ErrorCode.UNAVAILABLE.getWireName(),
-                            "Not open after " + OPEN_TIMEOUT.toSeconds() + " s; last failure: "
-                                    + lastConnectionFailure)));
+            restartOpenTimer();
             // The caller may complete the future on any thread, and nobody else could close the document then.
             openFuture.whenComplete((document, failure) -> {
-                timeout.cancel();
+                Objects.requireNonNull(openTimer).cancel();
                 if (failure != null) {
                     close();
                 }
             });
         });
         return openFuture;
+    }
+
+    private void restartOpenTimer() {
+        if (openTimer != null) {
+            openTimer.cancel();
+        }
+        openTimer = loop.schedule(
+                OPEN_TIMEOUT.toNanos(),
+                () -> openFuture.completeExceptionally(new ClientException(
+                        ErrorCode.UNAVAILABLE.getWireName(),
+                        "Not open after " + OPEN_TIMEOUT.toSeconds() + " s without progress; last failure: "
+                                + lastConnectionFailure)));
     }
 
     /** Synchronized with {@link #close}, so that a task is never queued on a loop that has ended. */
@@ -180,6 +189,14 @@ public final class SharedDocument implements AutoCloseable {
         @Override
         public void onSnapshot(long snapshotSeq, Delta snapshot) {
             forwardEvent(() -> listener.onSnapshot(snapshotSeq, snapshot));
+        }
+
+        @Override
+        public void onDownloadProgress(int receivedBytes, int totalBytes) {
+            if (!openFuture.isDone()) {
+                restartOpenTimer();
+            }
+            forwardEvent(() -> listener.onDownloadProgress(receivedBytes, totalBytes));
         }
 
         @Override

@@ -6,6 +6,7 @@ import dev.lattice.protocol.Entry;
 import dev.lattice.protocol.client.ClientMessage;
 import dev.lattice.protocol.client.ServerMessage;
 import dev.lattice.protocol.codec.ByteReader;
+import dev.lattice.protocol.codec.ByteWriter;
 import dev.lattice.protocol.codec.DeltaCodec;
 import dev.lattice.runtime.netty.NettyEventLoop;
 import dev.lattice.runtime.netty.NettyTransport;
@@ -36,6 +37,7 @@ final class EchoGateway implements AutoCloseable {
     static final String REJECTED_TEXT = "rejected";
     static final String DISCONNECT_TEXT = "disconnect";
 
+    private final ByteWriter upload = new ByteWriter();
     private final NettyEventLoop loop = new NettyEventLoop("echo-gateway");
     private final int port;
     private long seq = 1;
@@ -94,6 +96,17 @@ final class EchoGateway implements AutoCloseable {
         }
     }
 
+    private void handlePart(Channel channel, ClientMessage.SubmitPart part) {
+        if (part.offset() == 0) {
+            upload.clear();
+        }
+        upload.writeRaw(part.submit().delta());
+        sendMessage(channel, new ServerMessage.Uploaded(part.uploadId(), upload.size()));
+        if (upload.size() == part.totalBytes()) {
+            handleSubmit(channel, part.submit().withDelta(upload.toByteArray()));
+        }
+    }
+
     private void handleSubmit(Channel channel, ClientMessage.Submit submit) {
         String text = DeltaCodec.decode(submit.delta()).getInsertedText();
         if (text.equals(REJECTED_TEXT)) {
@@ -117,6 +130,8 @@ final class EchoGateway implements AutoCloseable {
             ClientMessage message = ClientMessage.readFrom(new ByteReader(ByteBufUtil.getBytes(frame.content())));
             if (message instanceof ClientMessage.Open open) {
                 handleOpen(context.channel(), open);
+            } else if (message instanceof ClientMessage.SubmitPart part) {
+                handlePart(context.channel(), part);
             } else if (message instanceof ClientMessage.Submit submit) {
                 handleSubmit(context.channel(), submit);
             }

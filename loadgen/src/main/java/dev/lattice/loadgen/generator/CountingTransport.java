@@ -30,11 +30,6 @@ record CountingTransport(ClientTransport transport, Consumer<Counter> count) imp
         }
 
         @Override
-        public boolean isWritable() {
-            return socket.isWritable();
-        }
-
-        @Override
         public void setReadingPaused(boolean paused) {
             socket.setReadingPaused(paused);
         }

@@ -48,11 +48,6 @@ public final class DelayedTransport implements ClientTransport {
         }
 
         @Override
-        public boolean isWritable() {
-            return socket.isWritable();
-        }
-
-        @Override
         public void setReadingPaused(boolean paused) {
             socket.setReadingPaused(paused);
         }

@@ -26,11 +26,6 @@ public record SimulatedWebSockets(SimulatedNetwork network, SimulatedProcess pro
         }
 
         @Override
-        public boolean isWritable() {
-            return link.isWritable();
-        }
-
-        @Override
         public void setReadingPaused(boolean paused) {
             network.setReadingPaused(link, paused);
         }

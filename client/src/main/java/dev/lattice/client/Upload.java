@@ -1,0 +1,89 @@
+package dev.lattice.client;
+
+import dev.lattice.protocol.Limits;
+import dev.lattice.protocol.client.ClientMessage;
+import dev.lattice.protocol.client.ServerMessage;
+import java.util.Arrays;
+import java.util.concurrent.TimeUnit;
+import java.util.random.RandomGenerator;
+
+/** The transfer of one large edit. Its bytes and its base never change, so resends and reconnects continue it. */
+final class Upload {
+    /** Other messages wait behind this much at most, and a closed socket holds no more. */
+    private static final int WINDOW_BYTES = 256 << 10;
+
+    private static final long GATEWAY_RETENTION_NANOS = TimeUnit.SECONDS.toNanos(60);
+    private static final long NEVER = Long.MIN_VALUE / 2;
+    private static final long NO_ATTEMPT = -1;
+
+    private final long id;
+    private final ClientMessage.Submit edit;
+    private final int totalBytes;
+    private int sentBytes;
+    private int confirmedBytes;
+    private int sendLimitBytes = WINDOW_BYTES;
+    private long submittedAttempt = NO_ATTEMPT;
+    private long lastConfirmedNanos = NEVER;
+
+    Upload(RandomGenerator random, ClientMessage.Submit edit) {
+        this.id = random.nextLong(1L << 53);
+        this.edit = edit;
+        this.totalBytes = edit.delta().length;
+    }
+
+    long getBaseSeq() {
+        return edit.baseSeq();
+    }
+
+    boolean isComplete() {
+        return confirmedBytes == totalBytes;
+    }
+
+    boolean isPartlyConfirmed() {
+        return confirmedBytes > 0 && !isComplete();
+    }
+
+    /** Returns whether a gateway may still hold bytes of this upload. */
+    boolean mayBeHeld(long nowNanos) {
+        return nowNanos - lastConfirmedNanos < GATEWAY_RETENTION_NANOS;
+    }
+
+    /** Starts over on a new connection with one part, whose answer says how much that gateway holds. */
+    void restart() {
+        sentBytes = 0;
+        confirmedBytes = 0;
+        sendLimitBytes = Limits.PART_BYTES;
+    }
+
+    /** Returns whether {@code uploaded} confirms new bytes. */
+    boolean confirmBytes(ServerMessage.Uploaded uploaded, long nowNanos) {
+        if (uploaded.uploadId() != id || uploaded.byteCount() <= confirmedBytes) {
+            return false;
+        }
+        confirmedBytes = Math.min(uploaded.byteCount(), totalBytes);
+        sentBytes = Math.max(sentBytes, confirmedBytes);
+        sendLimitBytes = confirmedBytes + WINDOW_BYTES;
+        lastConfirmedNanos = nowNanos;
+        return true;
+    }
+
+    /** Sends what the window allows. Each attempt ends with a part that reaches the end, which may be empty. */
+    void sendParts(GatewayConnection connection, long attempt) {
+        while (submittedAttempt != attempt && (sentBytes < sendLimitBytes || sentBytes == totalBytes)) {
+            if (connection.supportsParts()) {
+                int offset = sentBytes;
+                sentBytes = Math.min(totalBytes, offset + Limits.PART_BYTES);
+                byte[] part = Arrays.copyOfRange(edit.delta(), offset, sentBytes);
+                connection.send(new ClientMessage.SubmitPart(id, totalBytes, offset, createSubmit(attempt, part)));
+            } else {
+                sentBytes = totalBytes;
+                connection.send(createSubmit(attempt, edit.delta()));
+            }
+            submittedAttempt = sentBytes == totalBytes ? attempt : NO_ATTEMPT;
+        }
+    }
+
+    private ClientMessage.Submit createSubmit(long attempt, byte[] delta) {
+        return new ClientMessage.Submit(edit.clientSeq(), edit.baseSeq(), attempt, delta, edit.continuation());
+    }
+}

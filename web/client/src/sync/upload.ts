@@ -1,0 +1,77 @@
+import { encodeSubmit, encodeSubmitPart, type Submission } from "../protocol/client-messages.js";
+import type { MessageOf } from "../protocol/server-messages.js";
+import type { Connection } from "./connection.js";
+
+/** An edit whose encoding is larger travels in parts of this size. */
+export const PART_BYTES = 16 << 10;
+/** Other messages wait behind this much at most, and a closed socket holds no more. */
+const WINDOW_BYTES = 256 << 10;
+const GATEWAY_RETENTION_MILLIS = 60_000;
+
+/** The transfer of one large edit. Its bytes and its base never change, so resends and reconnects continue it. */
+export class Upload {
+  readonly #id = Math.floor(Math.random() * 2 ** 48);
+  readonly #edit: Submission;
+  #sentBytes = 0;
+  #confirmedBytes = 0;
+  #sendLimitBytes = WINDOW_BYTES;
+  #submittedAttempt: number | null = null;
+  #confirmedAtMillis = -Infinity;
+
+  constructor(edit: Submission) {
+    this.#edit = edit;
+  }
+
+  get baseSeq(): number {
+    return this.#edit.baseSeq;
+  }
+
+  get isComplete(): boolean {
+    return this.#confirmedBytes === this.#edit.delta.length;
+  }
+
+  get isPartlyConfirmed(): boolean {
+    return this.#confirmedBytes > 0 && !this.isComplete;
+  }
+
+  /** Whether a gateway may still hold bytes of this upload. */
+  get mayBeHeld(): boolean {
+    return performance.now() - this.#confirmedAtMillis < GATEWAY_RETENTION_MILLIS;
+  }
+
+  /** Starts over on a new connection with one part, whose answer says how much that gateway holds. */
+  restart(): void {
+    this.#sentBytes = this.#confirmedBytes = 0;
+    this.#sendLimitBytes = PART_BYTES;
+  }
+
+  /** Returns whether the message confirms new bytes. */
+  confirmBytes({ uploadId, byteCount }: MessageOf<"uploaded">): boolean {
+    if (uploadId !== this.#id || byteCount <= this.#confirmedBytes) return false;
+    this.#confirmedBytes = Math.min(byteCount, this.#edit.delta.length);
+    this.#sentBytes = Math.max(this.#sentBytes, this.#confirmedBytes);
+    this.#sendLimitBytes = this.#confirmedBytes + WINDOW_BYTES;
+    this.#confirmedAtMillis = performance.now();
+    return true;
+  }
+
+  /** Sends what the window allows. Each attempt ends with a part that reaches the end, which may be empty. */
+  sendParts(connection: Connection, attempt: number): void {
+    const totalBytes = this.#edit.delta.length;
+    while (
+      this.#submittedAttempt !== attempt &&
+      (this.#sentBytes < this.#sendLimitBytes || this.#sentBytes === totalBytes)
+    ) {
+      if (connection.supportsParts) {
+        const offset = this.#sentBytes;
+        this.#sentBytes = Math.min(totalBytes, offset + PART_BYTES);
+        const delta = this.#edit.delta.subarray(offset, this.#sentBytes);
+        connection.send(encodeSubmitPart(this.#id, totalBytes, offset, { ...this.#edit, attempt, delta }));
+      } else {
+        this.#sentBytes = totalBytes;
+        connection.send(encodeSubmit({ ...this.#edit, attempt }));
+      }
+      this.#submittedAttempt = this.#sentBytes === totalBytes ? attempt : null;
+    }
+  }
+}
