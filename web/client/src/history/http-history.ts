@@ -33,7 +33,11 @@ export class HttpHistory implements Api.DocumentHistory {
 
   async readRedline(from: number, to?: number): Promise<Api.Redline> {
     const redline = await this.#readJson<Api.Redline>("/redline", { from, to });
-    const passages = redline.passages.map((passage) => ({ ...passage, content: new Delta(passage.content) }));
+    const passages = redline.passages.map(({ content, previousContent, ...passage }) => ({
+      ...passage,
+      content: new Delta(content),
+      ...(previousContent && { previousContent: new Delta(previousContent) }),
+    }));
     return { ...redline, passages };
   }
 
@@ -41,8 +45,8 @@ export class HttpHistory implements Api.DocumentHistory {
     return (await this.#postJson<{ seq: number }>("/restore", { seq, baseSeq })).seq;
   }
 
-  freezeDocument(seq: number): Promise<Api.Freeze> {
-    return this.#postJson("/freeze", { seq });
+  freezeDocument(seq: number | "latest"): Promise<Api.Freeze> {
+    return this.#postJson("/freeze", seq === "latest" ? { latest: true } : { seq });
   }
 
   async readFreeze(): Promise<Api.Freeze | null> {

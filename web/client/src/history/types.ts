@@ -27,6 +27,8 @@ export interface Passage {
   /** Who made the change. Absent for an unchanged passage. */
   readonly user?: string;
   readonly content: Delta;
+  /** For a formatted passage, the same text with the formats of the earlier version. */
+  readonly previousContent?: Delta;
 }
 
 export interface Redline {
@@ -44,7 +46,8 @@ export interface Freeze {
   readonly time: number;
 }
 
-export type ExportFormat = "text" | "html";
+/** "json" is the canonical form of the content, whose SHA-256 a freeze returns. */
+export type ExportFormat = "text" | "html" | "json";
 
 /** The stored versions of one document. Every method is retried across failovers, and takes effect once. */
 export interface DocumentHistory {
@@ -60,8 +63,11 @@ export interface DocumentHistory {
    * `seq_mismatch` if another restore follows `baseSeq`.
    */
   restoreVersion(seq: number, baseSeq: number): Promise<number>;
-  /** Permanent. Rejects with the code `seq_mismatch` unless `seq` is the current version. */
-  freezeDocument(seq: number): Promise<Freeze>;
+  /**
+   * Permanent. Rejects with the code `seq_mismatch` unless `seq` is the current version. "latest" freezes whichever
+   * version is current, including edits that the caller has not seen.
+   */
+  freezeDocument(seq: number | "latest"): Promise<Freeze>;
   /** Resolves with null if the document is not frozen. */
   readFreeze(): Promise<Freeze | null>;
   /** Renders the selected or else the current version, with clause numbers. */

@@ -2,12 +2,16 @@ import type { DocumentHistory, ExportFormat, Version } from "@lattice-docs/clien
 import { Download, History, Lock } from "lucide";
 import type { EditorContext } from "../app/context.js";
 import { createButton, createElement, getErrorMessage } from "../app/dom.js";
-import { showFreezeDialog, showNameDialog, showRestoreDialog } from "./version-dialogs.js";
+import { showFreezeDialog } from "./freeze-dialog.js";
+import { showNameDialog, showRestoreDialog } from "./version-dialogs.js";
 import { formatTime } from "./version-label.js";
 import { VersionList } from "./version-list.js";
 import { VersionPreview } from "./version-preview.js";
 
-const FILE_EXTENSIONS = { text: "txt", html: "html" };
+const FILE_EXTENSIONS = { text: "txt", html: "html", json: "json" };
+const REFRESH_INTERVAL_MILLIS = 2000;
+/** A change of a name has no event, so the list is also reloaded at this age. */
+const MAX_LIST_AGE_MILLIS = 15_000;
 
 /** The side panel with the list of versions, and the actions on the displayed version: the previewed or the live one. */
 export class HistoryPanel {
@@ -18,17 +22,21 @@ export class HistoryPanel {
   readonly #history: DocumentHistory;
   readonly #list: VersionList;
   readonly #freezeSection = createElement("div", { className: "freeze-section" });
+  readonly #subject = createElement("p", { className: "history-subject", role: "status" });
   #selectedSeq: number | null = null;
+  #lastReload = { seq: 0, timeMillis: 0 };
+  #isRefreshing = false;
 
   constructor(context: EditorContext) {
     this.#context = context;
     this.#history = context.client.getHistory(context.liveDocument.id, context.liveDocument.generation);
     this.preview = new VersionPreview(this.#history);
-    this.#list = new VersionList(this.#history, (version, earlier) => this.#showVersion(version, earlier));
+    this.#list = new VersionList(this.#history, (version, previous) => this.#showVersion(version, previous));
     this.element = createElement(
       "aside",
       { className: "history-panel", ariaLabel: "History", hidden: true },
       createElement("h2", {}, "History"),
+      this.#subject,
       createElement(
         "div",
         { className: "export-buttons" },
@@ -40,6 +48,7 @@ export class HistoryPanel {
     );
     this.toggleButton.ariaExpanded = "false";
     context.liveDocument.on("frozen", () => void this.#updateFreezeSection());
+    context.liveDocument.on("change", () => this.#updateSubject());
   }
 
   #setOpen(isOpen: boolean): void {
@@ -47,21 +56,52 @@ export class HistoryPanel {
     this.toggleButton.ariaExpanded = String(isOpen);
     this.#showLiveDocument();
     void this.#updateFreezeSection();
+    void this.#refreshWhileOpen();
+  }
+
+  async #refreshWhileOpen(): Promise<void> {
+    if (this.#isRefreshing) return;
+    this.#isRefreshing = true;
+    while (!this.element.hidden) {
+      const { seq, timeMillis } = this.#lastReload;
+      const isOutdated = seq !== this.#context.liveDocument.seq || performance.now() - timeMillis > MAX_LIST_AGE_MILLIS;
+      if (isOutdated && !document.hidden) await this.#reloadList();
+      this.#updateSubject();
+      await new Promise((resolve) => setTimeout(resolve, REFRESH_INTERVAL_MILLIS));
+    }
+    this.#isRefreshing = false;
+  }
+
+  #reloadList(): Promise<void> {
+    this.#lastReload = { seq: this.#context.liveDocument.seq, timeMillis: performance.now() };
+    return this.#list.reload();
+  }
+
+  /** Says which version the panel's actions apply to. */
+  #updateSubject(): void {
+    const seq = this.#selectedSeq;
+    const isOutdated = seq !== null && seq < this.#context.liveDocument.seq;
+    const text =
+      seq === null
+        ? "Current document"
+        : `Version ${seq}, ${isOutdated ? "not the current version" : "the current version"}`;
+    if (this.#subject.textContent === text) return;
+    this.#subject.textContent = text;
+    this.#subject.classList.toggle("outdated", isOutdated);
   }
 
   #showLiveDocument(): void {
     this.#setSelection(null);
     this.preview.hide();
     if (this.element.hidden) this.#context.binding.view.focus();
-    else this.#list.reload();
+    else void this.#reloadList();
   }
 
-  #showVersion(version: Version, earlierVersions: readonly Version[]): void {
+  #showVersion(version: Version, previousVersion: Version | undefined): void {
     const { liveDocument } = this.#context;
     const buttons: HTMLElement[] = [];
     if (liveDocument.role !== "viewer") {
-      const nameVersion = () => showNameDialog(this.#history, version, () => this.#list.reload());
-      buttons.push(createButton("Name…", nameVersion));
+      buttons.push(createButton("Name…", () => void this.#nameVersion(version)));
       if (liveDocument.frozenSeq === null) {
         const restoreVersion = () =>
           showRestoreDialog(this.#history, liveDocument, version.seq, () => this.#showLiveDocument());
@@ -69,13 +109,28 @@ export class HistoryPanel {
       }
     }
     buttons.push(createButton("Back to document", () => this.#showLiveDocument()));
-    this.#setSelection(version.seq);
-    this.preview.show(version, earlierVersions, buttons);
+    this.#setSelection(version);
+    this.preview.show(version, previousVersion, buttons);
   }
 
-  #setSelection(seq: number | null): void {
-    this.#selectedSeq = seq;
-    this.#list.setSelection(seq);
+  async #nameVersion(version: Version): Promise<void> {
+    const { liveDocument, notices } = this.#context;
+    try {
+      await showNameDialog(this.#history, liveDocument, version.seq, (name) => {
+        void this.#reloadList();
+        if (this.#selectedSeq !== version.seq) return;
+        this.#setSelection({ ...version, name });
+        this.preview.setTitle({ ...version, name });
+      });
+    } catch (error) {
+      notices.show("version-name", { title: "The version's name could not be read.", message: getErrorMessage(error) });
+    }
+  }
+
+  #setSelection(version: Version | null): void {
+    this.#selectedSeq = version?.seq ?? null;
+    this.#list.setSelection(version);
+    this.#updateSubject();
   }
 
   async #updateFreezeSection(): Promise<void> {
@@ -94,6 +149,7 @@ export class HistoryPanel {
         createElement("strong", {}, `Frozen at version ${freeze.seq}`),
         createElement("span", {}, `by ${freeze.user}, ${formatTime(freeze.time)}`),
         createElement("span", {}, "SHA-256 ", createElement("code", {}, freeze.sha256)),
+        createButton("Download the file with this hash", () => void this.#downloadExport("json", null), Download),
       );
     } catch (error) {
       this.#freezeSection.replaceChildren(getErrorMessage(error));
@@ -102,14 +158,13 @@ export class HistoryPanel {
 
   #confirmFreeze(): void {
     const reviewedSeq = this.#selectedSeq === null ? this.#context.liveDocument.seq : this.preview.displayedSeq;
-    if (reviewedSeq !== null) showFreezeDialog(this.#history, reviewedSeq);
+    if (reviewedSeq !== null) showFreezeDialog(this.#history, this.#context.liveDocument, reviewedSeq);
   }
 
-  async #downloadExport(format: ExportFormat): Promise<void> {
+  async #downloadExport(format: ExportFormat, seq = this.#selectedSeq): Promise<void> {
     const { liveDocument, notices } = this.#context;
-    const seq = this.#selectedSeq;
     try {
-      if (seq === null) await liveDocument.waitUntilSaved();
+      if (seq === null && liveDocument.frozenSeq === null) await liveDocument.waitUntilSaved();
       const content = await this.#history.exportDocument(format, seq === null ? undefined : { seq });
       // This type keeps a browser from ever rendering the file in the editor's origin.
       const href = URL.createObjectURL(new Blob([content], { type: "application/octet-stream" }));

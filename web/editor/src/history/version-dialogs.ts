@@ -1,18 +1,32 @@
-import type { DocumentHistory, LatticeDocument, Version } from "@lattice-docs/client";
+import { type DocumentHistory, type LatticeDocument, LatticeError } from "@lattice-docs/client";
 import { createField, showDialog } from "../app/dialog.js";
 import { createElement } from "../app/dom.js";
+import { readVersionName } from "./read-versions.js";
 
 const MAX_NAME_LENGTH = 200;
 
-export function showNameDialog(history: DocumentHistory, version: Version, onSaved: () => void): void {
-  const name = createElement("input", { value: version.name ?? "", maxLength: MAX_NAME_LENGTH, autocomplete: "off" });
+/** Reads the name first, because anybody may have changed it since the version was listed. */
+export async function showNameDialog(
+  history: DocumentHistory,
+  liveDocument: LatticeDocument,
+  seq: number,
+  onSaved: (name: string | undefined) => void,
+): Promise<void> {
+  const storedName = await readVersionName(history, seq);
+  const input = createElement("input", { value: storedName, maxLength: MAX_NAME_LENGTH, autocomplete: "off" });
   const run = async () => {
-    await history.nameVersion(version.seq, name.value.trim() || null);
-    onSaved();
+    const name = input.value.trim();
+    if (name !== storedName) await history.nameVersion(seq, name || null);
+    onSaved(name || undefined);
   };
+  const warning = createElement(
+    "p",
+    { hidden: liveDocument.seq <= seq },
+    "This is not the current version: there are later changes.",
+  );
   showDialog({
-    title: `Name version ${version.seq}`,
-    content: [createField("Name", name)],
+    title: `Name version ${seq}`,
+    content: [warning, createField("Name", input)],
     submit: { label: "Save", run },
   });
 }
@@ -23,12 +37,20 @@ export function showRestoreDialog(
   seq: number,
   onSaved: () => void,
 ): void {
-  // Submitting again after an error must repeat the same request, or the version could be restored twice.
+  // Submitting again after an unknown outcome must repeat the same request, or the version could be restored twice.
   let baseSeq: number | undefined;
   const run = async () => {
     await liveDocument.waitUntilSaved();
     baseSeq ??= Math.max(seq, liveDocument.seq);
-    await history.restoreVersion(seq, baseSeq);
+    try {
+      await history.restoreVersion(seq, baseSeq);
+    } catch (cause) {
+      if (!isSeqMismatch(cause)) throw cause;
+      baseSeq = undefined;
+      throw new Error("Not restored: somebody else has just restored a version. Restore again to replace it.", {
+        cause,
+      });
+    }
     onSaved();
   };
   showDialog({
@@ -38,14 +60,6 @@ export function showRestoreDialog(
   });
 }
 
-export function showFreezeDialog(history: DocumentHistory, reviewedSeq: number): void {
-  const run = async () => {
-    await history.freezeDocument(reviewedSeq);
-  };
-  const warning = "Nobody can edit the document afterwards, and this cannot be undone.";
-  showDialog({
-    title: `Freeze version ${reviewedSeq} for signing`,
-    content: [createElement("p", {}, warning), createElement("p", {}, "It fails if there is a later version.")],
-    submit: { label: "Freeze", run },
-  });
+export function isSeqMismatch(error: unknown): boolean {
+  return error instanceof LatticeError && error.code === "seq_mismatch";
 }

@@ -1,67 +1,80 @@
 import type { DocumentHistory, Version } from "@lattice-docs/client";
 import { createButton, createElement, getErrorMessage } from "../app/dom.js";
+import { readVersions } from "./read-versions.js";
 import { formatTime, getVersionTitle } from "./version-label.js";
 
 const PAGE_SIZE = 50;
 
-/** The pages of a document's versions that have been loaded, latest first. */
+/** A document's latest versions. */
 export class VersionList {
   readonly element: HTMLElement;
   readonly #history: DocumentHistory;
-  readonly #onSelect: (version: Version, earlierVersions: readonly Version[]) => void;
-  readonly #namedOnly = createElement("input", { type: "checkbox", onchange: () => this.reload() });
+  readonly #onSelect: (version: Version, previousVersion: Version | undefined) => void;
+  readonly #namedOnly = createElement("input", { type: "checkbox", onchange: () => void this.reload() });
   readonly #items = createElement("ul");
   readonly #message = createElement("p", { role: "status" });
-  readonly #moreButton = createButton("Show older versions", () => void this.#loadPage(this.#versions));
-  #versions: readonly Version[] = [];
-  #selectedSeq: number | null = null;
+  readonly #moreButton = createButton("Show older versions", () => {
+    this.#maxCount += PAGE_SIZE;
+    void this.reload();
+  });
+  #maxCount = PAGE_SIZE;
+  #loadedVersions: readonly Version[] = [];
+  #displayedVersions: readonly Version[] = [];
+  #selectedVersion: Version | null = null;
   /** Identifies the latest request, so that a slower earlier response is dropped. */
   #requestNumber = 0;
 
-  constructor(history: DocumentHistory, onSelect: (version: Version, earlierVersions: readonly Version[]) => void) {
+  constructor(history: DocumentHistory, onSelect: (version: Version, previousVersion: Version | undefined) => void) {
     this.#history = history;
     this.#onSelect = onSelect;
+    this.#moreButton.hidden = true;
     const filter = createElement("label", {}, this.#namedOnly, " Named versions only");
     const children = [filter, this.#items, this.#message, this.#moreButton];
     this.element = createElement("div", { className: "version-list" }, ...children);
   }
 
-  reload(): void {
-    void this.#loadPage([]);
-  }
-
-  setSelection(seq: number | null): void {
-    this.#selectedSeq = seq;
-    this.#items.querySelectorAll("button").forEach((button, index) => {
-      button.ariaCurrent = String(this.#versions[index]!.seq === seq);
-    });
-  }
-
-  async #loadPage(laterVersions: readonly Version[]): Promise<void> {
+  /** Never rejects: the list displays a failure. */
+  async reload(): Promise<void> {
     const requestNumber = ++this.#requestNumber;
-    this.#moreButton.hidden = true;
     try {
-      const options = { before: laterVersions.at(-1)?.seq, limit: PAGE_SIZE, named: this.#namedOnly.checked };
-      const page = await this.#history.listVersions(options);
+      const versions = await readVersions(this.#history, { limit: this.#maxCount, named: this.#namedOnly.checked });
       if (requestNumber !== this.#requestNumber) return;
-      this.#versions = [...laterVersions, ...page];
-      this.#items.replaceChildren(...this.#versions.map((version, index) => this.#createItem(version, index)));
-      this.setSelection(this.#selectedSeq);
-      this.#message.textContent = this.#versions.length === 0 ? "No version has a name yet." : "";
-      this.#moreButton.hidden = page.length < PAGE_SIZE;
+      this.#loadedVersions = versions;
+      this.#renderItems();
+      this.#message.textContent = versions.length === 0 ? "No version has a name yet." : "";
+      this.#moreButton.hidden = versions.length < this.#maxCount;
     } catch (error) {
       if (requestNumber === this.#requestNumber) this.#message.textContent = getErrorMessage(error);
     }
   }
 
-  #createItem(version: Version, index: number): HTMLElement {
-    const button = createElement(
-      "button",
-      { type: "button", onclick: () => this.#onSelect(version, this.#versions.slice(index + 1)) },
-      createElement("strong", {}, getVersionTitle(version)),
-      createElement("span", {}, formatTime(version.time)),
-      createElement("span", {}, version.users.join(", ")),
-    );
-    return createElement("li", {}, button);
+  setSelection(version: Version | null): void {
+    this.#selectedVersion = version;
+    this.#renderItems();
+  }
+
+  /** Updates the elements in place, so that a reload takes away neither the focus nor a click in progress. */
+  #renderItems(): void {
+    const selected = this.#selectedVersion;
+    const versions = [...this.#loadedVersions];
+    // The server stops listing the latest version when its run of edits continues.
+    if (selected && !versions.some(({ seq }) => seq === selected.seq)) versions.push(selected);
+    this.#displayedVersions = versions.sort((first, second) => second.seq - first.seq);
+    while (this.#items.childElementCount > versions.length) this.#items.lastElementChild!.remove();
+    while (this.#items.childElementCount < versions.length) this.#appendItem();
+    this.#items.querySelectorAll("button").forEach((button, index) => {
+      const version = versions[index]!;
+      button.ariaCurrent = String(version.seq === selected?.seq);
+      [getVersionTitle(version), formatTime(version.time), version.users.join(", ")].forEach((text, fieldIndex) => {
+        button.children[fieldIndex]!.textContent = text;
+      });
+    });
+  }
+
+  #appendItem(): void {
+    const index = this.#items.childElementCount;
+    const onclick = () => this.#onSelect(this.#displayedVersions[index]!, this.#displayedVersions[index + 1]);
+    const fields = [createElement("strong"), createElement("span"), createElement("span")];
+    this.#items.append(createElement("li", {}, createElement("button", { type: "button", onclick }, ...fields)));
   }
 }

@@ -1,5 +1,6 @@
 import type { DocumentHistory, Passage, Version } from "@lattice-docs/client";
 import { createElement, getErrorMessage } from "../app/dom.js";
+import { readVersions } from "./read-versions.js";
 import { renderPassages } from "./redline-view.js";
 import { formatTime, getVersionTitle } from "./version-label.js";
 
@@ -10,6 +11,7 @@ export class VersionPreview {
   displayedSeq: number | null = null;
   readonly #history: DocumentHistory;
   readonly #bar = createElement("div", { className: "preview-bar" });
+  readonly #title = createElement("strong");
   readonly #page = createElement("div", { className: "page" });
   /** Identifies the latest request, so that a slower earlier response is dropped. */
   #requestNumber = 0;
@@ -21,20 +23,38 @@ export class VersionPreview {
     this.element = createElement("section", properties, this.#bar, scroller);
   }
 
-  /** Starts with the changes since the first of `earlierVersions`, if there is one. */
-  show(version: Version, earlierVersions: readonly Version[], buttons: readonly HTMLElement[]): void {
-    const options = earlierVersions.map((earlier) => new Option(getVersionTitle(earlier), String(earlier.seq)));
-    const baseSelect = createElement("select", {}, ...options, new Option("None", ""));
+  /** Starts with the changes since `previousVersion`, or else since the version that precedes `version` in the full list. */
+  show(version: Version, previousVersion: Version | undefined, buttons: readonly HTMLElement[]): void {
+    const baseSelect = createElement(
+      "select",
+      {},
+      ...(previousVersion ? [createOption(previousVersion)] : []),
+      new Option("None", ""),
+    );
     const loadSelection = () => void this.#loadVersion(version.seq, Number(baseSelect.value) || null);
     baseSelect.addEventListener("change", loadSelection);
+    this.setTitle(version);
     this.#bar.replaceChildren(
-      createElement("strong", {}, getVersionTitle(version)),
+      this.#title,
       createElement("span", {}, formatTime(version.time)),
       createElement("label", {}, "Compare with ", baseSelect),
       ...buttons,
     );
     this.element.hidden = false;
     loadSelection();
+    readVersions(this.#history, { before: version.seq }).then(
+      (earlierVersions) => {
+        addOptions(baseSelect, earlierVersions);
+        if (previousVersion || earlierVersions.length === 0 || !baseSelect.isConnected || this.element.hidden) return;
+        baseSelect.selectedIndex = 0;
+        loadSelection();
+      },
+      (error: unknown) => baseSelect.after(` Earlier versions could not be listed: ${getErrorMessage(error)}`),
+    );
+  }
+
+  setTitle(version: Version): void {
+    this.#title.textContent = getVersionTitle(version);
   }
 
   hide(): void {
@@ -54,7 +74,7 @@ export class VersionPreview {
       const passages = await this.#readPassages(seq, baseSeq);
       if (requestNumber !== this.#requestNumber) return;
       this.#page.replaceChildren(renderPassages(passages));
-      this.#page.querySelector("[data-user]")?.scrollIntoView({ block: "center" });
+      this.#page.querySelector("ins, del, mark")?.scrollIntoView({ block: "center" });
       this.displayedSeq = seq;
     } catch (error) {
       if (requestNumber !== this.#requestNumber) return;
@@ -66,4 +86,16 @@ export class VersionPreview {
     if (baseSeq !== null) return (await this.#history.readRedline(baseSeq, seq)).passages;
     return [{ type: "unchanged", content: (await this.#history.readVersion({ seq })).content }];
   }
+}
+
+function createOption(version: Version): HTMLOptionElement {
+  return new Option(`${getVersionTitle(version)}, ${formatTime(version.time)}`, String(version.seq));
+}
+
+/** Keeps the selected option and the order, latest first. */
+function addOptions(select: HTMLSelectElement, versions: readonly Version[]): void {
+  const { value } = select;
+  const options = new Map([...select.options, ...versions.map(createOption)].map((option) => [option.value, option]));
+  select.replaceChildren(...[...options.values()].sort((first, second) => Number(second.value) - Number(first.value)));
+  select.value = value;
 }

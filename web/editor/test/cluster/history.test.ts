@@ -1,3 +1,4 @@
+import { createHash } from "node:crypto";
 import { text as readText } from "node:stream/consumers";
 import { Delta } from "@lattice-docs/client";
 import type { Page } from "playwright-core";
@@ -7,7 +8,7 @@ import { FaultyNetwork } from "../support/faulty-network.js";
 import { test } from "../support/scenario.js";
 
 const CLAUSE = { block: "ordered" };
-const CONTRACT = new Delta().insert("Deposit").insert("\n", CLAUSE).insert("Pay 100").insert("\n", CLAUSE);
+const CONTRACT = createClauses("Deposit", "Pay 100");
 
 function clickButton(page: Page, name: string): Promise<void> {
   return page.getByRole("button", { name, exact: true }).click();
@@ -16,6 +17,32 @@ function clickButton(page: Page, name: string): Promise<void> {
 async function downloadExport(page: Page, buttonName: string): Promise<string> {
   const [download] = await Promise.all([page.waitForEvent("download"), clickButton(page, buttonName)]);
   return readText(await download.createReadStream());
+}
+
+/** Each row is its number and text, with changes as `[-deleted-]`, `[+inserted+]` and `[~formatted~]` before their label. */
+async function expectRedline(page: Page, expectedRows: string[]): Promise<void> {
+  const readRows = () =>
+    page.locator(".redline > *").evaluateAll((rows) => {
+      const formatNode = (node: Node): string => {
+        if (!(node instanceof HTMLElement)) return node.textContent ?? "";
+        const text = [...node.childNodes].map(formatNode).join("");
+        const sign = { DEL: "-", INS: "+", MARK: "~" }[node.tagName];
+        if (sign) return `[${sign}${text}${sign}]${node.dataset.label ?? ""}`;
+        if (node.dataset.number) return `${node.dataset.number} ${text}`;
+        return text + ({ pilcrow: "¶", "changed-number": " " }[node.className] ?? "");
+      };
+      return rows.map(formatNode);
+    });
+  await expect.poll(readRows, POLL_OPTIONS).toEqual(expectedRows);
+}
+
+async function showVersion(page: Page, seq: number, baseSeq: number): Promise<void> {
+  await page.getByRole("button", { name: new RegExp(`^Version ${seq} `) }).click();
+  await page.getByLabel("Compare with").selectOption(String(baseSeq));
+}
+
+function createClauses(...texts: string[]): Delta {
+  return texts.reduce((delta, text) => delta.insert(text).insert("\n", CLAUSE), new Delta());
 }
 
 test("the panel shows a redline with authors, and names, exports and restores a version", async ({ scenario }) => {
@@ -28,16 +55,8 @@ test("the panel shows a redline with authors, and names, exports and restores a 
   await scenario.expectConvergence(editor, "Pay <b>250\n");
 
   await clickButton(page, "History");
-  await page.getByRole("button", { name: "Version 3" }).click();
-  await page.getByLabel("Compare with").selectOption("1");
-  const readChanges = () =>
-    page
-      .locator(".redline [data-user]")
-      .evaluateAll((changes) => changes.map((change) => `${change.getAttribute("title")}: ${change.textContent}`));
-  await expect
-    .poll(readChanges, POLL_OPTIONS)
-    .toEqual(["deleted by bob: Deposit¶", "deleted by bob: 100", "inserted by operator: <b>250"]);
-  expect(await page.locator(".redline [data-number='1']").textContent()).toBe("Pay 100<b>250");
+  await showVersion(page, 3, 1);
+  await expectRedline(page, ["[-1-] [-Deposit¶-]bob", "[-2-][+1+] Pay [-100-]bob[+<b>250+]operator"]);
   expect(await downloadExport(page, "Export HTML")).toContain("Pay &lt;b&gt;250");
 
   await page.getByRole("button", { name: "Version 1" }).click();
@@ -51,6 +70,106 @@ test("the panel shows a redline with authors, and names, exports and restores a 
 
   await page.locator(".redline").waitFor({ state: "detached" });
   await scenario.expectConvergence(editor, CONTRACT);
+  await page.getByRole("button", { name: "Version 3" }).waitFor();
+  await showVersion(page, 4, 1);
+  await expectRedline(page, ["1 Deposit", "2 Pay 100"]);
+});
+
+test("a redline keeps each number with its clause, and names changed formats", async ({ scenario }) => {
+  const { editor, remote } = await scenario.start(createClauses("Fees", "Term", "Law", "Venue", "Notices"), {
+    user: "operator",
+  });
+  const { page } = editor;
+  await editor.select("Fees\nTerm\nLaw".length);
+  await editor.press("Delete");
+  await editor.type(" and ");
+  await editor.select("Fees".length);
+  await editor.press("Enter");
+  await editor.type("Taxes");
+  await scenario.expectConvergence(editor, "Fees\nTaxes\nTerm\nLaw and Venue\nNotices\n");
+  await remote.submit(new Delta().retain(4, { bold: true }).retain(33).retain(1, { indent: 1 }));
+  await remote.waitUntilSaved();
+
+  await clickButton(page, "History");
+  await showVersion(page, remote.seq, 1);
+
+  await expectRedline(page, [
+    "1 [~Fees~]bob: bold added",
+    "[+2+] [+Taxes¶+]operator",
+    "[-2-][+3+] Term",
+    "[-3-][+4+] Law[-¶-]operator",
+    "[-4-] [+ and +]operatorVenue",
+    "[-5-][+4.1+] Notices[~¶~]bob: level 1 → level 2",
+  ]);
+});
+
+test("the open panel follows later edits, and keeps a version's name", async ({ scenario }) => {
+  const { editor, remote } = await scenario.start("Pay\n", { user: "operator" });
+  const { page } = editor;
+  await remote.submit(new Delta().retain(3).insert(" 100"));
+  await clickButton(page, "History");
+  await showVersion(page, 2, 1);
+  await page.getByText("Version 2, the current version").waitFor();
+
+  await remote.submit(new Delta().insert("Do not "));
+
+  await page.getByText("Version 2, not the current version").waitFor();
+  await page.getByRole("button", { name: "Version 3" }).waitFor();
+  await clickButton(page, "Name…");
+  await page.getByText("there are later changes").waitFor();
+  await page.getByLabel("Name", { exact: true }).fill("Sent");
+  await clickButton(page, "Save");
+  await page.getByRole("button", { name: "Sent" }).waitFor();
+  const history = scenario.createClient("operator").getHistory(scenario.documentId);
+  for (const name of ["Sent", "Renamed elsewhere"]) {
+    await history.nameVersion(2, name);
+    await clickButton(page, "Name…");
+    expect(await page.getByLabel("Name", { exact: true }).inputValue()).toBe(name);
+    await clickButton(page, "Save");
+    await page.getByRole("dialog").waitFor({ state: "detached" });
+    expect(await history.listVersions({ named: true })).toMatchObject([{ seq: 2, name }]);
+  }
+});
+
+test("a version can be compared with one that the list has not loaded", async ({ scenario }) => {
+  const { editor, remote } = await scenario.start("Pay\n", { user: "operator" });
+  const history = scenario.createClient("operator").getHistory(scenario.documentId);
+  for (let seq = 2; seq <= 60; seq++) {
+    await remote.submit(new Delta().retain(3).insert("!"));
+    if (seq < 60) await history.nameVersion(seq, `Draft ${seq}`);
+  }
+
+  await clickButton(editor.page, "History");
+  await showVersion(editor.page, 60, 1);
+
+  await expectRedline(editor.page, [`Pay[+${"!".repeat(59)}+]bob`]);
+  expect(await editor.page.locator(".version-list li").count()).toBe(50);
+});
+
+test("a freeze can be retried while somebody types, and its file has the displayed hash", async ({ scenario }) => {
+  const network = new FaultyNetwork({ roundTripMillis: 150 });
+  const { editor } = await scenario.start("Pay €\n", { user: "operator", network });
+  const { page } = editor;
+  const typist = await scenario.openWindow();
+  await typist.select(5);
+  const typing = (async () => {
+    while ((await typist.textbox.getAttribute("contenteditable")) !== "false") await typist.type("1");
+  })();
+  await clickButton(page, "History");
+  await clickButton(page, "Freeze for signing…");
+  const seqAtReview = (await scenario.readLog()).length;
+  await expect.poll(async () => (await scenario.readLog(seqAtReview)).length, POLL_OPTIONS).toBeGreaterThan(0);
+
+  await clickButton(page, "Freeze");
+  await page.getByLabel("Freeze even if people are still typing").check();
+  await clickButton(page, "Freeze");
+
+  await typing;
+  const file = await downloadExport(page, "Download the file with this hash");
+  expect(createHash("sha256").update(file).digest("hex")).toBe(
+    await page.locator(".freeze-section code").textContent(),
+  );
+  expect(new Delta(JSON.parse(file) as Delta)).toEqual(await scenario.readContents());
 });
 
 test("a freeze needs the reviewed version, and makes every window read-only", async ({ scenario }) => {
@@ -62,13 +181,12 @@ test("a freeze needs the reviewed version, and makes every window read-only", as
   await clickButton(page, "Freeze for signing…");
   await remote.submit(new Delta().insert("Do not "));
   await clickButton(page, "Freeze");
-  await page.getByText("the document is at seq=2").waitFor();
-  await clickButton(page, "Cancel");
-  await Promise.all([editor.waitForText("Do not Pay\n"), lateEditor.waitForText("Do not Pay\n")]);
+  await expectRedline(page, ["[+Do not +]bobPay"]);
+  await page.getByText("This freezes version 2.").waitFor();
+  await lateEditor.waitForText("Do not Pay\n");
   network.dropMessages("toServer");
   await lateEditor.type("late");
 
-  await clickButton(page, "Freeze for signing…");
   await clickButton(page, "Freeze");
   await editor.waitForStatus("Frozen for signing");
   network.restore();

@@ -15,6 +15,9 @@ final class WordBoundaries {
         if (index == 0 || index == text.length()) {
             return true;
         }
+        if (isAsciiLetter(text.charAt(index - 1)) && isAsciiLetter(text.charAt(index))) {
+            return false;
+        }
         int previous = text.codePointBefore(index);
         int next = text.codePointAt(index);
         if (previous == '\n' || next == '\n') {
@@ -25,6 +28,10 @@ final class WordBoundaries {
         }
         boolean continuesFromLeft = isWordPart(previous) || isInnerPunctuation(text, index - 1);
         return !continuesFromLeft || !(isWordPart(next) || isInnerPunctuation(text, index));
+    }
+
+    private static boolean isAsciiLetter(char unit) {
+        return (unit >= 'a' && unit <= 'z') || (unit >= 'A' && unit <= 'Z');
     }
 
     private static boolean isInnerPunctuation(String text, int index) {

@@ -1,0 +1,53 @@
+import type { DocumentHistory, LatticeDocument } from "@lattice-docs/client";
+import { showDialog } from "../app/dialog.js";
+import { createElement } from "../app/dom.js";
+import { renderPassages } from "./redline-view.js";
+import { isSeqMismatch } from "./version-dialogs.js";
+
+/** Freezes `seq`. If the document has changed since, the dialog displays those changes and then offers the version that has them. */
+export function showFreezeDialog(history: DocumentHistory, liveDocument: LatticeDocument, seq: number): void {
+  let reviewedSeq = seq;
+  const summary = createElement("p");
+  const changes = createElement("div", { className: "freeze-changes", tabIndex: 0, ariaLabel: "Later changes" });
+  const includesLatest = createElement("input", { type: "checkbox" });
+  const review = createElement(
+    "div",
+    { hidden: true },
+    changes,
+    createElement(
+      "label",
+      {},
+      includesLatest,
+      " Freeze even if people are still typing, with changes that I have not seen",
+    ),
+  );
+  const updateSummary = () => {
+    const version = includesLatest.checked ? "the latest version" : `version ${reviewedSeq}`;
+    summary.textContent = `This freezes ${version}. Nobody can edit the document afterwards, and this cannot be undone.`;
+  };
+  const showLaterChanges = async () => {
+    const { to, passages } = await history.readRedline(seq);
+    const redline = renderPassages(passages);
+    redline.replaceChildren(...[...redline.children].filter((row) => row.querySelector("ins, del, mark")));
+    changes.replaceChildren(redline.hasChildNodes() ? redline : "The edits cancel each other out.");
+    review.hidden = false;
+    reviewedSeq = to;
+    updateSummary();
+  };
+  const run = async () => {
+    // Otherwise the frozen version could lack text that is on this user's screen.
+    await liveDocument.waitUntilSaved();
+    try {
+      await history.freezeDocument(includesLatest.checked ? "latest" : reviewedSeq);
+    } catch (cause) {
+      if (!isSeqMismatch(cause)) throw cause;
+      await showLaterChanges();
+      throw new Error(`Not frozen: the document changed after version ${seq}. Review the changes, then freeze again.`, {
+        cause,
+      });
+    }
+  };
+  includesLatest.addEventListener("change", updateSummary);
+  updateSummary();
+  showDialog({ title: "Freeze for signing", content: [summary, review], submit: { label: "Freeze", run } });
+}
