@@ -200,6 +200,67 @@ paths:
                 properties:
                   seq: { $ref: "#/components/schemas/Seq" }
         default: { $ref: "#/components/responses/Problem" }
+  /v1/documents/{id}/conflicts:
+    parameters:
+      - $ref: "#/components/parameters/DocumentId"
+      - $ref: "#/components/parameters/Generation"
+    get:
+      operationId: listConflicts
+      summary: Lists the open conflicts that have a wording by the caller.
+      x-required-role: viewer
+      responses:
+        "200":
+          description: At most 200 conflicts and about 1 MiB, with their passages in version `seq`.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [seq, conflicts]
+                properties:
+                  seq: { $ref: "#/components/schemas/Seq" }
+                  conflicts:
+                    type: array
+                    items:
+                      type: object
+                      required: [id, start, end, wordings]
+                      properties:
+                        id: { type: string }
+                        start: { type: integer }
+                        end: { type: integer }
+                        wordings: { $ref: "#/components/schemas/Wordings" }
+        default: { $ref: "#/components/responses/Problem" }
+  /v1/documents/{id}/conflicts/{conflictId}:
+    parameters:
+      - $ref: "#/components/parameters/DocumentId"
+      - $ref: "#/components/parameters/Generation"
+      - { name: conflictId, in: path, required: true, schema: { type: string, pattern: "^[1-9][0-9]{0,17}$" } }
+    put:
+      operationId: storeConflict
+      summary: Creates or replaces a conflict, unless it was resolved. One wording must be the caller's.
+      x-required-role: editor
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [seq, start, end, wordings]
+              additionalProperties: false
+              properties:
+                seq: { $ref: "#/components/schemas/Seq" }
+                start: { type: integer, minimum: 0 }
+                end: { type: integer, minimum: 0 }
+                wordings: { $ref: "#/components/schemas/Wordings" }
+      responses:
+        "200": { description: "The report is saved. The body is `{id}`." }
+        default: { $ref: "#/components/responses/Problem" }
+    delete:
+      operationId: resolveConflict
+      summary: Resolves a conflict permanently. The text does not change.
+      x-required-role: editor
+      responses:
+        "200": { description: "The conflict is resolved. The body is `{id}`." }
+        default: { $ref: "#/components/responses/Problem" }
   /v1/documents/{id}/redline:
     parameters:
       - $ref: "#/components/parameters/DocumentId"
@@ -435,6 +496,17 @@ components:
         application/problem+json:
           schema: { $ref: "#/components/schemas/Problem" }
   schemas:
+    Wordings:
+      type: array
+      minItems: 2
+      maxItems: 64
+      items:
+        type: object
+        required: [user, content]
+        additionalProperties: false
+        properties:
+          user: { type: string }
+          content: { $ref: "#/components/schemas/Delta" }
     Seq: { type: integer, format: int64, minimum: 1 }
     Delta:
       type: object

@@ -15,6 +15,7 @@ import dev.lattice.gateway.stream.StreamContext;
 import dev.lattice.gateway.stream.StreamHub;
 import dev.lattice.gateway.stream.UploadStore;
 import dev.lattice.protocol.link.GatewayIdentity;
+import dev.lattice.runtime.ClusterLevel;
 import dev.lattice.runtime.EventLoop;
 import java.util.random.RandomGenerator;
 
@@ -28,6 +29,7 @@ public final class GatewayCore {
     private final UserQuotas quotas;
     private final RevocationList revocations = new RevocationList();
     private final UploadStore uploads;
+    private final ClusterLevel clusterLevel;
     private final StreamHub hub;
     private final HealthMonitor health;
 
@@ -40,6 +42,7 @@ public final class GatewayCore {
         authenticator = new Authenticator(loop, environment.tokenExecutor(), settings.tokenVerifier());
         quotas = new UserQuotas(loop, wheel, settings.userLimits());
         uploads = environment.uploads();
+        clusterLevel = environment.network().getClusterLevel();
         hub = new StreamHub(new StreamContext(
                 loop,
                 wheel,
@@ -50,7 +53,7 @@ public final class GatewayCore {
                 quotas,
                 new ResumeTokens(settings.resumeSecret()),
                 environment.metrics(),
-                environment.network().getClusterLevel(),
+                clusterLevel,
                 uploads));
         health = new HealthMonitor(loop, router, identity, hub::setDegraded);
     }
@@ -99,6 +102,10 @@ public final class GatewayCore {
 
     public TimerWheel getWheel() {
         return wheel;
+    }
+
+    public ClusterLevel getClusterLevel() {
+        return clusterLevel;
     }
 
     public RequestClient getRequests() {

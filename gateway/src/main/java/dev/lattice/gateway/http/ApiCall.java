@@ -5,10 +5,12 @@ import dev.lattice.gateway.auth.Grant;
 import dev.lattice.gateway.common.RefusalException;
 import dev.lattice.gateway.routing.RequestClient;
 import dev.lattice.gateway.routing.SharedContentReads;
+import dev.lattice.protocol.Feature;
 import dev.lattice.protocol.codec.ByteChunks;
 import dev.lattice.protocol.link.DocumentRequest;
 import dev.lattice.protocol.link.DocumentResponse;
 import dev.lattice.runtime.BackgroundExecutor;
+import dev.lattice.runtime.ClusterLevel;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -28,6 +30,7 @@ public final class ApiCall {
     private static final int MAX_REFUSAL_COUNT = 50;
 
     private final RequestClient requests;
+    private final ClusterLevel clusterLevel;
     private final RandomGenerator random;
     private final SharedContentReads contentReads;
     private final long startMillis;
@@ -48,6 +51,7 @@ public final class ApiCall {
             ByteChunks body,
             LongConsumer reserveMemory) {
         this.requests = core.getRequests();
+        this.clusterLevel = core.getClusterLevel();
         this.random = core.getRandom();
         this.contentReads = contentReads;
         this.startMillis = core.getWallClockMillis();
@@ -61,6 +65,10 @@ public final class ApiCall {
 
     RandomGenerator getRandom() {
         return random;
+    }
+
+    boolean isEnabled(Feature feature) {
+        return clusterLevel.isEnabled(feature);
     }
 
     public Grant getGrant() {

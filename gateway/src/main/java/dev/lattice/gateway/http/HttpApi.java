@@ -22,7 +22,11 @@ import org.jspecify.annotations.Nullable;
 public final class HttpApi {
     /** Every route. A test compares them with docs/openapi.yaml. */
     public static final List<ApiRoute> ROUTES = Stream.of(
-                    DocumentRoutes.ROUTES, HistoryRoutes.ROUTES, LifecycleRoutes.ROUTES, RevocationRoutes.ROUTES)
+                    DocumentRoutes.ROUTES,
+                    HistoryRoutes.ROUTES,
+                    LifecycleRoutes.ROUTES,
+                    ConflictRoutes.ROUTES,
+                    RevocationRoutes.ROUTES)
             .flatMap(List::stream)
             .toList();
 

@@ -23,6 +23,9 @@ public interface SubscriptionListener {
     /** The document is frozen at the last entry that was announced. */
     void onFrozen();
 
+    /** {@code users} is as in {@link OwnerMessage.ConflictsChanged}. */
+    void onConflictsChanged(List<String> users);
+
     void onResend(OwnerMessage.Resend resend);
 
     void onRejected(OwnerMessage.Rejected rejected);

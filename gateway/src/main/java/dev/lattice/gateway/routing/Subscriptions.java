@@ -144,6 +144,8 @@ public final class Subscriptions {
             listener.onPresence(presence.participants());
         } else if (message instanceof OwnerMessage.Frozen) {
             listener.onFrozen();
+        } else if (message instanceof OwnerMessage.ConflictsChanged changed) {
+            listener.onConflictsChanged(changed.users());
         }
     }
 

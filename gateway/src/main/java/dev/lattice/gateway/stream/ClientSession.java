@@ -223,7 +223,7 @@ final class ClientSession extends TimerWheel.Task implements ConnectionListener 
         reader = new StreamReader(context, liveStream, this, connection);
         liveStream.addReader(reader);
         reader.start(request, opened, seq, snapshot);
-        liveStream.announceFreeze(this);
+        liveStream.announceState(this);
     }
 
     @Override

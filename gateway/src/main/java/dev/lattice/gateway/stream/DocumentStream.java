@@ -41,6 +41,7 @@ final class DocumentStream extends TimerWheel.Task implements SubscriptionListen
     private long outageStartNanos = NONE;
     private boolean cutOff;
     private boolean frozen;
+    private boolean hasHadConflicts;
     private long unusedSinceNanos;
     private boolean closed;
 
@@ -107,8 +108,15 @@ final class DocumentStream extends TimerWheel.Task implements SubscriptionListen
         fanOut.addReader(reader);
     }
 
-    /** Tells an open session if the document is frozen. */
-    void announceFreeze(ClientSession session) {
+    /** Tells a session that has just opened if the document is frozen, and if it may have conflicts. */
+    void announceState(ClientSession session) {
+        announceFreeze(session);
+        if (hasHadConflicts) {
+            session.sendControl(new ServerMessage.ConflictsChanged(List.of()).toBytes());
+        }
+    }
+
+    private void announceFreeze(ClientSession session) {
         if (frozen) {
             session.sendControl(new ServerMessage.Frozen(headSeq).toBytes());
         }
@@ -211,6 +219,13 @@ final class DocumentStream extends TimerWheel.Task implements SubscriptionListen
     public void onFrozen() {
         frozen = true;
         fanOut.copyReaders().forEach(reader -> announceFreeze(reader.getSession()));
+    }
+
+    @Override
+    public void onConflictsChanged(List<String> users) {
+        hasHadConflicts = true;
+        byte[] message = new ServerMessage.ConflictsChanged(users).toBytes();
+        fanOut.copyReaders().forEach(reader -> reader.getSession().sendControl(message));
     }
 
     @Override

@@ -1,0 +1,98 @@
+package dev.lattice.gateway.http;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import dev.lattice.gateway.auth.Role;
+import dev.lattice.gateway.common.RefusalException;
+import dev.lattice.protocol.Conflict;
+import dev.lattice.protocol.ErrorCode;
+import dev.lattice.protocol.Feature;
+import dev.lattice.protocol.codec.DeltaCodec;
+import dev.lattice.protocol.codec.DeltaJson;
+import dev.lattice.protocol.link.DocumentRequest;
+import dev.lattice.protocol.link.DocumentResponse;
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** The conflicts that clients have detected, kept for their users until one resolves them. See docs/conflicts.md. */
+final class ConflictRoutes {
+    private static final int MAX_BODY_BYTES = 512 << 10;
+    private static final String LIST_PATH = "/v1/documents/{id}/conflicts";
+    private static final String ITEM_PATH = LIST_PATH + "/{conflictId}";
+
+    static final List<ApiRoute> ROUTES = List.of(
+            createRoute("GET", LIST_PATH, Role.VIEWER, 0, ConflictRoutes::listConflicts),
+            createRoute("PUT", ITEM_PATH, Role.EDITOR, MAX_BODY_BYTES, ConflictRoutes::storeConflict),
+            createRoute(
+                    "DELETE",
+                    ITEM_PATH,
+                    Role.EDITOR,
+                    0,
+                    call -> commitChange(call, new DocumentRequest.ResolveConflict(parseConflictId(call)))));
+
+    private ConflictRoutes() {}
+
+    private static ApiRoute createRoute(
+            String method, String path, Role role, int maxBodyBytes, ApiRoute.Handler handler) {
+        return new ApiRoute(method, path, role, maxBodyBytes, call -> {
+            if (!call.isEnabled(Feature.CONFLICTS)) {
+                throw new RefusalException(
+                        ErrorCode.NOT_FOUND, "Conflicts are not stored until the cluster's feature level is raised");
+            }
+            return handler.handleCall(call);
+        });
+    }
+
+    private static long parseConflictId(ApiCall call) {
+        return ApiCall.parseNumber("conflictId", call.getPathParameter("conflictId"), 1);
+    }
+
+    private static CompletableFuture<ApiResponse> storeConflict(ApiCall call) {
+        long conflictId = parseConflictId(call);
+        String user = call.getGrant().user();
+        return call.parseBody(body -> ConflictBody.parse(conflictId, body)).thenCompose(conflict -> {
+            if (!conflict.listUsers().contains(user)) {
+                throw new RefusalException(ErrorCode.FORBIDDEN, "One of the wordings must have user=" + user);
+            }
+            return commitChange(call, new DocumentRequest.StoreConflict(conflict));
+        });
+    }
+
+    private static CompletableFuture<ApiResponse> commitChange(ApiCall call, DocumentRequest request) {
+        String conflictId = Long.toString(parseConflictId(call));
+        return call.requestOwner(request, DocumentResponse.Committed.class)
+                .thenApply(committed -> ApiResponse.createJson(200, json -> json.writeStringField("id", conflictId)));
+    }
+
+    private static CompletableFuture<ApiResponse> listConflicts(ApiCall call) {
+        var request = new DocumentRequest.ListConflicts(call.getGrant().user());
+        return call.requestOwner(request, DocumentResponse.Conflicts.class)
+                .thenCompose(list -> call.convert(
+                        list.toBytes().length,
+                        () -> ApiResponse.createJson(200, json -> {
+                            json.writeNumberField("seq", list.seq());
+                            json.writeArrayFieldStart("conflicts");
+                            for (Conflict conflict : list.conflicts()) {
+                                writeConflict(json, conflict);
+                            }
+                            json.writeEndArray();
+                        })));
+    }
+
+    private static void writeConflict(JsonGenerator json, Conflict conflict) throws IOException {
+        json.writeStartObject();
+        json.writeStringField("id", Long.toString(conflict.id()));
+        json.writeNumberField("start", conflict.start());
+        json.writeNumberField("end", conflict.end());
+        json.writeArrayFieldStart("wordings");
+        for (Conflict.Wording wording : conflict.wordings()) {
+            json.writeStartObject();
+            json.writeStringField("user", wording.user());
+            json.writeFieldName("content");
+            DeltaJson.writeDelta(json, DeltaCodec.decode(wording.content()));
+            json.writeEndObject();
+        }
+        json.writeEndArray();
+        json.writeEndObject();
+    }
+}
