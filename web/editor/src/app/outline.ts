@@ -54,7 +54,10 @@ export function createOutline({ binding }: EditorContext): HTMLElement {
   };
   const updateList = () => {
     // A button that moved between the press and the release of the mouse button would not be clicked.
-    if (list.matches(":active")) return scheduleUpdate();
+    if (list.matches(":active")) {
+      scheduleUpdate();
+      return;
+    }
     const { doc } = view.state;
     const oldButtons = new Map(
       [...positionsByButton].map(([button, position]) => [getLineStart(doc, position), button]),

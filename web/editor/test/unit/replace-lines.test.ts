@@ -38,6 +38,10 @@ function getCopiedLines({ doc, selection }: EditorState): readonly Node[] {
   return doc.slice(selection.from, selection.to, true).content.content;
 }
 
+function pasteLines(lines: readonly Node[]): Command {
+  return (state, dispatch) => (dispatch?.(replaceWithLines(state.tr, state.selection, lines)), true);
+}
+
 /** Returns the stored document after the edit that `transaction` sends. */
 function applyTransaction(base: Delta, transaction: Transaction): Delta {
   const result = base.compose(convertTransformToDelta(transaction));
@@ -59,10 +63,7 @@ const pastes = nonEmptySelections.map(({ base, from, to, state: source }) => ({
     .slice(from, to)
     .map(({ text }) => text)
     .join(""),
-  command: ((state, dispatch) => (
-    dispatch?.(replaceWithLines(state.tr, state.selection, getCopiedLines(source))),
-    true
-  )) as Command,
+  command: pasteLines(getCopiedLines(source)),
 }));
 const inputs = fc.oneof(
   pastes,

@@ -1,0 +1,53 @@
+import { Delta } from "@lattice-docs/client";
+import { expect } from "vitest";
+import sampleContract from "../../sample-contract.json" with { type: "json" };
+import { CLAUSE, createLines } from "../support/lines.js";
+import { type Scenario, test } from "../support/scenario.js";
+
+const CONTRACT = createLines(["First  clause\twith white space", CLAUSE])
+  .concat(new Delta(sampleContract))
+  .concat(
+    createLines(
+      ["A bullet", { block: "bullet", indent: 2 }],
+      ["", CLAUSE],
+      [""],
+      ["  Indented body text ", { indent: 3, align: "justify" }],
+      ["A quotation", { block: "quote", indent: 1 }],
+      ["Acme תשלם את השכירות.", CLAUSE],
+    ),
+  );
+
+/** Exports `contents` as HTML, and leaves the document empty in a window. */
+async function exportAndClear(scenario: Scenario, contents: Delta) {
+  const { editor } = await scenario.start(contents);
+  const html = await scenario.createClient("alice").getHistory(scenario.documentId).exportDocument("html");
+  await editor.press("Mod+a", "Backspace");
+  await scenario.expectConvergence(editor, new Delta().insert("\n"));
+  return { editor, html };
+}
+
+test.for([
+  { name: "a contract", contents: CONTRACT },
+  { name: "a single clause", contents: createLines(["Fees", CLAUSE]) },
+])("the HTML export of $name pastes back unchanged", async ({ contents }, { scenario }) => {
+  const { editor, html } = await exportAndClear(scenario, contents);
+
+  await editor.paste({ "text/html": html });
+
+  await scenario.expectConvergence(editor, contents);
+  expect(await editor.page.getByRole("alert").count()).toBe(0);
+});
+
+test("an HTML export that is copied from a browser tab pastes back unchanged", async ({ scenario }) => {
+  const { editor, html } = await exportAndClear(scenario, CONTRACT);
+  const exportPage = await editor.page.context().newPage();
+  await exportPage.setContent(html);
+  await exportPage.locator("p").first().click();
+  for (const key of ["ControlOrMeta+a", "ControlOrMeta+c"]) await exportPage.keyboard.press(key);
+  await exportPage.close();
+
+  await editor.textbox.click();
+  await editor.press("Mod+v");
+
+  await scenario.expectConvergence(editor, CONTRACT);
+});
