@@ -5,14 +5,9 @@ import type { EditorView } from "prosemirror-view";
 import { parseLines } from "../binding/conversion.js";
 import { DEFAULT_LINE_FORMAT, schema } from "../binding/schema.js";
 import { computeClauseNumbers } from "../editing/clause-numbers.js";
-import {
-  clampToText,
-  createTypedLines,
-  dropLines,
-  replaceWithLines,
-  replaceWithText,
-} from "../editing/replace-lines.js";
+import { createTypedLines, dropLines, replaceWithLines, replaceWithText } from "../editing/replace-lines.js";
 import { NumberingSerializer, serializeText } from "./copy.js";
+import { draggedRangeField, draggedRangeKey, recordDraggedRange } from "./dragged-range.js";
 import { type ConvertedHtml, convertHtmlToDelta } from "./html-to-delta.js";
 import { describeRenumbering, DROPPED_FILES } from "./paste-conversions.js";
 
@@ -69,17 +64,17 @@ class PasteHandler {
   }
 
   handleDrop(view: EditorView, event: DragEvent, slice: Slice, isMove: boolean): void {
-    const { doc, selection, tr } = view.state;
+    const { doc, tr } = view.state;
     // ProseMirror has found this position before it calls a handler.
     const { pos } = view.posAtCoords({ left: event.clientX, top: event.clientY })!;
     const position = TextSelection.near(doc.resolve(pos)).from;
-    const range = clampToText(doc, selection);
-    if (isMove && position >= range.from && position <= range.to) return;
+    const range = view.dragging ? draggedRangeKey.getState(view.state) : null;
+    if (range && isMove && position >= range.from && position <= range.to) return;
     // `slice` is the selection as it was when the drag started, without the remote edits since then.
-    const currentSlice = view.dragging ? doc.slice(range.from, range.to, true) : slice;
+    const currentSlice = range ? doc.slice(range.from, range.to, true) : slice;
     view.focus();
     this.#insertSlice(view, currentSlice, event.dataTransfer, position, (lines) =>
-      dropLines(tr, position, lines, isMove ? range : undefined).setMeta("uiEvent", "drop"),
+      dropLines(tr, position, lines, range && isMove ? range : undefined).setMeta("uiEvent", "drop"),
     );
   }
 
@@ -118,6 +113,8 @@ export function createClipboardPlugin(options: ClipboardOptions = {}): Plugin {
   const clipboardSerializer = new NumberingSerializer();
   const pasteHandler = new PasteHandler(options);
   return new Plugin({
+    key: draggedRangeKey,
+    state: draggedRangeField,
     view(view) {
       clipboardSerializer.view = view;
       return {};
@@ -127,6 +124,7 @@ export function createClipboardPlugin(options: ClipboardOptions = {}): Plugin {
       clipboardTextParser: parseText,
       handlePaste: (view, event, slice) => (pasteHandler.handlePaste(view, event, slice), true),
       handleDrop: (view, event, slice, isMove) => (pasteHandler.handleDrop(view, event, slice, Boolean(isMove)), true),
+      handleDOMEvents: { dragstart: recordDraggedRange },
       clipboardSerializer,
       clipboardTextSerializer: serializeText,
       handleTextInput(view, from, to, text) {

@@ -1,6 +1,11 @@
 import { Delta } from "@lattice-docs/client";
+import fc from "fast-check";
 import { expect } from "vitest";
+import { convertNodeToDelta } from "../../src/binding/index.js";
+import { replaceWithLines } from "../../src/editing/replace-lines.js";
+import { contents, PROPERTY_OPTIONS } from "../support/arbitraries.js";
 import { startBusyDocument } from "../support/busy-document.js";
+import { createState } from "../support/editor-state.js";
 import { POLL_OPTIONS } from "../support/editor-window.js";
 import { CLAUSE, createLines, HEADING, SUBCLAUSE } from "../support/lines.js";
 import { moveMouseToText } from "../support/mouse.js";
@@ -57,32 +62,56 @@ test("plain text that is pasted over a bold name is bold", async ({ scenario }) 
   await expectContents(createParty("Globex"));
 });
 
-test("dragged text includes a remote edit that was made during the drag", async ({ scenario }) => {
-  const { editor, remote, expectContents } = await startBusyDocument(scenario, "Pay 100 now. First\nSecond line\n");
-  await editor.select(0, 12);
-  await moveMouseToText(editor, "Pay 100", 2);
-  await editor.page.mouse.down();
-  await moveMouseToText(editor, "Second line", 3);
+test("random copies pass through the system clipboard without a change", async ({ scenario }) => {
+  const { seed } = PROPERTY_OPTIONS;
+  let expected = fc.sample(fc.noBias(contents), { seed, numRuns: 12 }).reduce((all, part) => all.concat(part));
+  const { editor, expectContents } = await startBusyDocument(scenario, expected);
+  const ranges = fc.noBias(fc.record({ start: fc.nat(1000), length: fc.integer({ min: 1, max: 8 }) }));
 
-  await remote.submit(new Delta().retain(4).insert("250").delete(3));
-  await expect.poll(() => editor.getText(), POLL_OPTIONS).toContain("Pay 250 now. First");
-  await moveMouseToText(editor, "Second line", 7);
-  await editor.page.mouse.up();
+  for (const [copied, replaced] of fc.sample(fc.tuple(ranges, ranges), { seed, numRuns: 60 })) {
+    const selectRange = async (start: number, length: number) => {
+      const from = start % (expected.length() - length);
+      await editor.select(from, from + length);
+      return createState(expected, from, from + length);
+    };
+    const source = await selectRange(copied.start, copied.length);
+    await editor.press("Mod+c");
+    const target = await selectRange(replaced.start, replaced.length - 1);
+    await editor.press("Mod+v");
+    expected = convertNodeToDelta(
+      replaceWithLines(target.tr, target.selection, source.selection.content().content.content).doc,
+    );
+  }
 
-  await expectContents(" First\nSecond Pay 250 now.line\n");
+  await expectContents(expected);
 });
 
-test("dragged text that someone deletes during the drag does not return", async ({ scenario }) => {
-  const { editor, remote, expectContents } = await startBusyDocument(scenario, "Pay 100 now. First\nSecond line\n");
-  await editor.select(0, 12);
+const replaceText = (index: number, deletedLength: number, text = "") =>
+  new Delta().retain(index).insert(text).delete(deletedLength);
+
+test.for([
+  { change: "within it", edits: [replaceText(4, 3, "250")], moved: "Pay 250 now" },
+  { change: "at its start", edits: [replaceText(0, 3, "Owe")], moved: "Owe 100 now" },
+  {
+    change: "at its end, key by key",
+    edits: [replaceText(8, 3), replaceText(8, 0, "t"), replaceText(9, 0, "oday")],
+    moved: "Pay 100 today",
+  },
+  { change: "that deletes it", edits: [replaceText(0, 11)], moved: "" },
+  { change: "next to it", edits: [replaceText(11, 0, "!")], moved: "Pay 100 now", remaining: "!" },
+])("dragged text follows a remote edit $change", async ({ edits, moved, remaining = "" }, { scenario }) => {
+  const { editor, remote, expectContents } = await startBusyDocument(scenario, "Pay 100 now, first\nSecond line\n");
+  await editor.select(0, 11);
   await moveMouseToText(editor, "Pay 100", 2);
   await editor.page.mouse.down();
   await moveMouseToText(editor, "Second line", 3);
 
-  await remote.submit(new Delta().delete(12));
-  await expect.poll(() => editor.getText(), POLL_OPTIONS).not.toContain("Pay");
+  for (const edit of edits) {
+    await remote.submit(edit);
+    await expect.poll(() => editor.lines.first().textContent(), POLL_OPTIONS).toBe(remote.getText().split("\n")[0]);
+  }
   await moveMouseToText(editor, "Second line", 7);
   await editor.page.mouse.up();
 
-  await expectContents(" First\nSecond line\n");
+  await expectContents(`${remaining}, first\nSecond ${moved}line\n`);
 });
