@@ -64,3 +64,18 @@ Two generators of `--count 900` at five times the peak used 0.2 cores each and w
 
 **A lagging typist was not open-loop.** It typed one key per turn of its event loop. In `overload`, turns grew longer than the 10 ms between keys, so the generator offered less than it declared, and needed 38 s after the end to work off its
 own backlog, which looked like a cluster that did not recover. It now types all overdue keys at once.
+
+## The generators' own pauses
+
+With a leader that starts all generators together, a third of the peak (1 key/s outside the hot rooms, 11 generators of 4 cores, servers of
+`24faa12`) was still invalid: generator lag p99 23 and 24 ms. My guess was the missing optimizing compiler. Half of the machines got it, and
+their lag did not separate from the others'. The collector's log showed the cause: a pause of 10 to 48 ms twice a second, on the sender and on the receiver.
+
+| Generator | Lag p99 | Lag p99.9 | Hot class p99 |
+|---|---|---|---|
+| Serial collector, young generation 32 MiB | 23, 24 ms | 42, 46 ms | 86 ms in the second run |
+| Serial or parallel collector, young generation 2 or 4 GiB (some machines of one run) | | Pauses of 20 to 200 ms, two or three a run | |
+| ZGC with both compilers, 3 GiB touched at the start (chosen) | 5.3 ms | 17 ms | 66 ms; the sequencers ran on ZGC too in this run |
+
+The two changes in the last row were not separated. `/proc/net/snmp` was a wrong source for packets: it also counts the segments of the test network's
+tunnel, and showed 100,000 a second where the interface carried 51,000. `bench probe` reads interfaces instead.

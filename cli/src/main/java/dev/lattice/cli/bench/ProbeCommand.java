@@ -18,7 +18,7 @@ import picocli.CommandLine.Parameters;
 
 @Command(
         name = "probe",
-        description = "Measures this Linux machine's TCP segments and CPU use, and its bare round trip to others.")
+        description = "Measures this Linux machine's packets and CPU use, and its bare round trip to others.")
 final class ProbeCommand implements Callable<Integer> {
     @Parameters(
             paramLabel = "HOST:PORT",
