@@ -1,7 +1,9 @@
+# Needs Kubernetes 1.35 or newer, which labels each pod with its node's zone.
 # Before applying:
 #   lattice credentials credentials && kubectl create secret generic lattice-credentials --from-file=credentials
 # After applying, once:
 #   kubectl exec lattice-sequencer-0 -- /opt/lattice/lattice admin init
+# Applying a change restarts nothing. deploy/kubernetes-restart.sh then restarts the pods in the runbook's order.
 apiVersion: v1
 kind: ConfigMap
 metadata:
@@ -41,7 +43,9 @@ metadata:
 spec:
   replicas: 3
   serviceName: lattice-coordinator
+  # Pods start together, because none is ready without a quorum. A rolling update would then not wait for a missing one.
   podManagementPolicy: Parallel
+  updateStrategy: {type: OnDelete}
   selector:
     matchLabels: {app: lattice-coordinator}
   template:
@@ -54,7 +58,7 @@ spec:
       securityContext: {runAsNonRoot: true, fsGroup: 10001, seccompProfile: {type: RuntimeDefault}}
       topologySpreadConstraints:
         - maxSkew: 1
-          topologyKey: kubernetes.io/hostname
+          topologyKey: topology.kubernetes.io/zone
           whenUnsatisfiable: DoNotSchedule
           labelSelector:
             matchLabels: {app: lattice-coordinator}
@@ -110,7 +114,9 @@ metadata:
 spec:
   replicas: 3
   serviceName: lattice-sequencer
+  # Pods start together, because none is ready without a quorum. A rolling update would then not wait for a missing one.
   podManagementPolicy: Parallel
+  updateStrategy: {type: OnDelete}
   selector:
     matchLabels: {app: lattice-sequencer}
   template:
@@ -123,7 +129,7 @@ spec:
       securityContext: {runAsNonRoot: true, fsGroup: 10001, seccompProfile: {type: RuntimeDefault}}
       topologySpreadConstraints:
         - maxSkew: 1
-          topologyKey: kubernetes.io/hostname
+          topologyKey: topology.kubernetes.io/zone
           whenUnsatisfiable: DoNotSchedule
           labelSelector:
             matchLabels: {app: lattice-sequencer}
@@ -131,11 +137,11 @@ spec:
         - name: sequencer
           image: lattice:0.1.0
           securityContext: {allowPrivilegeEscalation: false, capabilities: {drop: [ALL]}}
-          args: [sequencer, --data-dir=/data, "--id=$(POD_NAME)", "--advertise=$(POD_NAME).lattice-sequencer", "--zone=$(HOST_NAME)"]
+          args: [sequencer, --data-dir=/data, "--id=$(POD_NAME)", "--advertise=$(POD_NAME).lattice-sequencer", "--zone=$(ZONE)"]
           envFrom: [{configMapRef: {name: lattice}}]
           env:
             - {name: POD_NAME, valueFrom: {fieldRef: {fieldPath: metadata.name}}}
-            - {name: HOST_NAME, valueFrom: {fieldRef: {fieldPath: spec.nodeName}}}
+            - {name: ZONE, valueFrom: {fieldRef: {fieldPath: "metadata.labels['topology.kubernetes.io/zone']"}}}
           readinessProbe: {httpGet: {path: /readyz, port: 9090}, periodSeconds: 2, timeoutSeconds: 2}
           livenessProbe: {httpGet: {path: /healthz, port: 9090}, initialDelaySeconds: 30, timeoutSeconds: 5}
           resources:
@@ -171,11 +177,14 @@ spec:
     matchLabels: {app: lattice-gateway}
 ---
 apiVersion: apps/v1
-kind: Deployment
+kind: StatefulSet
 metadata:
   name: lattice-gateway
 spec:
   replicas: 3
+  serviceName: lattice-gateway
+  podManagementPolicy: Parallel
+  updateStrategy: {type: OnDelete}
   selector:
     matchLabels: {app: lattice-gateway}
   template:
@@ -188,7 +197,7 @@ spec:
       securityContext: {runAsNonRoot: true, fsGroup: 10001, seccompProfile: {type: RuntimeDefault}}
       topologySpreadConstraints:
         - maxSkew: 1
-          topologyKey: kubernetes.io/hostname
+          topologyKey: topology.kubernetes.io/zone
           whenUnsatisfiable: DoNotSchedule
           labelSelector:
             matchLabels: {app: lattice-gateway}
