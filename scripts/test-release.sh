@@ -38,14 +38,20 @@ start_node() {
   LATTICE_MONITORING_PORT=$(($2 + MONITORING_PORT_OFFSET)) lattice "$1" "${@:3}" >>"$1-$2.log" 2>&1 &
 }
 
+# Usage: start_sequencer PORT [OPTION...]
+start_sequencer() {
+  start_node sequencer "$1" --port "$1" --id "sequencer-$1" --advertise "sequencer-$1" --zone "zone-$1" \
+    --data-dir "data/$1" "${@:2}"
+}
+
 start_gateway() {
   start_node gateway "$1" --port "$1" --id "gateway-$1"
 }
 
-# Usage: wait_for_response PORT PATH PATTERN. Waits until the node's monitoring port returns a matching line.
+# Usage: wait_for_response PORT PATH PATTERN [HOST]. Waits until the node's monitoring port returns a matching line.
 wait_for_response() {
   local deadline=$((SECONDS + TIMEOUT_SECONDS))
-  until grep -qE "$3" <<<"$(curl --silent --max-time 5 "http://127.0.0.1:$(($1 + MONITORING_PORT_OFFSET))$2")"; do
+  until grep -qE "$3" <<<"$(curl --silent --max-time 5 "http://${4:-127.0.0.1}:$(($1 + MONITORING_PORT_OFFSET))$2")"; do
     if ((SECONDS > deadline)); then
       echo "$2 of the node on port=$1 did not match '$3' within $TIMEOUT_SECONDS s" >&2
       return 1
@@ -73,9 +79,13 @@ head -c 32 /dev/urandom | base64 >"$LATTICE_JWT_SECRET_FILE"
 for port in "${coordinator_ports[@]}"; do
   start_node coordinator "$port" --address "127.0.0.1:$port" --data-dir "data/$port"
 done
+printf '127.0.0.1 localhost %s\n' "$HOSTNAME" >hosts
+printf '127.0.0.1 sequencer-%d\n' "${sequencer_ports[@]}" >>hosts
+export LATTICE_JAVA_OPTS=-Djdk.net.hosts.file=$work_directory/hosts
 for port in "${sequencer_ports[@]}"; do
-  start_node sequencer "$port" --port "$port" --id "sequencer-$port" --zone "zone-$port" --data-dir "data/$port"
+  start_sequencer "$port"
 done
+moved_pid=$!
 lattice admin init --shards 16
 
 export LATTICE_SEQUENCERS=127.0.0.1:${sequencer_ports[0]}
@@ -112,6 +122,24 @@ start_gateway "${gateway_ports[0]}"
 wait_for_response "${gateway_ports[1]}" /metrics '^lattice_gateway_resumes_total [1-9]'
 wait_for_response "${gateway_ports[0]}" /readyz '^ready'
 wait "$bench_pid"
+
+# A sequencer on a new IP address is ready only once its name leads the others there.
+moved_port=${sequencer_ports[2]}
+kill -TERM "$moved_pid"
+wait "$moved_pid"
+start_sequencer "$moved_port" --bind 127.0.0.2
+wait_for_response "$moved_port" /metrics '^lattice_log_journal_sync_seconds_count [1-9][0-9]' 127.0.0.2
+if curl --silent --fail "http://127.0.0.2:$((moved_port + MONITORING_PORT_OFFSET))/readyz"; then
+  echo "The sequencer on port=$moved_port is ready, although no peer can reach it" >&2
+  exit 1
+fi
+sed -i "s/.* sequencer-$moved_port/127.0.0.2 sequencer-$moved_port/" hosts
+rename_seconds=$SECONDS
+wait_for_response "$moved_port" /readyz '^ready' 127.0.0.2
+if ((SECONDS - rename_seconds > 10)); then
+  echo "The peers took $((SECONDS - rename_seconds)) s to find the new address" >&2
+  exit 1
+fi
 
 lattice admin backup backup
 lattice admin verify

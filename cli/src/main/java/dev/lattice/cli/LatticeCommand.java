@@ -8,6 +8,7 @@ import dev.lattice.cli.node.GatewayCommand;
 import dev.lattice.cli.node.SequencerCommand;
 import dev.lattice.cli.security.CredentialsCommand;
 import dev.lattice.cli.security.TokenCommand;
+import java.security.Security;
 import java.time.Duration;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -38,6 +39,9 @@ public final class LatticeCommand {
     private LatticeCommand() {}
 
     public static void main(String[] arguments) {
+        // A node that restarts under its name often has a new IP address. The JVM would keep the old one for 30 s.
+        Security.setProperty("networkaddress.cache.ttl", "1");
+        Security.setProperty("networkaddress.cache.negative.ttl", "1");
         System.exit(createCommandLine().execute(arguments));
     }
 

@@ -99,10 +99,11 @@ public final class LogNode implements ReplicatedLog {
     @Override
     public Health getHealth() {
         return joined == null
-                ? new Health(true, List.of())
+                ? new Health(true, List.of(), false)
                 : new Health(
                         joined.host().getNodeHealth().isDiskHealthy(),
-                        joined.host().listUnverifiedShards());
+                        joined.host().listUnverifiedShards(),
+                        joined.host().isReachedByPeers());
     }
 
     @Override

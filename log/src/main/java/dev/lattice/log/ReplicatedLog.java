@@ -6,8 +6,8 @@ import java.util.function.Consumer;
 
 /** One node's view of all shard logs. Every method and callback runs on the node's event loop. */
 public interface ReplicatedLog {
-    /** A node's own view of its disk and replicas. */
-    record Health(boolean diskHealthy, List<Integer> unverifiedShards) {}
+    /** A node's own view of its disk and replicas, and whether its peers have found it since it started. */
+    record Health(boolean diskHealthy, List<Integer> unverifiedShards, boolean reachedByPeers) {}
 
     /** Recovers from disk, joins the cluster and starts calling {@code listener}. */
     void start(OwnershipListener listener);

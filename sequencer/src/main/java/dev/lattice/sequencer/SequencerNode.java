@@ -51,13 +51,13 @@ public final class SequencerNode {
         log.stop(onStopped);
     }
 
-    /** Returns whether the node has joined the cluster and all its replicas count, so that another node may restart. */
+    /** Returns whether the node has joined, its peers reach it and all its replicas count, so that another node may restart. */
     public boolean isReady() {
         if (member == null || stopping) {
             return false;
         }
         ReplicatedLog.Health health = log.getHealth();
-        return health.diskHealthy() && health.unverifiedShards().isEmpty();
+        return health.diskHealthy() && health.unverifiedShards().isEmpty() && health.reachedByPeers();
     }
 
     /** The parts that need the cluster's configuration. */

@@ -124,7 +124,7 @@ final class FakeLog implements ReplicatedLog {
 
     @Override
     public Health getHealth() {
-        return new Health(true, List.of());
+        return new Health(true, List.of(), true);
     }
 
     @Override

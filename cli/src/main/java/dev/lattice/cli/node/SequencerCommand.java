@@ -101,6 +101,9 @@ public final class SequencerCommand implements Callable<Integer> {
         var network = new NettyNetwork(loop, credentials);
         var metadata = new ZooKeeperMetadataStore(ensemble, loop);
         var disk = SequencerDisk.open(dataDirectory);
+        if (zone != null && zone.isBlank()) {
+            throw new IllegalArgumentException("--zone must not be empty");
+        }
         var environment = new LogEnvironment(
                 nodeId,
                 host + ":" + port,

@@ -26,6 +26,7 @@ import org.jspecify.annotations.Nullable;
 public final class GatewayServer implements AutoCloseable {
     private static final long MIN_MEMORY_BUDGET_BYTES = 32 << 20;
     private static final long READINESS_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+    private static final long KEY_CHECK_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
     private static final int BACKGROUND_THREAD_COUNT = 2;
 
     private final GatewayConfig config;
@@ -33,6 +34,7 @@ public final class GatewayServer implements AutoCloseable {
     private final Set<GatewayCore> readyCores = ConcurrentHashMap.newKeySet();
     private final ServerSocketChannel serverChannel;
     private final @Nullable ClientTls tls;
+    private volatile boolean hasTokenKeys;
     private volatile boolean stopping;
 
     private GatewayServer(GatewayConfig config) {
@@ -61,7 +63,7 @@ public final class GatewayServer implements AutoCloseable {
     }
 
     public boolean isReady() {
-        return !stopping && readyCores.size() == config.eventLoopCount();
+        return !stopping && hasTokenKeys && readyCores.size() == config.eventLoopCount();
     }
 
     /** Refuses new connections, moves the clients to other gateways, finishes HTTP requests, and stops. Blocks until then. */
@@ -120,11 +122,25 @@ public final class GatewayServer implements AutoCloseable {
                     resources,
                     metrics);
             workers.add(worker);
+            if (index == 0) {
+                checkTokenKeys(loop, tokenExecutor);
+            }
             loop.execute(() -> {
                 core.start();
                 publishReadiness(worker);
             });
         }
+    }
+
+    /** Also loads the keys before the first token needs them. */
+    private void checkTokenKeys(NettyEventLoop loop, BackgroundExecutor executor) {
+        executor.submit(
+                config.settings().tokenVerifier()::hasKeys,
+                hasKeys -> {
+                    hasTokenKeys = hasKeys;
+                    loop.schedule(KEY_CHECK_INTERVAL_NANOS, () -> checkTokenKeys(loop, executor));
+                },
+                NettyEventLoop::reportUncaughtException);
     }
 
     private void publishReadiness(Worker worker) {

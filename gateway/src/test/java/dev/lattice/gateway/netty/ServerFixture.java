@@ -7,6 +7,7 @@ import dev.lattice.gateway.FakeStore;
 import dev.lattice.gateway.auth.JwtVerifier;
 import dev.lattice.gateway.auth.Role;
 import dev.lattice.gateway.auth.TokenIssuer;
+import dev.lattice.gateway.auth.TokenVerifier;
 import dev.lattice.ot.Delta;
 import dev.lattice.protocol.link.NodeAddress;
 import dev.lattice.runtime.netty.NettyEventLoop;
@@ -37,6 +38,10 @@ final class ServerFixture implements AutoCloseable {
     private final FakeSequencer sequencer;
 
     ServerFixture(Consumer<GatewayConfig.Builder> configure) {
+        this(JwtVerifier.forSecret(SECRET, "issuer", "audience"), configure);
+    }
+
+    ServerFixture(TokenVerifier verifier, Consumer<GatewayConfig.Builder> configure) {
         var network = new NettyNetwork(sequencerLoop, null);
         String address = "127.0.0.1:" + network.bind("127.0.0.1", 0);
         sequencer = CompletableFuture.supplyAsync(
@@ -52,7 +57,7 @@ final class ServerFixture implements AutoCloseable {
                 "gateway",
                 new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
                 List.of(address),
-                JwtVerifier.forSecret(SECRET, "issuer", "audience"),
+                verifier,
                 SECRET);
         configure.accept(config);
         server = GatewayServer.start(config.build(), registry);

@@ -159,6 +159,10 @@ public final class ShardHost {
         });
     }
 
+    public boolean isReachedByPeers() {
+        return services.network().isReachedByPeers();
+    }
+
     public Set<String> listLiveNodes() {
         return Stream.concat(
                         Stream.of(context.getNodeId()),

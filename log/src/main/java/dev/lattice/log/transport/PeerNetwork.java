@@ -22,6 +22,8 @@ public final class PeerNetwork {
     private final Map<String, Peer> peers = new LinkedHashMap<>();
     private final List<InboundLink> acceptedLinks = new ArrayList<>();
     private final Map<String, InboundLink> latestLinks = new HashMap<>();
+    private final long startNanos;
+    private boolean reachedByPeers;
     private boolean closed;
 
     public PeerNetwork(NodeContext context, Hello localHello, int shardCount, PeerListener listener, Witness witness) {
@@ -30,6 +32,7 @@ public final class PeerNetwork {
         this.shardCount = shardCount;
         this.listener = listener;
         this.witness = witness;
+        startNanos = context.clock().getNanos();
     }
 
     public void start(GroupCommit groupCommit) {
@@ -66,6 +69,14 @@ public final class PeerNetwork {
                 nodeId, key -> new Peer(context, localHello.withReceiver(key), listener, witness, shardCount));
     }
 
+    /**
+     * Returns whether every running peer has opened a link to this incarnation. After a restart on a new IP address, none
+     * can until its name resolves to that address.
+     */
+    public boolean isReachedByPeers() {
+        return reachedByPeers;
+    }
+
     public List<Peer> listPeers() {
         return List.copyOf(peers.values());
     }
@@ -86,6 +97,11 @@ public final class PeerNetwork {
         acceptedLinks.removeIf(InboundLink::isClosed);
         for (Peer peer : listPeers()) {
             peer.handleTick(leaseSet);
+        }
+        if (!reachedByPeers && (!peers.isEmpty() || !context.isWithinLeaseTimeout(startNanos))) {
+            reachedByPeers = peers.values().stream()
+                    .allMatch(peer -> latestLinks.containsKey(peer.getNodeId())
+                            || (!peer.isReachable() && !context.isWithinLeaseTimeout(startNanos)));
         }
     }
 
