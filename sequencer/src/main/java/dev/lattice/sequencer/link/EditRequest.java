@@ -84,7 +84,10 @@ final class EditRequest implements Submission.Listener {
     public void onDuplicate(ClientRecord record) {
         document.awaitCommit(
                 () -> document.readCommitted(
-                        isRecent(baseSeq, record.lastSeq()) ? TaskClass.CONTENT : TaskClass.HISTORY,
+                        // A baseSeq past the original makes findOriginal search from entry 1.
+                        Edits.selectRebaseClass(
+                                baseSeq < record.lastSeq() ? record.lastSeq() - baseSeq : record.lastSeq(),
+                                context.settings()),
                         reader -> answerDuplicate(reader, record),
                         respond,
                         respond::accept),
@@ -180,10 +183,6 @@ final class EditRequest implements Submission.Listener {
         return differs[0];
     }
 
-    private boolean isRecent(long afterSeq, long lastSeq) {
-        return afterSeq <= lastSeq && lastSeq - afterSeq <= context.settings().maxTransformEntries();
-    }
-
     private void refuseConcurrentRestore() {
         refuseOnceConfirmed(
                 ErrorCode.SEQ_MISMATCH,
@@ -224,7 +223,7 @@ final class EditRequest implements Submission.Listener {
             return;
         }
         document.readCommitted(
-                isRecent(baseSeq, newBaseSeq) ? TaskClass.CONTENT : TaskClass.HISTORY,
+                Edits.selectRebaseClass(newBaseSeq - baseSeq, context.settings()),
                 reader -> Edits.rebaseEdit(reader, delta, baseSeq, newBaseSeq),
                 rebased -> {
                     if (rebased.isEmpty()) {
