@@ -26,7 +26,7 @@ corruption, which takes the replica out of service, and a copy from a peer canno
 The version is a field of the edit's own log record. A separate record was the first design, but for a creation it would have to follow the content, and a commit
 between the two would show an old client a construct that it does not know. No construct has a version above 1 yet, so tests inject the record and the message.
 
-One window remains. A snapshot travels on the request link, and can overtake the announcement on the live link. An old client that opens in that moment gets the content first and the error after it.
+The first version announced it only on the live link. A snapshot travels on the request link and can overtake that message, so it carries the version too.
 
 ## Records that a replica cannot interpret
 

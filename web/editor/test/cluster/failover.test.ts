@@ -1,5 +1,6 @@
 import { expect } from "vitest";
 import { type EditorWindow, POLL_OPTIONS } from "../support/editor-window.js";
+import { expectRuns, openWindows } from "../support/same-position.js";
 import { test } from "../support/scenario.js";
 
 const KEY_DELAY_MILLIS = 20;
@@ -53,4 +54,33 @@ test("killing a gateway and the owner while two windows type loses nothing", asy
   await scenario.expectConvergence(firstEditor, expectedText);
   await scenario.expectConvergence(secondEditor, expectedText);
   expect(await cluster.getOwner(documentId, survivingUrl)).not.toBe(killedNodeIds[1]);
+});
+
+test("three windows that type at one index keep their text contiguous while the owner is killed", async ({
+  scenario,
+  onTestFinished,
+}) => {
+  const { cluster, documentId } = scenario;
+  const editors = await openWindows(scenario, "[]\n", 1);
+  const owner = await cluster.getOwner(documentId);
+  const typists = editors.map((editor, index) => startTyping(editor, "abc"[index]!));
+  const waitForNewStoredWords = async () => {
+    const expectedLength = typists.reduce((length, typist) => length + typist.getText().length + 20, 0);
+    await expect.poll(async () => (await scenario.readText()).length, POLL_OPTIONS).toBeGreaterThan(expectedLength);
+  };
+  await waitForNewStoredWords();
+
+  cluster.signalNode(owner, "SIGKILL");
+  onTestFinished(() => cluster.startNode(owner));
+  await waitForNewStoredWords();
+  await Promise.all(typists.map((typist) => typist.stop()));
+
+  await expectRuns(
+    scenario,
+    editors,
+    "[",
+    typists.map((typist) => typist.getText()),
+    "]\n",
+  );
+  expect(await cluster.getOwner(documentId)).not.toBe(owner);
 });

@@ -1,26 +1,11 @@
 import { setTimeout as sleep } from "node:timers/promises";
 import { Delta } from "@lattice-docs/client";
-import { expect } from "vitest";
-import { type EditorWindow, POLL_OPTIONS } from "../support/editor-window.js";
-import { FaultyNetwork } from "../support/faulty-network.js";
-import { type Scenario, test } from "../support/scenario.js";
+import type { EditorWindow } from "../support/editor-window.js";
+import { expectRuns, openWindows } from "../support/same-position.js";
+import { test } from "../support/scenario.js";
 
 const KEY_DELAY_MILLIS = 70;
 const START_INTERVAL_MILLIS = 45;
-const ROUND_TRIP_MILLIS = { alice: 30, bob: 150, carol: 300 } as const;
-
-/** Opens three windows over delayed links, each with its caret at `index`. */
-async function openWindows(scenario: Scenario, text: string, index: number): Promise<EditorWindow[]> {
-  await scenario.createDocument(text);
-  return Promise.all(
-    (["alice", "bob", "carol"] as const).map(async (user) => {
-      const network = new FaultyNetwork({ roundTripMillis: ROUND_TRIP_MILLIS[user] });
-      const editor = await scenario.openWindow({ user, network });
-      await editor.select(index);
-      return editor;
-    }),
-  );
-}
 
 function typeSlowly({ page }: EditorWindow, text: string): Promise<void> {
   return page.keyboard.type(text, { delay: KEY_DELAY_MILLIS });
@@ -30,17 +15,6 @@ async function runTypists(editors: EditorWindow[], typists: ((editor: EditorWind
   await Promise.all(
     typists.map((type, index) => sleep(index * START_INTERVAL_MILLIS).then(() => type(editors[index]!))),
   );
-}
-
-/** Expects the stored text and every screen to be `prefix`, the three `runs` in any order, and `suffix`. */
-async function expectRuns(scenario: Scenario, editors: EditorWindow[], prefix: string, runs: string[], suffix: string) {
-  for (const editor of editors) await editor.waitForStatus("Saved");
-  const expectedTexts = ["012", "021", "102", "120", "201", "210"].map(
-    (order) => prefix + Array.from(order, (index) => runs[Number(index)]).join("") + suffix,
-  );
-  await expect.poll(() => scenario.readText(), POLL_OPTIONS).toBeOneOf(expectedTexts);
-  const storedText = await scenario.readText();
-  for (const editor of editors) await editor.waitForText(storedText);
 }
 
 test("three windows that type at one index each keep their text contiguous", async ({ scenario }) => {

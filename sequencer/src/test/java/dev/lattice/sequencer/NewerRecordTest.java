@@ -88,6 +88,7 @@ class NewerRecordTest {
                 .hasExactlyElementsOfTypes(
                         OwnerMessage.SchemaRaised.class, OwnerMessage.Subscribed.class, OwnerMessage.Subscribed.class)
                 .startsWith(new OwnerMessage.SchemaRaised(subscriptionId, 2));
+        assertThat(fixture.gateway.readContent("contract", 0).schemaVersion()).isEqualTo(2);
     }
 
     private void takeOver() {

@@ -26,6 +26,9 @@ public interface SubscriptionListener {
     /** {@code users} is as in {@link OwnerMessage.ConflictsChanged}. */
     void onConflictsChanged(List<String> users);
 
+    /** The document, or the next entries, need {@code schemaVersion}. */
+    void onSchemaRaised(int schemaVersion);
+
     void onResend(OwnerMessage.Resend resend);
 
     void onRejected(OwnerMessage.Rejected rejected);

@@ -69,6 +69,7 @@ final class ClientSession extends TimerWheel.Task implements ConnectionListener 
     private @Nullable EditForwarder editForwarder;
 
     private int featureLevel = FeatureLevel.INITIAL;
+    private int maxSchemaVersion;
     private int queuedControlCount;
     private int pendingRefreshCount;
     private int unauthenticatedPingCount;
@@ -187,6 +188,17 @@ final class ClientSession extends TimerWheel.Task implements ConnectionListener 
         }
     }
 
+    /** Returns whether the client understands a document of {@code schemaVersion}, and otherwise fails the session. */
+    boolean checkSchemaVersion(int schemaVersion) {
+        if (schemaVersion > maxSchemaVersion) {
+            fail(new RefusalException(
+                    ErrorCode.UNSUPPORTED_SCHEMA,
+                    "Document %s has schemaVersion=%d, but this client supports maxSchemaVersion=%d; update the client"
+                            .formatted(documentId, schemaVersion, maxSchemaVersion)));
+        }
+        return schemaVersion <= maxSchemaVersion;
+    }
+
     void sendMove() {
         moving = true;
         sendControl(new ServerMessage.Move().toBytes());
@@ -218,7 +230,7 @@ final class ClientSession extends TimerWheel.Task implements ConnectionListener 
                 resumeToken,
                 snapshot != null,
                 featureLevel,
-                Math.min(request.maxSchemaVersion(), Schema.VERSION),
+                Math.min(maxSchemaVersion, Schema.VERSION),
                 snapshot == null ? 0 : snapshot.getResumeOffset(request.partialDownload()));
         reader = new StreamReader(context, liveStream, this, connection);
         liveStream.addReader(reader);
@@ -317,6 +329,7 @@ final class ClientSession extends TimerWheel.Task implements ConnectionListener 
         hub.requireAdmission(open.clientId());
         state = State.OPENING;
         openRequest = open;
+        maxSchemaVersion = open.maxSchemaVersion();
         clientId = open.clientId();
         lastProgressNanos = lastReceiveNanos;
         context.wheel().schedule(this, lastProgressNanos + QUEUED_INTERVAL_NANOS);

@@ -4,6 +4,7 @@ import dev.lattice.gateway.common.RefusalException;
 import dev.lattice.gateway.common.TimerWheel;
 import dev.lattice.gateway.routing.Subscription;
 import dev.lattice.gateway.routing.SubscriptionListener;
+import dev.lattice.ot.Schema;
 import dev.lattice.protocol.ErrorCode;
 import dev.lattice.protocol.Participant;
 import dev.lattice.protocol.client.ServerMessage;
@@ -38,6 +39,7 @@ final class DocumentStream extends TimerWheel.Task implements SubscriptionListen
     private long generation;
 
     private long headSeq;
+    private int schemaVersion = Schema.INITIAL_VERSION;
     private long outageStartNanos = NONE;
     private boolean cutOff;
     private boolean frozen;
@@ -93,6 +95,9 @@ final class DocumentStream extends TimerWheel.Task implements SubscriptionListen
     /** Calls {@link ClientSession#handleStreamLive}, possibly before returning, or fails the session. */
     void addSession(ClientSession session) {
         sessions.put(session.getConnectionId(), session);
+        if (!session.checkSchemaVersion(schemaVersion)) {
+            return;
+        }
         if (subscription.isLive()) {
             session.handleStreamLive(this);
         } else {
@@ -226,6 +231,14 @@ final class DocumentStream extends TimerWheel.Task implements SubscriptionListen
         hasHadConflicts = true;
         byte[] message = new ServerMessage.ConflictsChanged(users).toBytes();
         fanOut.copyReaders().forEach(reader -> reader.getSession().sendControl(message));
+    }
+
+    @Override
+    public void onSchemaRaised(int newSchemaVersion) {
+        if (newSchemaVersion > schemaVersion) {
+            schemaVersion = newSchemaVersion;
+            List.copyOf(sessions.values()).forEach(session -> session.checkSchemaVersion(newSchemaVersion));
+        }
     }
 
     @Override

@@ -141,6 +141,8 @@ final class SnapshotLoader extends TimerWheel.Task {
             return;
         }
 
+        // The snapshot may have overtaken the announcement on the live link.
+        stream.onSchemaRaised(content.schemaVersion());
         lastByteCount = content.chunks().size();
         if (!budget.hasRoomToSend(lastByteCount)) {
             return;

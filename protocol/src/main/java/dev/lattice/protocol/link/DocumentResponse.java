@@ -1,5 +1,6 @@
 package dev.lattice.protocol.link;
 
+import dev.lattice.ot.Schema;
 import dev.lattice.protocol.Conflict;
 import dev.lattice.protocol.ErrorCode;
 import dev.lattice.protocol.codec.ByteChunks;
@@ -22,7 +23,12 @@ public sealed interface DocumentResponse extends TypedMessage {
                 new Failure(ErrorCode.fromWireName(fields.readString()), fields.readString(), fields.readVarint32());
             case Committed.TYPE -> new Committed(fields.readVarint());
             case Content.TYPE ->
-                new Content(fields.readVarint(), fields.readVarint(), fields.readInt32(), fields.readBytes());
+                new Content(
+                        fields.readVarint(),
+                        fields.readVarint(),
+                        fields.readInt32(),
+                        ByteChunks.wrap(fields.readBytes()),
+                        fields.hasRemaining() ? fields.readVarint32() : Schema.INITIAL_VERSION);
             case ContentPart.TYPE -> new ContentPart(fields.readBytes());
             case Entries.TYPE ->
                 new Entries(fields.readVarint(), fields.readVarint(), fields.readList(ByteReader::readBytes));
@@ -72,11 +78,12 @@ public sealed interface DocumentResponse extends TypedMessage {
     }
 
     /** The content as an encoded delta. */
-    record Content(long generation, long seq, int checksum, ByteChunks chunks) implements DocumentResponse {
+    record Content(long generation, long seq, int checksum, ByteChunks chunks, int schemaVersion)
+            implements DocumentResponse {
         public static final int TYPE = 3;
 
         public Content(long generation, long seq, int checksum, byte[] content) {
-            this(generation, seq, checksum, ByteChunks.wrap(content));
+            this(generation, seq, checksum, ByteChunks.wrap(content), Schema.INITIAL_VERSION);
         }
 
         /** Returns the delta in one array. That may copy megabytes, so an event loop uses {@link #chunks}. */
@@ -85,7 +92,7 @@ public sealed interface DocumentResponse extends TypedMessage {
         }
 
         public Content withChunks(ByteChunks newChunks) {
-            return new Content(generation, seq, checksum, newChunks);
+            return new Content(generation, seq, checksum, newChunks, schemaVersion);
         }
 
         @Override
@@ -95,7 +102,11 @@ public sealed interface DocumentResponse extends TypedMessage {
 
         @Override
         public void writeFields(ByteWriter writer) {
-            writer.writeVarint(generation).writeVarint(seq).writeInt32(checksum).writeBytes(content());
+            writer.writeVarint(generation)
+                    .writeVarint(seq)
+                    .writeInt32(checksum)
+                    .writeBytes(content())
+                    .writeVarint(schemaVersion);
         }
     }
 

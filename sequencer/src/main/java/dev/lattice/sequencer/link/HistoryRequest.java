@@ -30,7 +30,9 @@ record HistoryRequest(DocumentLog document, Consumer<DocumentResponse> respond) 
     void readVersion(long seq) {
         long generation = document.getGeneration();
         startQuery(
-                seq, (reader, headSeq) -> ReadRequest.createContent(generation, seq, reader.readEncodedContent(seq)));
+                seq,
+                (reader, headSeq) -> ReadRequest.createContent(
+                        generation, seq, reader.readHead().schemaVersion(), reader.readEncodedContent(seq)));
     }
 
     void findVersion(long timeMillis) {

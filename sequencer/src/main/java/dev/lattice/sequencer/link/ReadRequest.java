@@ -2,6 +2,7 @@ package dev.lattice.sequencer.link;
 
 import dev.lattice.ot.Document;
 import dev.lattice.protocol.ErrorCode;
+import dev.lattice.protocol.codec.ByteChunks;
 import dev.lattice.protocol.link.DocumentResponse;
 import dev.lattice.sequencer.document.ContentLoader;
 import dev.lattice.sequencer.shard.DocumentLog;
@@ -61,26 +62,31 @@ record ReadRequest(ServiceContext context, DocumentLog document, Consumer<Docume
         long seq = document.getAssignedSeq();
         long generation = document.getGeneration();
         document.awaitCommit(
-                () -> document.runInBackground(
-                        TaskClass.selectForContent(content.getLength()),
-                        () -> createContent(generation, seq, EncodedContent.encodeDocument(content)),
-                        respond,
-                        respond::accept),
+                () -> {
+                    int schemaVersion = document.getCommittedHead().schemaVersion();
+                    document.runInBackground(
+                            TaskClass.selectForContent(content.getLength()),
+                            () -> createContent(generation, seq, schemaVersion, EncodedContent.encodeDocument(content)),
+                            respond,
+                            respond::accept);
+                },
                 respond::accept);
     }
 
     private void readStoredContent(Consumer<DocumentResponse> onResult) {
         long seq = document.getCommittedSeq();
         long generation = document.getGeneration();
+        int schemaVersion = document.getCommittedHead().schemaVersion();
         ContentLoader.loadContent(
                 document,
-                reader -> createContent(generation, seq, reader.readEncodedContent(seq)),
+                reader -> createContent(generation, seq, schemaVersion, reader.readEncodedContent(seq)),
                 onResult,
                 onResult::accept);
     }
 
-    static DocumentResponse createContent(long generation, long seq, EncodedContent content) {
-        return new DocumentResponse.Content(generation, seq, content.checksum(), content.delta());
+    static DocumentResponse createContent(long generation, long seq, int schemaVersion, EncodedContent content) {
+        return new DocumentResponse.Content(
+                generation, seq, content.checksum(), ByteChunks.wrap(content.delta()), schemaVersion);
     }
 
     private void readPage(long afterSeq, int maxCount) {

@@ -1,0 +1,94 @@
+package dev.lattice.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.lattice.ot.Delta;
+import dev.lattice.protocol.client.ClientMessage;
+import dev.lattice.protocol.client.ServerMessage;
+import dev.lattice.protocol.codec.ByteChunks;
+import dev.lattice.protocol.codec.ByteReader;
+import dev.lattice.protocol.codec.ByteWriter;
+import dev.lattice.protocol.codec.DeltaCodec;
+import dev.lattice.protocol.link.DocumentResponse;
+import dev.lattice.protocol.link.GatewayMessage;
+import dev.lattice.protocol.link.OwnerMessage;
+import java.util.Arrays;
+import org.junit.jupiter.api.Test;
+
+/** What a connection may use, and which documents it may read. */
+class NegotiationTest {
+    private static final ClientMessage.Submit CONTINUATION =
+            new ClientMessage.Submit(1, 1, 0, DeltaCodec.encode(Delta.insertAt(0, "x")), true);
+
+    private final GatewayFixture fixture = new GatewayFixture();
+
+    @Test
+    void permitsLowerOfClientAndClusterLevel() {
+        assertThat(openClient().received.getLast(ServerMessage.Opened.class).featureLevel())
+                .isEqualTo(1);
+        assertThat(openClient(2, 1).received.getLast(ServerMessage.Opened.class).featureLevel())
+                .isEqualTo(2);
+        assertThat(openClient(99, 99).received.getLast(ServerMessage.Opened.class))
+                .extracting(ServerMessage.Opened::featureLevel, ServerMessage.Opened::schemaVersion)
+                .containsExactly(2, 1);
+    }
+
+    @Test
+    void forwardsContinuationOnlyFromConnectionThatMayUseIt() {
+        FakeConnection older = openClient();
+        older.sendToGateway(CONTINUATION);
+        openClient(2, 1).sendToGateway(CONTINUATION);
+        fixture.runMillis(50);
+
+        assertThat(older.received.getErrorCode()).isEqualTo("malformed_request");
+        assertThat(GatewayFixture.selectByType(fixture.first.messages, GatewayMessage.Submit.class))
+                .extracting(GatewayMessage.Submit::continuation)
+                .containsExactly(true);
+    }
+
+    @Test
+    void closesOlderClientBeforeEntryOfNewerSchema() {
+        FakeConnection older = openClient();
+        FakeConnection newer = openClient(2, 2);
+
+        fixture.first.publish(
+                GatewayFixture.DOCUMENT, subscriptionId -> new OwnerMessage.SchemaRaised(subscriptionId, 2));
+        fixture.first.commitInsert(GatewayFixture.DOCUMENT, "new");
+        fixture.runMillis(200);
+
+        assertThat(older.received.entries).isEmpty();
+        assertThat(older.received.getLast(ServerMessage.Failure.class)).satisfies(failure -> {
+            assertThat(failure.code()).isEqualTo("unsupported_schema");
+            assertThat(failure.retryable()).isFalse();
+        });
+        assertThat(newer.received.entries).hasSize(1);
+        assertThat(openClient().received.messages).singleElement().isInstanceOf(ServerMessage.Failure.class);
+    }
+
+    @Test
+    void sendsOlderClientNoSnapshotOfNewerSchema() {
+        long generation = fixture.store.getLog(GatewayFixture.DOCUMENT).generation;
+        fixture.first.forcedResponses.add(
+                new DocumentResponse.Content(generation, 2, 0, ByteChunks.wrap(new byte[1]), 2));
+
+        FakeConnection older = openClient();
+
+        assertThat(older.received.messages).hasSize(1);
+        assertThat(older.received.getErrorCode()).isEqualTo("unsupported_schema");
+    }
+
+    /** Sends the OPEN of a client that knows no levels, followed by {@code appendedFields}. */
+    private FakeConnection openClient(int... appendedFields) {
+        var client = new FakeConnection(fixture.core, GatewayFixture.DOCUMENT, 0);
+        var open = new ByteWriter().writeByte(ClientMessage.Open.TYPE).writeDelimited(fields -> {
+            fields.writeVarint(1)
+                    .writeString(fixture.createEditorToken("alice"))
+                    .writeString("client");
+            fields.writeVarint(0).writeVarint(0).writeBytes(new byte[0]).writeBoolean(true);
+            Arrays.stream(appendedFields).forEach(fields::writeVarint);
+        });
+        client.listener.onMessage(new ByteReader(open.toByteArray()));
+        fixture.runMillis(50);
+        return client;
+    }
+}
