@@ -66,7 +66,8 @@ public final class GatewayCommand implements Callable<Integer> {
             names = "--gateway-urls",
             split = ",",
             paramLabel = "URL",
-            description = "The public URLs of all gateways, which the editor may connect to.")
+            description =
+                    "The public URLs of all gateways, which the editor may connect to. The first serves its page.")
     private List<URI> gatewayUrls = new ArrayList<>();
 
     @Option(
