@@ -3,6 +3,7 @@ package dev.lattice.simulation;
 import dev.lattice.simulation.fault.Fault;
 import dev.lattice.simulation.workload.Editor;
 import java.time.Duration;
+import java.util.List;
 
 /** One fault on an owner of a healthy cluster. Besides safety, it bounds the delay of every edit at every editor. */
 final class SingleFaultSchedule {
@@ -27,6 +28,8 @@ final class SingleFaultSchedule {
         runWithDelayChecks(Duration.ofMillis(run.context.getRandom().nextInt(1000, 4000)));
         int servedEpochCount = run.cluster.getCommitCheck().getServedEpochCount();
 
+        List<String> gatewayNames = listEditorGateways();
+
         faultStartNanos = run.context.getNanoTime();
         steadyFromNanos =
                 faultStartNanos + (fault.isSlowness() ? DEGRADATION_TIME : duration.plus(RECOVERY_TIME)).toNanos();
@@ -38,7 +41,14 @@ final class SingleFaultSchedule {
                 && !run.context.getPathCounts().containsKey("lattice.coordination.plan.changes")) {
             throw new AssertionError("An owner changed without a fault or a planned move");
         }
+        if (fault == Fault.NONE && !listEditorGateways().equals(gatewayNames)) {
+            throw new AssertionError("A client changed its gateway without a fault");
+        }
         run.finish();
+    }
+
+    private List<String> listEditorGateways() {
+        return run.workload.getEditors().stream().map(Editor::getGatewayName).toList();
     }
 
     private void runWithDelayChecks(Duration duration) {

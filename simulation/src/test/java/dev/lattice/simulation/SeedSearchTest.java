@@ -28,6 +28,7 @@ class SeedSearchTest {
                         .toList())
                 .contains(
                         "check.contiguity",
+                        "client.download.part",
                         "client.edit.composed",
                         "client.edit.continuation",
                         "client.edit.pipelined",
@@ -37,6 +38,7 @@ class SeedSearchTest {
                         "lattice.gateway.resumes",
                         "lattice.log.copies",
                         "lattice.log.handovers",
+                        "lattice.sequencer.rebases",
                         "lattice.sequencer.refusals.base_too_old",
                         "lattice.sequencer.refusals.client_seq_gap",
                         "lattice.sequencer.refusals.missing_bridge",

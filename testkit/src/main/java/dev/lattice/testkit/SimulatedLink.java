@@ -41,7 +41,8 @@ final class SimulatedLink implements Link {
     public void send(Encodable frame) {
         if (!closed && !reset) {
             byte[] bytes = frame.toBytes();
-            long retransmissionNanos = network.sampleRetransmissionNanos(process.getHost());
+            long retransmissionNanos = network.sampleRetransmissionNanos(process.getHost())
+                    + network.reserveBandwidth(process.getHost(), peerHost, bytes.length);
             sentCount++;
             lostCount += retransmissionNanos > 0 ? 1 : 0;
             long delayNanos = network.getExtraDelayNanos(process.getHost()) + retransmissionNanos;

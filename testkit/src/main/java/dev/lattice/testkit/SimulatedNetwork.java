@@ -30,7 +30,19 @@ public final class SimulatedNetwork {
 
     private record Route(String sourceHost, String targetHost) {}
 
+    /** One direction of a host's link, whose frames share one queue. */
+    private static final class Bottleneck {
+        final long bytesPerSecond;
+        long busyUntilNanos;
+
+        Bottleneck(long bytesPerSecond) {
+            this.bytesPerSecond = bytesPerSecond;
+        }
+    }
+
     private final Simulation simulation;
+    private final Map<String, Bottleneck> uplinks = new HashMap<>();
+    private final Map<String, Bottleneck> downlinks = new HashMap<>();
     private final Map<String, Listener> listeners = new HashMap<>();
     private final Map<String, Impairment> impairments = new HashMap<>();
     private final Set<Route> blockedRoutes = new HashSet<>();
@@ -89,6 +101,18 @@ public final class SimulatedNetwork {
         impairments.put(host, new Impairment(delay.toNanos(), lossProbability));
     }
 
+    /** Makes all connections of {@code host} share these rates. A frame arrives only as a whole, as in a browser. */
+    public void limitBandwidth(String host, long upBytesPerSecond, long downBytesPerSecond) {
+        uplinks.put(host, new Bottleneck(upBytesPerSecond));
+        downlinks.put(host, new Bottleneck(downBytesPerSecond));
+    }
+
+    /** Frames that are already queued keep their arrival times. */
+    public void removeBandwidthLimit(String host) {
+        uplinks.remove(host);
+        downlinks.remove(host);
+    }
+
     /** Sets how many sent bytes the peer may leave unread before a link is unwritable. */
     public void setSendBufferBytes(int sendBufferBytes) {
         this.sendBufferBytes = sendBufferBytes;
@@ -136,6 +160,18 @@ public final class SimulatedNetwork {
 
     long sampleDelayNanos() {
         return simulation.getRandom().nextLong(minDelayNanos, maxDelayNanos + 1);
+    }
+
+    /** Queues a frame at the bottleneck of its route, if there is one, and returns the time until it has passed. */
+    long reserveBandwidth(String sourceHost, String targetHost, int byteCount) {
+        Bottleneck bottleneck = uplinks.getOrDefault(sourceHost, downlinks.get(targetHost));
+        if (bottleneck == null) {
+            return 0;
+        }
+        long nowNanos = simulation.getNanoTime();
+        bottleneck.busyUntilNanos = Math.max(bottleneck.busyUntilNanos, nowNanos)
+                + TimeUnit.SECONDS.toNanos(byteCount) / bottleneck.bytesPerSecond;
+        return bottleneck.busyUntilNanos - nowNanos;
     }
 
     long getExtraDelayNanos(String host) {

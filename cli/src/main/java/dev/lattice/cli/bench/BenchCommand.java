@@ -55,6 +55,7 @@ import picocli.CommandLine.Option;
             MergeCommand.class,
             ProbeCommand.class,
             DocumentCostCommand.class,
+            SlowLinksCommand.class,
             SamePositionCommand.class
         })
 public final class BenchCommand implements Callable<Integer> {

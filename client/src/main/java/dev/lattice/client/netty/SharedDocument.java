@@ -14,6 +14,7 @@ import dev.lattice.ot.Delta;
 import dev.lattice.ot.Document;
 import dev.lattice.protocol.ErrorCode;
 import dev.lattice.runtime.EventLoop;
+import java.net.URI;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Objects;
@@ -40,6 +41,7 @@ public final class SharedDocument implements AutoCloseable {
     private final CompletableFuture<SharedDocument> openFuture = new CompletableFuture<>();
     private final ArrayDeque<PendingSave> pendingSaves = new ArrayDeque<>();
     private volatile EventLoop.@Nullable Timer openTimer;
+    private volatile @Nullable URI gatewayUrl;
     private String lastConnectionFailure = "none";
     private @Nullable ClientException error;
     private boolean closed;
@@ -109,6 +111,11 @@ public final class SharedDocument implements AutoCloseable {
         return status;
     }
 
+    /** Returns the gateway of the open connection, or null. */
+    public @Nullable URI getGatewayUrl() {
+        return gatewayUrl;
+    }
+
     /** Disconnects without waiting for pending edits. */
     @Override
     public synchronized void close() {
@@ -171,6 +178,7 @@ public final class SharedDocument implements AutoCloseable {
     private void publishState() {
         content = copy.getDocument();
         seq = client.getSeq();
+        gatewayUrl = client.getGatewayUrl();
     }
 
     private void failFutures(ClientException failure) {

@@ -70,6 +70,7 @@ public enum Fault {
     ALL_SEQUENCERS_KILL(Damage.RESTART, 0, ProcessFaults::killAllSequencers),
     TOTAL_POWER_LOSS(Damage.RESTART, 0, ProcessFaults::cutAllPower),
     NETWORK_DELAY(Damage.NONE, 0, NetworkFaults::delayNetwork),
+    SLOW_EDITOR_LINK(Damage.NONE, 0, NetworkFaults::limitEditorBandwidth),
     EDITOR_ISOLATION(Damage.NONE, 0, NetworkFaults::isolateEditor),
     STALLED_TYPIST(Damage.NONE, 0, ProcessFaults::stallTypist);
 

@@ -1,5 +1,6 @@
 package dev.lattice.simulation.fault;
 
+import dev.lattice.protocol.Limits;
 import dev.lattice.simulation.ScheduleContext;
 import dev.lattice.simulation.cluster.SimulatedCluster;
 import dev.lattice.testkit.SimulatedCoordinator;
@@ -77,6 +78,18 @@ final class NetworkFaults {
 
     static Runnable isolateEditor(FaultTarget target) {
         return partitionHost(target, target.editor().getName(), target.listGatewayNames());
+    }
+
+    /** The editor also pastes enough to need parts, which it then uploads and downloads. */
+    static Runnable limitEditorBandwidth(FaultTarget target) {
+        SimulatedNetwork network = target.cluster().getNetwork();
+        String host = target.editor().getName();
+        network.limitBandwidth(
+                host,
+                16_000L << target.getRandom().nextInt(4),
+                16_000L << target.getRandom().nextInt(4));
+        target.editor().pasteText(target.getRandom().nextInt(Limits.PART_BYTES, 4 * Limits.PART_BYTES));
+        return () -> network.removeBandwidthLimit(host);
     }
 
     /** Loses the frames in transit on some connections, which makes their senders repeat them on new ones. */

@@ -107,6 +107,12 @@ final class EditGenerator {
         return new GeneratedEdit(format, new EditIntent("", "", ""));
     }
 
+    /** Inserts {@code length} characters at the start. They are not unique, so the document is no longer restricted to runs. */
+    GeneratedEdit createPaste(DocumentHistory history, Document content, int length) {
+        samePositionHistories.remove(history);
+        return createReplacement(content, 0, 0, createUniqueText(1) + "x".repeat(length) + createUniqueText(1));
+    }
+
     /** Creates an edit that the owner must reject. */
     GeneratedEdit createInvalidEdit() {
         return new GeneratedEdit(Delta.insertAt(0, INVALID_TEXT), new EditIntent("", "", ""));

@@ -60,6 +60,19 @@ public final class Editor {
         session.client.setReadingPaused(paused);
     }
 
+    /** Does nothing before the content has arrived. */
+    public void pasteText(int length) {
+        if (session.client.canSubmit()) {
+            session.submitEdit(generator.createPaste(history, session.copy.getDocument(), length));
+        }
+    }
+
+    /** Returns the host of the editor's gateway, or an empty string while it is offline. */
+    public String getGatewayName() {
+        URI url = session.client.getGatewayUrl();
+        return url == null ? "" : url.getHost();
+    }
+
     /** Returns since when this editor has waited for something, or {@code Long.MAX_VALUE}. Not reading is no wait. */
     public long getOutstandingSinceNanos() {
         return readingPaused ? Long.MAX_VALUE : Math.max(readingResumedNanos, session.getOutstandingSinceNanos());
@@ -125,7 +138,8 @@ public final class Editor {
                 : generator.createEdit(history, content);
     }
 
-    private void reopenDocument() {
+    /** Closes the document, whatever is unsaved, and opens it again. */
+    public void reopenDocument() {
         session.client.close();
         session = new EditorSession(context, environment, history, getName());
         session.client.setReadingPaused(readingPaused);

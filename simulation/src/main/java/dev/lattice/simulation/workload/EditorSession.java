@@ -105,6 +105,13 @@ final class EditorSession implements DocumentListener {
     }
 
     @Override
+    public void onDownloadProgress(int receivedBytes, int totalBytes) {
+        if (receivedBytes < totalBytes) {
+            context.countPath("client.download.part");
+        }
+    }
+
+    @Override
     public void onCurrent() {
         context.traceEvent(user + " is current on " + client.getGatewayUrl());
     }
