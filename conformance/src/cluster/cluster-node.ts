@@ -120,12 +120,20 @@ export class ClusterNode {
     }
   }
 
+  async isDegraded(): Promise<boolean> {
+    return /^lattice_(log|gateway)_degraded(\{.*\})? [1-9]/m.test((await this.readMonitoringPage("/metrics")) ?? "");
+  }
+
+  /** A gateway on probation counts as ready, so that its probation does not extend the time that a fault may take. */
   async waitUntilReady(): Promise<void> {
     await waitUntil(`${this.id} is ready`, READY_TIMEOUT_MILLIS, async () => {
       if (!this.#process) {
         throw new Error(`${this.id} is not running; see ${this.#logFile}`);
       }
-      return (await this.readMonitoringPage("/readyz")) !== undefined;
+      return (
+        (await this.readMonitoringPage("/readyz")) !== undefined ||
+        (this.role === "gateway" && (await this.isDegraded()))
+      );
     });
   }
 

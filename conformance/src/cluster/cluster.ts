@@ -9,6 +9,7 @@ import { createLoopbackHosts, createNamespaceHosts, type Host, runProgram } from
 
 const COORDINATOR_COUNT = 3;
 const GATEWAY_COUNT = 2;
+const MAX_PROBATION_MILLIS = 640_000;
 
 export interface ClusterOptions {
   directory: string;
@@ -70,6 +71,9 @@ export class Cluster {
 
   /** Waits until every shard has three verified replicas, which the runbook asks for before the next node stops. */
   async waitUntilHealthy(): Promise<void> {
+    for (const node of this.nodes) {
+      await waitUntil(`the probation of ${node.id} ends`, MAX_PROBATION_MILLIS, async () => !(await node.isDegraded()));
+    }
     let report = "";
     const isHealthy = () =>
       this.runAdminCommand("status").then(

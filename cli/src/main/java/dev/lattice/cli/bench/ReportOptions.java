@@ -36,8 +36,9 @@ final class ReportOptions {
             names = "--declare-fault",
             paramLabel = "KIND,START,END,LABEL",
             converter = FaultParser.class,
-            description = "A fault that something else injected. KIND is failure, outage, overload or planned. "
-                    + "Times are Unix seconds, or seconds since typing started. Repeatable.")
+            description =
+                    "A fault that something else injected. KIND is failure, slowness, outage, overload or planned. "
+                            + "Times are Unix seconds, or seconds since typing started. Repeatable.")
     private List<FaultEvent> declaredFaults = new ArrayList<>();
 
     @Option(

@@ -130,7 +130,12 @@ public final class HealthMonitor {
         @Override
         public void onMessage(SequencerLink link, OwnerMessage message) {
             if (message instanceof OwnerMessage.Probe probe) {
+                List<String> previous = getState(link).outlierGateways;
                 getState(link).outlierGateways = probe.outlierGateways();
+                // A starved gateway may not run again until long after its next tick is due.
+                if (!probe.outlierGateways().equals(previous)) {
+                    judgeGateways();
+                }
                 link.send(new GatewayMessage.ProbeReply(
                         TimeUnit.NANOSECONDS.toMicros(getState(link).loss.getPenaltyNanos())));
             } else if (message instanceof OwnerMessage.ProbeReply reply) {

@@ -24,6 +24,7 @@ final class DegradedAdmission {
             attemptCounts.clear();
             periodEndNanos = nowNanos + PERIOD_NANOS;
         }
-        return attemptCounts.merge(clientId, 1, Integer::sum) > REFUSAL_COUNT;
+        attemptCounts.merge(clientId, 1, Integer::sum);
+        return attemptCounts.remove(clientId, REFUSAL_COUNT + 1);
     }
 }
