@@ -3,7 +3,7 @@
 set -euo pipefail
 cd "$(dirname "${BASH_SOURCE[0]}")/.."
 
-readonly ALL_SUITES=(lint web editor sdk conformance faults release java)
+readonly ALL_SUITES=(lint web editor firefox sdk conformance faults release java)
 # Most suites run a cluster of eight JVMs, so a smaller machine runs one suite at a time.
 readonly MIN_CORES_FOR_PARALLEL_SUITES=16
 
@@ -34,6 +34,7 @@ run_suite() {
       require_commands chromium
       npm --prefix web run test:cluster --workspace editor
       ;;
+    firefox) TEST_BROWSER=firefox npm --prefix web run test:cluster --workspace editor ;;
     sdk) npm --prefix web run test:cluster --workspace client ;;
     conformance)
       npm --prefix conformance test

@@ -1,4 +1,5 @@
-import { createButton, createElement, getErrorMessage } from "./dom.js";
+import { createButton, createElement } from "./dom.js";
+import { describeError } from "./error-messages.js";
 
 export interface DialogOptions {
   readonly title: string;
@@ -26,7 +27,7 @@ export function showDialog({ title, content, submit, onClose }: DialogOptions): 
         await submit.run();
         dialog.close();
       } catch (error) {
-        errorMessage.textContent = getErrorMessage(error);
+        errorMessage.textContent = describeError(error);
         submitButton.disabled = false;
       }
     };

@@ -30,5 +30,3 @@ export function throttleCalls(callback: () => void, delayMillis: number): () => 
     }, delayMillis);
   };
 }
-
-export { describeError as getErrorMessage } from "./error-messages.js";

@@ -1,7 +1,8 @@
 import type { DocumentHistory, ExportFormat, Version } from "@lattice-docs/client";
 import { Download, History, Lock } from "lucide";
 import type { EditorContext } from "../app/context.js";
-import { createButton, createElement, getErrorMessage } from "../app/dom.js";
+import { createButton, createElement } from "../app/dom.js";
+import { describeError } from "../app/error-messages.js";
 import { showFreezeDialog } from "./freeze-dialog.js";
 import { showNameDialog, showRestoreDialog } from "./version-dialogs.js";
 import { formatTime } from "./version-label.js";
@@ -123,7 +124,7 @@ export class HistoryPanel {
         this.preview.setTitle({ ...version, name });
       });
     } catch (error) {
-      notices.show("version-name", { title: "The version's name could not be read.", message: getErrorMessage(error) });
+      notices.show("version-name", { title: "The version's name could not be read.", message: describeError(error) });
     }
   }
 
@@ -152,7 +153,7 @@ export class HistoryPanel {
         createButton("Download the file with this hash", () => void this.#downloadExport("json", null), Download),
       );
     } catch (error) {
-      this.#freezeSection.replaceChildren(getErrorMessage(error));
+      this.#freezeSection.replaceChildren(describeError(error));
     }
   }
 
@@ -172,7 +173,7 @@ export class HistoryPanel {
       createElement("a", { href, download }).click();
       URL.revokeObjectURL(href);
     } catch (error) {
-      notices.show("export", { title: "The export failed.", message: getErrorMessage(error) });
+      notices.show("export", { title: "The export failed.", message: describeError(error) });
     }
   }
 }

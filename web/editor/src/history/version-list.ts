@@ -1,5 +1,6 @@
 import type { DocumentHistory, Version } from "@lattice-docs/client";
-import { createButton, createElement, getErrorMessage } from "../app/dom.js";
+import { createButton, createElement } from "../app/dom.js";
+import { describeError } from "../app/error-messages.js";
 import { readVersions } from "./read-versions.js";
 import { formatTime, getVersionTitle } from "./version-label.js";
 
@@ -44,7 +45,7 @@ export class VersionList {
       this.#message.textContent = versions.length === 0 ? "No version has a name yet." : "";
       this.#moreButton.hidden = versions.length < this.#maxCount;
     } catch (error) {
-      if (requestNumber === this.#requestNumber) this.#message.textContent = getErrorMessage(error);
+      if (requestNumber === this.#requestNumber) this.#message.textContent = describeError(error);
     }
   }
 

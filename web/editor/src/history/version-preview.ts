@@ -1,5 +1,6 @@
 import type { DocumentHistory, Passage, Version } from "@lattice-docs/client";
-import { createElement, getErrorMessage } from "../app/dom.js";
+import { createElement } from "../app/dom.js";
+import { describeError } from "../app/error-messages.js";
 import { readVersions } from "./read-versions.js";
 import { renderPassages } from "./redline-view.js";
 import { formatTime, getVersionTitle } from "./version-label.js";
@@ -49,7 +50,7 @@ export class VersionPreview {
         baseSelect.selectedIndex = 0;
         loadSelection();
       },
-      (error: unknown) => baseSelect.after(` Earlier versions could not be listed: ${getErrorMessage(error)}`),
+      (error: unknown) => baseSelect.after(` Earlier versions could not be listed: ${describeError(error)}`),
     );
   }
 
@@ -78,7 +79,7 @@ export class VersionPreview {
       this.displayedSeq = seq;
     } catch (error) {
       if (requestNumber !== this.#requestNumber) return;
-      this.#page.replaceChildren(createElement("p", { role: "alert" }, getErrorMessage(error)));
+      this.#page.replaceChildren(createElement("p", { role: "alert" }, describeError(error)));
     }
   }
 

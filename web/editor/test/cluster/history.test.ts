@@ -1,8 +1,8 @@
 import { createHash } from "node:crypto";
-import { text as readText } from "node:stream/consumers";
 import { Delta } from "@lattice-docs/client";
 import type { Page } from "playwright-core";
 import { expect } from "vitest";
+import { takeDownload } from "../support/downloads.js";
 import { POLL_OPTIONS } from "../support/editor-window.js";
 import { FaultyNetwork } from "../support/faulty-network.js";
 import { test } from "../support/scenario.js";
@@ -14,9 +14,9 @@ function clickButton(page: Page, name: string): Promise<void> {
   return page.getByRole("button", { name, exact: true }).click();
 }
 
-async function downloadExport(page: Page, buttonName: string): Promise<string> {
-  const [download] = await Promise.all([page.waitForEvent("download"), clickButton(page, buttonName)]);
-  return readText(await download.createReadStream());
+async function downloadExport(page: Page, buttonName: string, downloadDirectory: string): Promise<string> {
+  await clickButton(page, buttonName);
+  return takeDownload(downloadDirectory);
 }
 
 /** Each row is its number and text, with changes as `[-deleted-]`, `[+inserted+]` and `[~formatted~]` before their label. */
@@ -45,7 +45,10 @@ function createClauses(...texts: string[]): Delta {
   return texts.reduce((delta, text) => delta.insert(text).insert("\n", CLAUSE), new Delta());
 }
 
-test("the panel shows a redline with authors, and names, exports and restores a version", async ({ scenario }) => {
+test("the panel shows a redline with authors, and names, exports and restores a version", async ({
+  scenario,
+  downloadDirectory,
+}) => {
   const { editor, remote } = await scenario.start(CONTRACT, { user: "operator" });
   const { page } = editor;
   await remote.submit(new Delta().delete(8).retain(4).delete(3));
@@ -57,14 +60,14 @@ test("the panel shows a redline with authors, and names, exports and restores a 
   await clickButton(page, "History");
   await showVersion(page, 3, 1);
   await expectRedline(page, ["[-1-] [-Deposit¶-]bob", "[-2-][+1+] Pay [-100-]bob[+<b>250+]operator"]);
-  expect(await downloadExport(page, "Export HTML")).toContain("Pay &lt;b&gt;250");
+  expect(await downloadExport(page, "Export HTML", downloadDirectory)).toContain("Pay &lt;b&gt;250");
 
   await page.getByRole("button", { name: "Version 1" }).click();
   await clickButton(page, "Name…");
   await page.getByLabel("Name", { exact: true }).fill("<i>First draft");
   await clickButton(page, "Save");
   await page.getByRole("button", { name: "<i>First draft" }).waitFor();
-  expect(await downloadExport(page, "Export text")).toBe("1 Deposit\n2 Pay 100\n");
+  expect(await downloadExport(page, "Export text", downloadDirectory)).toBe("1 Deposit\n2 Pay 100\n");
   await clickButton(page, "Restore…");
   await clickButton(page, "Restore");
 
@@ -146,7 +149,10 @@ test("a version can be compared with one that the list has not loaded", async ({
   expect(await editor.page.locator(".version-list li").count()).toBe(50);
 });
 
-test("a freeze can be retried while somebody types, and its file has the displayed hash", async ({ scenario }) => {
+test("a freeze can be retried while somebody types, and its file has the displayed hash", async ({
+  scenario,
+  downloadDirectory,
+}) => {
   const network = new FaultyNetwork({ roundTripMillis: 150 });
   const { editor } = await scenario.start("Pay €\n", { user: "operator", network });
   const { page } = editor;
@@ -165,7 +171,7 @@ test("a freeze can be retried while somebody types, and its file has the display
   await clickButton(page, "Freeze");
 
   await typing;
-  const file = await downloadExport(page, "Download the file with this hash");
+  const file = await downloadExport(page, "Download the file with this hash", downloadDirectory);
   expect(createHash("sha256").update(file).digest("hex")).toBe(
     await page.locator(".freeze-section code").textContent(),
   );
@@ -201,11 +207,14 @@ test("a freeze needs the reviewed version, and makes every window read-only", as
   }
 });
 
-test("without the history permission, the panel says so and exports the current version", async ({ scenario }) => {
+test("without the history permission, the panel says so and exports the current version", async ({
+  scenario,
+  downloadDirectory,
+}) => {
   const { page } = (await scenario.start(CONTRACT, { user: "victor" })).editor;
 
   await clickButton(page, "History");
 
   await page.getByText("does not give access to past versions").waitFor();
-  expect(await downloadExport(page, "Export text")).toBe("1 Deposit\n2 Pay 100\n");
+  expect(await downloadExport(page, "Export text", downloadDirectory)).toBe("1 Deposit\n2 Pay 100\n");
 });

@@ -8,7 +8,7 @@ import { startBusyDocument } from "../support/busy-document.js";
 import { createState } from "../support/editor-state.js";
 import { POLL_OPTIONS } from "../support/editor-window.js";
 import { CLAUSE, createLines, HEADING, SUBCLAUSE } from "../support/lines.js";
-import { moveMouseToText } from "../support/mouse.js";
+import { dropOnText, moveMouseToText } from "../support/mouse.js";
 import { test } from "../support/scenario.js";
 
 test("a subclause that is cut with its line end and pasted before a clause changes no level", async ({ scenario }) => {
@@ -110,8 +110,7 @@ test.for([
     await remote.submit(edit);
     await expect.poll(() => editor.lines.first().textContent(), POLL_OPTIONS).toBe(remote.getText().split("\n")[0]);
   }
-  await moveMouseToText(editor, "Second line", 7);
-  await editor.page.mouse.up();
+  await dropOnText(editor, "Second line", 7);
 
   await expectContents(`${remaining}, first\nSecond ${moved}line\n`);
 });

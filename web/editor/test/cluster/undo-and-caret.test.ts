@@ -85,7 +85,8 @@ describe("caret", () => {
 
   test("loses no arrow key while remote edits arrive in every frame", async ({ scenario }) => {
     const keyCount = 120;
-    const { editor, remote } = await scenario.start(`${"a".repeat(keyCount)}b\n`);
+    // Narrow letters fit one line. Firefox takes a key of its own to cross a wrap.
+    const { editor, remote } = await scenario.start(`${"i".repeat(keyCount)}b\n`);
     await editor.select(0);
     const timer = setInterval(() => void remote.submit(new Delta().retain(remote.getLength() - 1).insert("r")), 4);
     await editor.press(...Array<string>(keyCount).fill("ArrowRight"), "X").finally(() => clearInterval(timer));

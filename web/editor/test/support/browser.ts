@@ -29,15 +29,21 @@ export function getBrowserName(): BrowserName {
   return name;
 }
 
-export function launchBrowser(): Promise<Browser> {
+/** @param downloadsPath the directory for downloaded files. Default: a temporary one */
+export function launchBrowser(downloadsPath?: string): Promise<Browser> {
   if (getBrowserName() === "firefox") {
     // This channel drives an unpatched Firefox through WebDriver BiDi. playwright-core is pinned, because from 1.65
     // it needs the command emulation.setMediaFeaturesOverride, which Firefox ESR 153 lacks.
     const executablePath = findExecutable("FIREFOX_PATH", ["firefox-esr", "firefox"]);
-    return firefox.launch({ channel: "moz-firefox", executablePath, firefoxUserPrefs: FIREFOX_PREFERENCES });
+    return firefox.launch({
+      channel: "moz-firefox",
+      executablePath,
+      downloadsPath,
+      firefoxUserPrefs: FIREFOX_PREFERENCES,
+    });
   }
   const executablePath = findExecutable("CHROMIUM_PATH", ["chromium", "chromium-browser", "google-chrome"]);
-  return chromium.launch({ executablePath, args: ["--disable-gpu", "--disable-quic"] });
+  return chromium.launch({ executablePath, downloadsPath, args: ["--disable-gpu", "--disable-quic"] });
 }
 
 export function formatEditorUrl(gatewayUrls: readonly string[], documentId: string, token: string): string {

@@ -20,7 +20,22 @@ export class EditorWindow {
   ) {
     this.textbox = page.locator(".lattice-document");
     this.lines = this.textbox.locator("> *");
-    page.on("websocket", (socket) => this.connectedHosts.push(new URL(socket.url()).host));
+  }
+
+  async load(url: string): Promise<void> {
+    // WebDriver BiDi has no event for a WebSocket.
+    await this.page.exposeFunction("reportSocket", (socketUrl: string) =>
+      this.connectedHosts.push(new URL(socketUrl).host),
+    );
+    await this.page.addInitScript(() => {
+      window.WebSocket = new Proxy(WebSocket, {
+        construct(Socket, parameters: [string, string]) {
+          void (window as unknown as { reportSocket(url: string): Promise<void> }).reportSocket(parameters[0]);
+          return new Socket(...parameters);
+        },
+      });
+    });
+    await this.page.goto(url);
   }
 
   getText(): Promise<string> {

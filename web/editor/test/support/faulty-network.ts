@@ -42,11 +42,16 @@ export class FaultyNetwork {
     let hasLostMessage = false;
     source.onMessage((message) => {
       hasLostMessage ||= this.#blockedDirections.has(direction);
-      if (hasLostMessage) return;
-      // Timers of equal duration fire in the order of their creation.
-      const deliver = () => setTimeout(() => target.send(message), this.#oneWayDelayMillis);
-      if (this.#heldDeliveries) this.#heldDeliveries.push(deliver);
-      else deliver();
+      if (!hasLostMessage) this.#scheduleDelivery(() => target.send(message));
     });
+    // By default a close is forwarded at once, ahead of the messages before it.
+    source.onClose(() => this.#scheduleDelivery(() => void target.close().catch(() => undefined)));
+  }
+
+  #scheduleDelivery(deliver: () => void): void {
+    // Timers of equal duration fire in the order of their creation.
+    const startTimer = () => setTimeout(deliver, this.#oneWayDelayMillis);
+    if (this.#heldDeliveries) this.#heldDeliveries.push(startTimer);
+    else startTimer();
   }
 }

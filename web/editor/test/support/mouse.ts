@@ -1,9 +1,26 @@
+import { getBrowserName } from "./browser.js";
 import type { EditorWindow } from "./editor-window.js";
 
 /** Moves the mouse to the boundary `offset` code units into the first occurrence of `text`, within one line. */
 export async function moveMouseToText(editor: EditorWindow, text: string, offset = 0): Promise<void> {
   const { x, y } = await findTextPoint(editor, text, offset);
   await editor.page.mouse.move(x, y, { steps: 5 });
+}
+
+/** Ends a drag of text `offset` code units into `text`. */
+export async function dropOnText(editor: EditorWindow, text: string, offset = 0): Promise<void> {
+  await moveMouseToText(editor, text, offset);
+  // WebDriver BiDi starts and moves a native drag in Firefox, but its release fires no drop.
+  if (getBrowserName() === "firefox") {
+    await editor.textbox.evaluate(
+      (root, { x, y }) => {
+        const options = { clientX: x, clientY: y, dataTransfer: new DataTransfer(), bubbles: true, cancelable: true };
+        for (const type of ["drop", "dragend"]) root.dispatchEvent(new DragEvent(type, options));
+      },
+      await findTextPoint(editor, text, offset),
+    );
+  }
+  await editor.page.mouse.up();
 }
 
 /** Returns the viewport coordinates of the boundary `offset` code units into the first occurrence of `text`. */

@@ -1,9 +1,12 @@
 import { randomUUID } from "node:crypto";
+import { mkdtemp, rm } from "node:fs/promises";
+import { tmpdir } from "node:os";
+import { join } from "node:path";
 import { Delta, type DeltaLike, LatticeClient, type LatticeDocument } from "@lattice-docs/client";
 import type { Browser, BrowserContext } from "playwright-core";
 import { test as baseTest, expect, inject } from "vitest";
 import { LocalCluster } from "../../../test-support/local-cluster.js";
-import { formatEditorUrl, launchBrowser } from "./browser.js";
+import { formatEditorUrl, getBrowserName, launchBrowser } from "./browser.js";
 import { EditorWindow, POLL_OPTIONS } from "./editor-window.js";
 import type { FaultyNetwork } from "./faulty-network.js";
 import type { User } from "./global-setup.js";
@@ -23,6 +26,7 @@ interface WindowOptions {
   /** Connects to this gateway only. Default: any. */
   gatewayIndex?: number;
   network?: FaultyNetwork;
+  /** Has no effect in Firefox. */
   bypassCSP?: boolean;
   /** Opens a tab of this profile, which has its own `network` and `bypassCSP`. Default: a new profile. */
   profile?: BrowserContext;
@@ -87,7 +91,7 @@ export class Scenario {
   async loadPage(options: WindowOptions = {}): Promise<EditorWindow> {
     const profile = options.profile ?? (await this.createProfile(options));
     const editor = new EditorWindow(await profile.newPage(), this.#skipTest);
-    await editor.page.goto(this.formatUrl(options));
+    await editor.load(this.formatUrl(options));
     return editor;
   }
 
@@ -125,7 +129,9 @@ export class Scenario {
   async close(): Promise<void> {
     for (const client of this.#clients) client.close();
     await Promise.all(this.#contexts.map((context) => context.close()));
-    expect(this.#pageErrors).toEqual([]);
+    // Firefox also reports failed requests as errors, which have no stack frames.
+    const isException = ({ stack = "" }: Error) => getBrowserName() !== "firefox" || /\n\s+at /.test(stack);
+    expect(this.#pageErrors.filter(isException)).toEqual([]);
   }
 }
 
@@ -137,11 +143,19 @@ function getText(contents: Delta): string {
   return contents.ops.map(({ insert }) => insert as string).join("");
 }
 
-export const test = baseTest.extend<{ browser: Browser; scenario: Scenario }>({
-  browser: [
+export const test = baseTest.extend<{ downloadDirectory: string; browser: Browser; scenario: Scenario }>({
+  downloadDirectory: [
     // eslint-disable-next-line no-empty-pattern -- Vitest reads a fixture's dependencies from this pattern
     async ({}, use) => {
-      const browser = await launchBrowser();
+      const directory = await mkdtemp(join(tmpdir(), "lattice-downloads-"));
+      await use(directory);
+      await rm(directory, { recursive: true, force: true });
+    },
+    { scope: "file" },
+  ],
+  browser: [
+    async ({ downloadDirectory }, use) => {
+      const browser = await launchBrowser(downloadDirectory);
       await use(browser);
       await browser.close();
     },
