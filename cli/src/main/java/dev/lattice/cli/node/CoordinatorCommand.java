@@ -4,9 +4,11 @@ import dev.lattice.coordination.placement.PlacementSettings;
 import dev.lattice.coordination.zookeeper.CoordinatorNode;
 import dev.lattice.coordination.zookeeper.CoordinatorSettings;
 import dev.lattice.coordination.zookeeper.Ensemble;
+import dev.lattice.log.disk.MappedCrashMarker;
 import dev.lattice.runtime.netty.ClusterCredentials;
 import dev.lattice.runtime.netty.NettyEventLoop;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.Callable;
@@ -54,7 +56,10 @@ public final class CoordinatorCommand implements Callable<Integer> {
                 address,
                 dataDirectory,
                 PlacementSettings.DEFAULTS.withReplaceAfter(replaceAfter));
-        CoordinatorNode node = CoordinatorNode.start(settings, new NettyEventLoop("placement"), process.getMetrics());
+        var crashMarker = new MappedCrashMarker(CrashMarkerFiles.prepareMarkerFile(
+                Files.createDirectories(dataDirectory).toRealPath()));
+        CoordinatorNode node =
+                CoordinatorNode.start(settings, crashMarker, new NettyEventLoop("placement"), process.getMetrics());
         process.runUntilSignal(node::isReady, node);
         return 0;
     }

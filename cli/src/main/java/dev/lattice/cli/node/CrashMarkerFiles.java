@@ -11,7 +11,7 @@ import java.util.regex.Pattern;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The sequencers' crash markers in shared memory. A marker outlives its directory, so a link beside it names that. */
+/** The nodes' crash markers in shared memory. A marker outlives its directory, so a link beside it names that. */
 public final class CrashMarkerFiles {
     private static final Logger LOGGER = LoggerFactory.getLogger(CrashMarkerFiles.class);
     private static final Path SHARED_MEMORY_DIRECTORY = Path.of("/dev/shm");
@@ -19,21 +19,22 @@ public final class CrashMarkerFiles {
     private static final String LINK_SUFFIX = ".directory";
 
     /** Captures the directory of a local cluster. */
-    private static final Pattern LOCAL_REPLICA_DIRECTORY = Pattern.compile("(.+)/sequencer-[0-9]+/replicas");
+    private static final Pattern LOCAL_DATA_DIRECTORY =
+            Pattern.compile("(.+)/(?:sequencer-[0-9]+/replicas|coordinator-[0-9]+)");
 
     private CrashMarkerFiles() {}
 
-    /** Returns the marker's file for {@code replicaDirectory}, which must be a real path. */
-    static Path prepareMarkerFile(Path replicaDirectory) throws IOException {
+    /** Returns the marker's file for {@code dataDirectory}, which must be a real path. */
+    static Path prepareMarkerFile(Path dataDirectory) throws IOException {
         if (!Files.isDirectory(SHARED_MEMORY_DIRECTORY)) {
             // Without shared memory the marker lasts for one start only, so every crash is treated as a power loss.
             return Files.createTempFile(PREFIX, null);
         }
         String markerName =
-                PREFIX + UUID.nameUUIDFromBytes(replicaDirectory.toString().getBytes(StandardCharsets.UTF_8));
+                PREFIX + UUID.nameUUIDFromBytes(dataDirectory.toString().getBytes(StandardCharsets.UTF_8));
         Path link = SHARED_MEMORY_DIRECTORY.resolve(markerName + LINK_SUFFIX);
         if (!Files.isSymbolicLink(link)) {
-            Files.createSymbolicLink(link, replicaDirectory);
+            Files.createSymbolicLink(link, dataDirectory);
         }
         return SHARED_MEMORY_DIRECTORY.resolve(markerName);
     }
@@ -57,7 +58,7 @@ public final class CrashMarkerFiles {
     private static void deleteIfOrphaned(Path link) {
         try {
             Matcher target =
-                    LOCAL_REPLICA_DIRECTORY.matcher(Files.readSymbolicLink(link).toString());
+                    LOCAL_DATA_DIRECTORY.matcher(Files.readSymbolicLink(link).toString());
             if (target.matches() && Files.notExists(Path.of(target.group(1)))) {
                 Files.deleteIfExists(Path.of(link.toString().replace(LINK_SUFFIX, "")));
                 Files.deleteIfExists(link);

@@ -54,7 +54,7 @@ class ClusterReleasesTest {
     }
 
     private static MemberReport createReport(NodeRelease release) {
-        return new MemberReport(MEMBERS, MemberReport.State.FOLLOWING, null, "", release);
+        return new MemberReport(MEMBERS, MemberReport.State.FOLLOWING, null, "", release, null);
     }
 
     private static NodeView createSequencer(

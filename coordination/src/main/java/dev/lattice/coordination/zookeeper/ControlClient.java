@@ -70,6 +70,15 @@ final class ControlClient implements AutoCloseable {
                 lostMembers.stream().map(MemberAddress::toString).collect(Collectors.joining(",")));
     }
 
+    /** Tries once. A member that is down, or of a release without witnesses, is left out. */
+    void sendPosition(MemberAddress member, WitnessedPosition position) {
+        try {
+            putBody(member, ControlServer.WITNESS_PATH, Json.encodeValue(position), REPORT_TIMEOUT_MILLIS);
+        } catch (IOException exception) {
+            LOGGER.debug("Cannot send position={} to coordinator={}: {}", position, member, exception.toString());
+        }
+    }
+
     @Override
     public void close() {
         executor.shutdown();
@@ -87,15 +96,23 @@ final class ControlClient implements AutoCloseable {
 
     private void sendCommand(MemberAddress member, String path, String body) {
         try {
-            HttpURLConnection connection = openConnection(member, path, COMMAND_TIMEOUT_MILLIS);
-            connection.setRequestMethod("PUT");
-            connection.setDoOutput(true);
-            try (OutputStream output = connection.getOutputStream()) {
-                output.write(body.getBytes(StandardCharsets.UTF_8));
-            }
-            readResponse(connection);
+            putBody(member, path, body.getBytes(StandardCharsets.UTF_8), COMMAND_TIMEOUT_MILLIS);
         } catch (IOException exception) {
             throw new AdminException("PUT %s failed on coordinator %s: %s".formatted(path, member, exception));
+        }
+    }
+
+    private void putBody(MemberAddress member, String path, byte[] body, int timeoutMillis) throws IOException {
+        HttpURLConnection connection = openConnection(member, path, timeoutMillis);
+        connection.setRequestMethod("PUT");
+        connection.setDoOutput(true);
+        try (OutputStream output = connection.getOutputStream()) {
+            output.write(body);
+            readResponse(connection);
+        } catch (IOException exception) {
+            // An unread error response would keep its socket open.
+            connection.disconnect();
+            throw exception;
         }
     }
 

@@ -8,6 +8,7 @@ import com.sun.net.httpserver.HttpsServer;
 import dev.lattice.runtime.netty.ClusterCredentials;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.HttpURLConnection;
 import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
@@ -28,6 +29,7 @@ final class ControlServer implements AutoCloseable {
     static final String ELECTION_STOP_PATH = "/v1/election-stop";
     static final String GENERATIONS_PATH = "/v1/generations";
     static final String LOST_MEMBERS_PATH = "/v1/lost-members";
+    static final String WITNESS_PATH = "/v1/witness";
 
     private static final Logger LOGGER = LoggerFactory.getLogger(ControlServer.class);
     private static final int THREAD_COUNT = 8;
@@ -103,12 +105,14 @@ final class ControlServer implements AutoCloseable {
                     supervisor.setLostMembers(Arrays.stream(new String(body, StandardCharsets.UTF_8).split(","))
                             .map(ensemble::getMember)
                             .collect(Collectors.toSet()));
+                case "PUT " + WITNESS_PATH ->
+                    supervisor.recordPeerPosition(Json.decodeValue(body, WitnessedPosition.class));
                 default -> {
                     return HttpURLConnection.HTTP_NOT_FOUND;
                 }
             }
             return HttpURLConnection.HTTP_OK;
-        } catch (IllegalArgumentException exception) {
+        } catch (IllegalArgumentException | UncheckedIOException exception) {
             return HttpURLConnection.HTTP_BAD_REQUEST;
         } catch (IOException exception) {
             LOGGER.error("Control request '{}' failed", route, exception);

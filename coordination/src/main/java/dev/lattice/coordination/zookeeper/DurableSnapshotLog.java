@@ -4,7 +4,9 @@ import java.io.File;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.LongConsumer;
 import org.apache.zookeeper.server.DataTree;
+import org.apache.zookeeper.server.Request;
 import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
 
 /**
@@ -12,13 +14,41 @@ import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
  * latest snapshot in place without a sync, so a power loss can leave it with no readable snapshot.
  */
 final class DurableSnapshotLog extends FileTxnSnapLog {
+    private final LongConsumer onSynced;
+    private volatile long lastAppendedZxid;
+
     DurableSnapshotLog(Path databaseDirectory) throws IOException {
+        this(databaseDirectory, zxid -> {});
+    }
+
+    /** {@code onSynced} receives the last zxid of each fsync, before ZooKeeper can acknowledge it. */
+    DurableSnapshotLog(Path databaseDirectory, LongConsumer onSynced) throws IOException {
         super(databaseDirectory.toFile(), databaseDirectory.toFile());
+        this.onSynced = onSynced;
+    }
+
+    @Override
+    public boolean append(Request request) throws IOException {
+        boolean appended = super.append(request);
+        if (appended) {
+            lastAppendedZxid = request.getHdr().getZxid();
+        }
+        return appended;
+    }
+
+    @Override
+    public void commit() throws IOException {
+        long zxid = lastAppendedZxid;
+        super.commit();
+        onSynced.accept(zxid);
     }
 
     @Override
     public File save(DataTree dataTree, ConcurrentHashMap<Long, Integer> sessions, boolean syncSnap)
             throws IOException {
-        return super.save(dataTree, sessions, /* syncSnap= */ true);
+        long zxid = dataTree.lastProcessedZxid;
+        File snapshot = super.save(dataTree, sessions, /* syncSnap= */ true);
+        onSynced.accept(zxid);
+        return snapshot;
     }
 }

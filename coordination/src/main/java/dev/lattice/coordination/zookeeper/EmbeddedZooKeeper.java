@@ -23,7 +23,8 @@ final class EmbeddedZooKeeper {
 
     private final QuorumPeer peer;
 
-    EmbeddedZooKeeper(Ensemble ensemble, MemberAddress self, Path databaseDirectory) throws IOException {
+    EmbeddedZooKeeper(Ensemble ensemble, MemberAddress self, Path databaseDirectory, MemberMarker marker)
+            throws IOException {
         configureProcess();
         boolean secure = ensemble.credentials() != null;
         if (ensemble.credentials() != null) {
@@ -38,19 +39,27 @@ final class EmbeddedZooKeeper {
         }
         ServerCnxnFactory connections = ServerCnxnFactory.createFactory();
         connections.configure(self.resolveClientAddress(), MAX_CONNECTIONS_PER_HOST, -1, secure);
-        peer = new QuorumPeer(
-                servers,
-                databaseDirectory.toFile(),
-                databaseDirectory.toFile(),
-                FAST_LEADER_ELECTION,
-                getServerId(ensemble, self),
-                TICK_MILLIS,
-                INIT_LIMIT_TICKS,
-                SYNC_LIMIT_TICKS,
-                SYNC_LIMIT_TICKS,
-                connections);
+        peer =
+                new QuorumPeer(
+                        servers,
+                        databaseDirectory.toFile(),
+                        databaseDirectory.toFile(),
+                        FAST_LEADER_ELECTION,
+                        getServerId(ensemble, self),
+                        TICK_MILLIS,
+                        INIT_LIMIT_TICKS,
+                        SYNC_LIMIT_TICKS,
+                        SYNC_LIMIT_TICKS,
+                        connections) {
+                    @Override
+                    public void setAcceptedEpoch(long epoch) throws IOException {
+                        super.setAcceptedEpoch(epoch);
+                        marker.recordSync(new SyncedPosition(epoch, 0));
+                    }
+                };
         peer.getTxnFactory().close();
-        peer.setTxnFactory(new DurableSnapshotLog(databaseDirectory));
+        peer.setTxnFactory(
+                new DurableSnapshotLog(databaseDirectory, zxid -> marker.recordSync(new SyncedPosition(0, zxid))));
         peer.setZKDatabase(new ZKDatabase(peer.getTxnFactory()));
         peer.setSslQuorum(secure);
         peer.setMultiAddressEnabled(false);

@@ -72,6 +72,11 @@ final class MemberDisk implements AutoCloseable {
         }
     }
 
+    /** Returns the highest epoch that the database has promised to a leader, or -1. */
+    long readAcceptedEpoch() throws IOException {
+        return readEpoch(getVersionDirectory().resolve(QuorumPeer.ACCEPTED_EPOCH_FILENAME));
+    }
+
     /** Writes a database without records, with which this member may vote. */
     void initializeDatabase() throws IOException {
         if (Files.exists(currentDirectory)) {
@@ -131,7 +136,10 @@ final class MemberDisk implements AutoCloseable {
 
     /** Returns -1, as ZooKeeper writes for an empty database, until a copy or initialization has completed. */
     private long readCurrentEpoch() throws IOException {
-        Path file = getEpochFile();
+        return readEpoch(getEpochFile());
+    }
+
+    private static long readEpoch(Path file) throws IOException {
         String text = Files.exists(file)
                 ? Files.readString(file, StandardCharsets.ISO_8859_1).strip()
                 : "";

@@ -4,6 +4,7 @@ import dev.lattice.coordination.zookeeper.MemberReport.Position;
 import dev.lattice.coordination.zookeeper.MemberReport.State;
 import dev.lattice.protocol.cluster.MetadataTable;
 import dev.lattice.runtime.EventLoop;
+import dev.lattice.runtime.storage.CrashMarker;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Map;
@@ -21,7 +22,8 @@ import org.slf4j.LoggerFactory;
  *
  * <ul>
  *   <li>WAITING to JOINING: a write succeeded through the other members, so they hold every acknowledged write.
- *   <li>WAITING to ELECTING: no quorum is serving, and {@link ColdStartPolicy} selects this member.
+ *   <li>WAITING to ELECTING: no quorum is serving, and {@link ColdStartPolicy} selects this member or
+ *       {@link DiskProof} finds its disk current.
  *   <li>JOINING to WAITING: the leader was lost before the copy completed.
  *   <li>ELECTING to WAITING: an operator forces a recovery.
  *   <li>JOINING or ELECTING to FOLLOWING or LEADING, and from those to ELECTING: decided by ZooKeeper.
@@ -38,6 +40,8 @@ final class MemberSupervisor implements AutoCloseable {
     private final Ensemble ensemble;
     private final MemberAddress self;
     private final MemberDisk disk;
+    private final MemberMarker marker;
+    private final MemberWitness witness = new MemberWitness();
     private final ControlClient controlClient;
     private final EventLoop loop;
     private final Thread thread = new Thread(this::runUntilClosed, "coordinator-supervisor");
@@ -45,13 +49,16 @@ final class MemberSupervisor implements AutoCloseable {
     private volatile MemberReport report;
     private volatile Set<MemberAddress> lostMembers = Set.of();
     private @Nullable EmbeddedZooKeeper server;
+    private @Nullable PositionSender positionSender;
     private long stateStartNanos = System.nanoTime();
     private long lastPurgeNanos = System.nanoTime();
 
-    MemberSupervisor(Ensemble ensemble, MemberAddress self, MemberDisk disk, EventLoop loop) throws IOException {
+    MemberSupervisor(Ensemble ensemble, MemberAddress self, MemberDisk disk, CrashMarker crashMarker, EventLoop loop)
+            throws IOException {
         this.ensemble = ensemble;
         this.self = self;
         this.disk = disk;
+        marker = new MemberMarker(crashMarker);
         this.loop = loop;
         controlClient = new ControlClient(ensemble);
         report = new MemberReport(ensemble.members(), State.WAITING, disk.recoverDatabase(), "starting");
@@ -62,7 +69,14 @@ final class MemberSupervisor implements AutoCloseable {
     }
 
     MemberReport getReport() {
-        return report;
+        return report.withWitnessedPositions(witness.listPositions());
+    }
+
+    void recordPeerPosition(WitnessedPosition position) {
+        if (!ensemble.members().contains(position.member())) {
+            throw new IllegalArgumentException("position=" + position + " is not of a member");
+        }
+        witness.recordPosition(position);
     }
 
     /** Gives an empty disk a database without records. Does nothing to any other disk. */
@@ -103,6 +117,9 @@ final class MemberSupervisor implements AutoCloseable {
             if (server != null) {
                 server.stop();
             }
+            if (positionSender != null) {
+                positionSender.finish();
+            }
         } catch (InterruptedException exception) {
             Thread.currentThread().interrupt();
         }
@@ -139,17 +156,38 @@ final class MemberSupervisor implements AutoCloseable {
             if (quorumConfirmed) {
                 setReport(State.JOINING, null, "copying the leader's database");
                 disk.moveDatabaseAside();
-            } else {
-                reports.put(self, report);
-                Optional<String> blocker = ColdStartPolicy.findBlocker(ensemble, self, reports, lostMembers);
-                if (blocker.isPresent()) {
-                    setReport(State.WAITING, report.position(), blocker.get());
-                    return;
-                }
-                setReport(State.ELECTING, null, "cold start from " + report.position());
+                marker.beginServer(SyncedPosition.START);
+            } else if (!tryBeginElection(reports)) {
+                return;
             }
-            server = new EmbeddedZooKeeper(ensemble, self, disk.getDatabaseDirectory());
+            if (positionSender == null) {
+                positionSender = new PositionSender(ensemble, self, marker, controlClient);
+            }
+            server = new EmbeddedZooKeeper(ensemble, self, disk.getDatabaseDirectory(), marker);
         }
+    }
+
+    /** Reports ELECTING if this member may vote with its disk, and otherwise what it waits for. */
+    private boolean tryBeginElection(Map<MemberAddress, MemberReport> reports) throws IOException {
+        Position position = report.position();
+        if (position != null) {
+            var diskPosition = new SyncedPosition(disk.readAcceptedEpoch(), position.lastZxid());
+            marker.beginServer(diskPosition);
+            if (DiskProof.isDiskCurrent(
+                    ensemble, self, diskPosition, marker.readPosition().orElse(null), reports.values())) {
+                marker.markCurrent();
+                setReport(State.ELECTING, null, "its disk is current at " + position);
+                return true;
+            }
+        }
+        reports.put(self, report);
+        Optional<String> blocker = ColdStartPolicy.findBlocker(ensemble, self, reports, lostMembers);
+        if (blocker.isPresent()) {
+            setReport(State.WAITING, position, blocker.get());
+            return false;
+        }
+        setReport(State.ELECTING, null, "cold start from " + position);
+        return true;
     }
 
     /** This member's server is stopped, so the write that precedes a read needs a majority of the others. */
@@ -171,6 +209,8 @@ final class MemberSupervisor implements AutoCloseable {
             if (joining) {
                 disk.deletePreviousDatabase();
             }
+            marker.markCurrent();
+            witness.activate();
             lostMembers = Set.of();
             setReport(runningServer.isLeader() ? State.LEADING : State.FOLLOWING, null, "");
             if (hasElapsed(lastPurgeNanos, PURGE_INTERVAL)) {
@@ -188,6 +228,7 @@ final class MemberSupervisor implements AutoCloseable {
     private void stopServer(EmbeddedZooKeeper runningServer, String reason) throws IOException, InterruptedException {
         runningServer.stop();
         server = null;
+        witness.reset();
         setReport(State.WAITING, disk.recoverDatabase(), reason);
     }
 
