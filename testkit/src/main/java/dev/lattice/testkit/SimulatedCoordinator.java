@@ -13,6 +13,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
@@ -97,10 +98,9 @@ public final class SimulatedCoordinator {
 
             @Override
             public <T> void watchTable(MetadataTable<T> table, BiConsumer<String, Versioned<T>> listener) {
-                Table<T> state = getTable(table);
-                var watch = new Watch<>(process, state, listener);
-                state.watches.add(watch);
-                state.records.keySet().forEach(key -> watch.scheduleReport(key, sampleDelayNanos()));
+                var watch = new Watch<>(process, getTable(table), listener);
+                watch.register();
+                process.addSnapshotListener(watch::takeSnapshot);
             }
         };
     }
@@ -115,10 +115,14 @@ public final class SimulatedCoordinator {
 
     private <R> void sendRequest(
             SimulatedProcess process, Supplier<R> operation, R timeoutResult, Consumer<R> callback) {
+        BooleanSupplier tryComplete = process.beginRequest(() -> callback.accept(timeoutResult));
         simulation.schedule(sampleDelayNanos(), () -> {
             boolean received = available && !network.isBlocked(process.getHost(), HOST);
             R result = received ? operation.get() : timeoutResult;
             simulation.schedule(sampleDelayNanos(), () -> {
+                if (!tryComplete.getAsBoolean()) {
+                    return;
+                }
                 if (received && canReach(process)) {
                     process.runTask(() -> callback.accept(result));
                 } else {
@@ -164,6 +168,21 @@ public final class SimulatedCoordinator {
             this.process = process;
             this.table = table;
             this.listener = listener;
+        }
+
+        void register() {
+            table.watches.remove(this);
+            table.watches.add(this);
+            table.records.keySet().forEach(key -> scheduleReport(key, sampleDelayNanos()));
+        }
+
+        Runnable takeSnapshot() {
+            var savedVersions = Map.copyOf(reportedVersions);
+            return () -> {
+                reportedVersions.clear();
+                reportedVersions.putAll(savedVersions);
+                register();
+            };
         }
 
         void scheduleReport(String key, long delayNanos) {

@@ -78,16 +78,22 @@ final class SimulatedStore extends SortedMapSnapshot implements KeyValueStore {
     }
 
     void copyTo(SimulatedStore target) {
+        // A process that returns to this copy needs its open snapshots as they are now, even if it closes them first.
+        detachSnapshots();
         target.values = new TreeMap<>(values);
         target.unsyncedBatches.clear();
         target.sharingSnapshots.clear();
     }
 
-    private PreviousValue replaceValue(byte[] key, byte @Nullable [] value) {
+    private void detachSnapshots() {
         if (!sharingSnapshots.isEmpty()) {
             values = new TreeMap<>(values);
             sharingSnapshots.clear();
         }
+    }
+
+    private PreviousValue replaceValue(byte[] key, byte @Nullable [] value) {
+        detachSnapshots();
         return new PreviousValue(key, value == null ? values.remove(key) : values.put(key, value));
     }
 }

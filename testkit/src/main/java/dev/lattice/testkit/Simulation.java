@@ -9,7 +9,7 @@ import java.util.function.BooleanSupplier;
 
 /** Virtual time and seeded randomness for any number of simulated processes, all run by the calling thread. */
 public final class Simulation {
-    private record Event(long timeNanos, long order, Runnable action) implements Comparable<Event> {
+    record Event(long timeNanos, long order, Runnable action) implements Comparable<Event> {
         @Override
         public int compareTo(Event other) {
             int comparison = Long.compare(timeNanos, other.timeNanos);
@@ -70,6 +70,11 @@ public final class Simulation {
             runEvent(event);
         }
         return true;
+    }
+
+    /** Returns the events that have not run yet, in their order. */
+    List<Event> listEvents() {
+        return events.stream().sorted().toList();
     }
 
     private void runEvent(Event event) {

@@ -9,6 +9,7 @@ import dev.lattice.log.storage.DiskRecovery;
 import dev.lattice.log.storage.NodeStorage;
 import dev.lattice.log.storage.Replica;
 import dev.lattice.log.storage.StorageFailures;
+import dev.lattice.log.witness.RollbackDetector;
 import dev.lattice.protocol.cluster.ClusterConfig;
 import dev.lattice.protocol.cluster.MetadataTable;
 import dev.lattice.protocol.cluster.NodeRecord;
@@ -114,19 +115,28 @@ public final class Registration {
 
     private void markReplicas(ClusterConfig config, DiskContents contents, Optional<Versioned<NodeRecord>> previous) {
         DiskIdentity identity = contents.identity();
+        CrashMarker.Position marker = environment.crashMarker().readPosition().orElse(null);
+        List<WitnessRecord.Report> witnessedReports = listWitnessedReports();
         DiskAge diskAge = DiskAge.assessDisk(
                 identity,
                 contents.writeCounter(),
                 previous.map(Versioned::value).orElse(null),
-                environment.crashMarker().readPosition().orElse(null),
-                listWitnessedReports());
+                marker,
+                witnessedReports);
+        boolean mayHaveResumed = !witnessedReports.isEmpty()
+                || (marker != null && marker.writeCounter() == RollbackDetector.ROLLED_BACK);
         if (identity != null && diskAge == DiskAge.CURRENT) {
             trustedPosition = new CrashMarker.Position(identity.confirmedIncarnation(), contents.writeCounter());
         }
         LOGGER.info("Starting nodeId={} with diskAge={}", environment.nodeId(), diskAge);
         var storage = new NodeStorage(context, contents, applier);
         for (Replica replica : storage.getReplicas()) {
-            if (diskAge == DiskAge.OLD) {
+            if (diskAge == DiskAge.OLD
+                    && mayHaveResumed
+                    && context.isLocalNode(replica.getState().promisedOwner())) {
+                // An owner that resumed from a snapshot may have written other entries at committed positions.
+                replica.dropUnappliedEntries();
+            } else if (diskAge == DiskAge.OLD) {
                 replica.markStale();
             } else if (diskAge == DiskAge.UNKNOWN) {
                 replica.markUnverified();

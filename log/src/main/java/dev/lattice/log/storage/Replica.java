@@ -126,6 +126,12 @@ public final class Replica {
         setHealth(health.markStale());
     }
 
+    /** Drops the entries that the store does not reflect, and with them every claim to be complete. */
+    public void dropUnappliedEntries() {
+        markStale();
+        resetLog(tail.getBase());
+    }
+
     /** Appends an entry of this node's own epoch and returns its index. */
     public long appendEntry(long epoch, byte[] payload) {
         var entry = new LogEntry(epoch, tail.getLastIndex() + 1, payload);

@@ -14,6 +14,9 @@ import org.jspecify.annotations.Nullable;
  * so it exits, and its next start treats the disk as old.
  */
 public final class RollbackDetector {
+    /** The write counter of the crash marker after the exit. No disk reaches it. */
+    public static final long ROLLED_BACK = Long.MAX_VALUE;
+
     private final NodeContext context;
     private final long incarnation;
     private final CrashMarker.@Nullable Position trustedPosition;
@@ -55,7 +58,7 @@ public final class RollbackDetector {
     }
 
     private RestartRequiredException markDiskOld(String evidence) {
-        context.environment().crashMarker().writePosition(incarnation, Long.MAX_VALUE);
+        context.environment().crashMarker().writePosition(incarnation, ROLLED_BACK);
         return new RestartRequiredException(
                 "nodeId=%s at incarnation=%d was rolled back: %s; the next start catches up with its peers"
                         .formatted(context.getNodeId(), incarnation, evidence),

@@ -179,6 +179,18 @@ public final class TestNode {
         };
     }
 
+    /** Like {@link #saveDiskAndMarker}, but the action also resumes the present process from its present state. */
+    public Runnable saveMachine() {
+        RunningNode savedNode = Objects.requireNonNull(running);
+        Runnable restoreDiskAndMarker = saveDiskAndMarker();
+        Runnable resumeProcess = savedNode.process().takeSnapshot(type -> type.getNestHost() == LogUser.class);
+        return () -> {
+            restoreDiskAndMarker.run();
+            running = savedNode;
+            resumeProcess.run();
+        };
+    }
+
     /** Makes a process that finds itself rolled back start again, instead of failing the test. */
     public void enableSupervisor() {
         supervised = true;

@@ -2,6 +2,8 @@ package dev.lattice.simulation.cluster;
 
 import dev.lattice.testkit.SimulatedProcess;
 import java.time.Duration;
+import java.util.Objects;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** A simulated machine that runs at most one process at a time. Each method does nothing if its state does not apply. */
@@ -78,6 +80,17 @@ public abstract class Host {
         if (process != null) {
             process.stepWallClock(step.toMillis());
         }
+    }
+
+    /** Returns an action that kills the process of that time, and resumes the present one from its present state. */
+    final Runnable takeProcessSnapshot(Predicate<Class<?>> isHarnessState) {
+        SimulatedProcess savedProcess = Objects.requireNonNull(process);
+        Runnable resumeProcess = savedProcess.takeSnapshot(isHarnessState);
+        return () -> {
+            kill();
+            process = savedProcess;
+            resumeProcess.run();
+        };
     }
 
     /** Kills the process, and never starts another. */

@@ -21,6 +21,7 @@ final class ObservedJournal implements Journal, JournalFormat.Visitor {
     private final List<ReplicaCheck> replicaChecks;
     private long syncCount;
     private boolean syncedSinceStart;
+    private boolean rolledBack;
 
     ObservedJournal(SimulatedCluster cluster, String nodeId, Journal journal) {
         this.context = cluster.getContext();
@@ -35,6 +36,11 @@ final class ObservedJournal implements Journal, JournalFormat.Visitor {
         return syncCount;
     }
 
+    /** A process that has returned to a snapshot may write anything, but no commit may rest on what it writes. */
+    void setRolledBack(boolean newRolledBack) {
+        rolledBack = newRolledBack;
+    }
+
     @Override
     public void replayRecords(RecordVisitor visitor) {
         syncedSinceStart = false;
@@ -43,6 +49,10 @@ final class ObservedJournal implements Journal, JournalFormat.Visitor {
 
     @Override
     public void appendRecord(long recordNumber, byte[] record) {
+        if (rolledBack) {
+            journal.appendRecord(recordNumber, record);
+            return;
+        }
         // One record is in flight at a time, so this one shows that the node saw the previous one complete.
         if (syncedSinceStart) {
             replicaChecks.forEach(ReplicaCheck::recordAcknowledgement);

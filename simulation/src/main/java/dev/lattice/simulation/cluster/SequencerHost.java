@@ -21,6 +21,7 @@ public final class SequencerHost extends Host {
     private SimulatedDisk backup;
     private SimulatedCrashMarker crashMarker = new SimulatedCrashMarker();
     private @Nullable Program program;
+    private boolean restartAllowed;
 
     SequencerHost(SimulatedCluster cluster, String name) {
         super(cluster, name);
@@ -73,6 +74,29 @@ public final class SequencerHost extends Host {
         backup.copyTo(disk);
     }
 
+    /**
+     * Returns an action that rolls the disk and the crash marker back to their present state. It then resumes the present
+     * process if {@code withProcess}, and otherwise starts a new one.
+     */
+    public Runnable takeSnapshot(boolean withProcess) {
+        SimulatedDisk savedDisk = createDisk();
+        disk.copyTo(savedDisk);
+        var savedMarker = new SimulatedCrashMarker();
+        crashMarker.copyTo(savedMarker);
+        Program savedProgram = program;
+        Runnable startProcess =
+                withProcess ? takeProcessSnapshot(type -> type.getNestHost() == ObservedLog.class) : this::start;
+        return () -> {
+            kill();
+            savedDisk.copyTo(disk);
+            savedMarker.copyTo(crashMarker);
+            program = savedProgram;
+            journal.setRolledBack(withProcess);
+            restartAllowed = withProcess;
+            startProcess.run();
+        };
+    }
+
     /** Ends the process, and empties the disk. */
     public void eraseDisk() {
         kill();
@@ -83,6 +107,17 @@ public final class SequencerHost extends Host {
     void startProgram(SimulatedProcess process) {
         // The store keeps its unsynced writes in the memory of the process.
         process.addExitListener(disk::dropUnsyncedWrites);
+        process.setSupervisor(exception -> {
+            if (!restartAllowed) {
+                throw exception;
+            }
+            restartAllowed = false;
+            cluster.getContext().countPath("log.rollback-exit");
+            cluster.getContext().traceEvent(exception.toString());
+            kill();
+            journal.setRolledBack(false);
+            start();
+        });
         var environment = new LogEnvironment(
                 getName(),
                 getName(),
