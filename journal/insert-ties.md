@@ -43,6 +43,8 @@ owner stores them transformed, so the stored format and the fan-out are unchange
 | SDK, 3 typists with disconnects and lost bridges: seeds with every run contiguous | 10 of 30 | 30 of 30 |
 | `bench same-position`, 40 rooms, 30 to 300 ms, an owner killed, one seed: contiguous runs | 391 of 968 on release 0.1.0 | 968 of 968 |
 
+The simulator passed 1,500 seeds. Of 40 seeds, 3 failed when the client never set the flag, and 5 when a bridge used the wrong edit's.
+
 A wrong guess: the first negative test expected one seed to shuffle at level 1, and that seed did not. Slow links compose keystrokes, which hides ties.
 
 ## Not covered

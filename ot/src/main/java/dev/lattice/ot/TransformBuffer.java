@@ -78,11 +78,6 @@ public final class TransformBuffer {
                 : transformLargeEdit(firstIndex, edit, continuation);
     }
 
-    /** Transforms an edit that is not a continuation. */
-    public Delta transformAfter(long baseSeq, Delta edit) {
-        return transformAfter(baseSeq, edit, false);
-    }
-
     /** Returns the work of {@link #transformAfter} on the edit's components, in transformed components. */
     public long estimateEditCost(long baseSeq, int editComponentCount) {
         int firstIndex = findIndexAfter(baseSeq);

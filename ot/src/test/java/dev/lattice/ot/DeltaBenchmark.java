@@ -133,7 +133,7 @@ public class DeltaBenchmark {
     @Benchmark
     @OperationsPerInvocation(RUN_LENGTH)
     public Delta transformByBuffer(LogState state) {
-        return state.pickRun().transformAfter(0, state.createKeystroke());
+        return state.pickRun().transformAfter(0, state.createKeystroke(), false);
     }
 
     /** What an owner does for a pipelining client: copy the entries into its bridge, and transform both sides. */

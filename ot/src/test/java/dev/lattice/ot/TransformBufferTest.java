@@ -17,7 +17,7 @@ class TransformBufferTest {
         }
 
         assertThat(buffer.size()).isEqualTo(10);
-        assertThat(buffer.transformAfter(993, EDIT)).isEqualTo(Delta.insertAt(7, "e"));
+        assertThat(buffer.transformAfter(993, EDIT, false)).isEqualTo(Delta.insertAt(7, "e"));
     }
 
     @Test
@@ -31,8 +31,8 @@ class TransformBufferTest {
         bridge.addEntriesAfter(tail, 1);
 
         assertThat(bridge.transformBothAfter(0, EDIT, false)).isEqualTo(Delta.insertAt(1, "e"));
-        assertThat(bridge.transformAfter(2, Delta.insertAt(5, "f"))).isEqualTo(Delta.insertAt(5, "f"));
-        assertThat(tail.transformAfter(2, Delta.insertAt(5, "f"))).isEqualTo(Delta.insertAt(6, "f"));
+        assertThat(bridge.transformAfter(2, Delta.insertAt(5, "f"), false)).isEqualTo(Delta.insertAt(5, "f"));
+        assertThat(tail.transformAfter(2, Delta.insertAt(5, "f"), false)).isEqualTo(Delta.insertAt(6, "f"));
     }
 
     @Test

@@ -54,8 +54,8 @@ final class SamePositionCommand implements Callable<Integer> {
         long runSeed =
                 Objects.requireNonNullElse(seed, ThreadLocalRandom.current().nextLong(1_000_000_000));
         SamePositionBenchmark.Result result;
-        try (var benchmark =
-                new SamePositionBenchmark(targetOptions.createTarget(cluster), runSeed, System.out::println)) {
+        try (var benchmark = new SamePositionBenchmark(
+                targetOptions.createTarget(cluster), runSeed, SamePositionCommand::printProgress)) {
             result = benchmark.runRounds(
                     roomCount, roundCount, cluster == null ? null : new LocalClusterControl(cluster));
         }
@@ -69,5 +69,9 @@ final class SamePositionCommand implements Callable<Integer> {
         result.problems().stream().limit(MAX_PRINTED_PROBLEMS).forEach(problem -> System.out.println("  - " + problem));
         System.out.println(result.problems().isEmpty() ? "PASSED" : "FAILED");
         return result.problems().isEmpty() ? 0 : 1;
+    }
+
+    private static void printProgress(String line) {
+        System.err.println(line);
     }
 }
