@@ -28,3 +28,32 @@ My first plan was to hold a composed edit until it is stored, but then a stalled
 harm, so the sender holds an edit while its unacknowledged predecessor differs from the stored revision. The acknowledgement
 releases it even if the store never answers. With that rule removed, the test for this schedule in `persistence.test.ts` saves
 `A01C23` instead of `A0123`.
+
+## Revised: who recovers, and when
+
+A review as a user found that "the next open" can be days later, after the text was retyped, while a second tab says Saved.
+
+| Option | Verdict |
+|---|---|
+| Each tab announces its record on a `BroadcastChannel`, and the others wait on its Web Lock | Not built. It misses tabs of the previous release and custom stores, and needs a new `EditStore` method |
+| **Every open document calls `claimAbandonedRecords` once a second** | Chosen. One key-range read per second, not timed. A hidden tab may poll only once a minute |
+
+Recovery is never silent now: the document reports the text of the entries that it added. Edits that a stopped document offered for
+copying are stored as a rejection, so they cannot arrive a second time. Calls to the store get a 3 s watchdog and stay pending, because a
+blocked IndexedDB open can still succeed, and the status depends only on records that were really claimed.
+
+## Revised: a copied profile
+
+A copy has the record and not the lock, so it saves revision `A` of edit 1 while the original goes on to `AB`. The original then took the
+entry as its acknowledgement, stopped with `diverged`, and lost `B`. The rule above, which trusted the stored revision, does not hold for a copy.
+
+| Option | Verdict |
+|---|---|
+| Never compose into a stored edit | An offline hour becomes thousands of entries, past the limit of 1,000 pending edits |
+| Store a fingerprint of each revision | Tells older from newer, but grows with each keystroke and changes the format |
+| **Compare the entry with the pending edit** | Chosen |
+
+The live original is always the newest revision, so it queues the difference as a new edit. That is safe only if nothing was sent behind a
+composed edit, which now is the rule and replaces the stored revision number; it costs one round trip after a composed edit. A recovery has no content, and cannot
+tell which revision is newer. It accepts an entry that contains its edit, and otherwise returns the edit to the user as `partly_saved`. That can
+be a false alarm, when the original corrected a typo after the copy was made.
