@@ -24,7 +24,7 @@ export class BaseClient implements Client {
   async openDocument(id: string, options: OpenOptions = {}): Promise<LatticeDocument> {
     this.#closure.signal.throwIfAborted();
     requireDocumentId(id);
-    const document = new LiveDocument(this.#platform, this.#settings, id, options, () =>
+    const document = new LiveDocument(this.#platform, this.#settings, this, id, options, () =>
       this.#documents.delete(document),
     );
     this.#documents.add(document);

@@ -30,6 +30,11 @@ export interface SubmitOptions {
   undo?: "merge" | "extend" | "step" | "none";
   /** Starts a new log entry, even if earlier edits are still waiting to be sent. */
   startsEntry?: boolean;
+  /**
+   * For an editor that has transformed the edit past changes that it had not yet displayed: the edit as the user made
+   * it, and those changes in order. They are then checked for conflicts too.
+   */
+  rebased?: { readonly original: DeltaLike; readonly changes: readonly Pick<Change, "delta" | "user">[] };
 }
 
 export type DocumentStatus = "saved" | "saving" | "offline" | "error";
@@ -73,7 +78,28 @@ export interface Rejection {
   readonly text: string;
 }
 
+/** What one user meant a passage to be. */
+export interface Wording {
+  readonly user: string;
+  readonly content: Delta;
+  readonly text: string;
+}
+
+/** A passage in which changes that were made without seeing each other merged to text that nobody wrote. */
+export interface Conflict {
+  readonly id: string;
+  /** Indexes into the local copy, as it was when `getConflicts` was called. */
+  readonly start: number;
+  readonly end: number;
+  /** What the passage reads now. */
+  readonly text: string;
+  /** Two or more, of which at least one is this user's. */
+  readonly wordings: readonly Wording[];
+}
+
 export interface DocumentEvents {
+  /** A conflict may have appeared, changed its wordings or been resolved. Call `getConflicts`. */
+  conflicts: undefined;
   change: Change;
   status: DocumentStatus;
   /** Pending edits were refused. If they were in this copy, a "revert" change has already removed them. */
@@ -153,6 +179,16 @@ export interface LatticeDocument {
   redo(): Delta | null;
   canUndo(): boolean;
   canRedo(): boolean;
+
+  /** Returns the open conflicts that involve this user, in document order. */
+  getConflicts(): Conflict[];
+  /**
+   * Ends a conflict for all its users. With `wordingIndex`, the passage becomes that wording, by an edit that is returned
+   * and can be undone; no "change" event is emitted. Returns null without an edit, or if the conflict is no longer open.
+   *
+   * @throws LatticeError if `submit` would refuse the edit
+   */
+  resolveConflict(id: string, wordingIndex?: number): Delta | null;
 
   /** Publishes this user's selection, which then follows edits. Others list this client after its first call or edit. */
   setSelection(anchor: number, head?: number): void;

@@ -1,5 +1,6 @@
 export * from "./binding/index.js";
 export { createClipboardPlugin } from "./clipboard/clipboard-plugin.js";
+export { createConflictPlugin } from "./conflicts/conflict-plugin.js";
 export { createClauseNumberPlugin } from "./editing/clause-number-plugin.js";
 export { computeClauseNumbers } from "./editing/clause-numbers.js";
 export { createKeymapPlugins } from "./editing/keymap.js";

@@ -1,3 +1,4 @@
+import { ConflictTracker } from "../conflicts/conflict-tracker.js";
 import type { Delta, DeltaLike, Op } from "../delta/delta.js";
 import { Edit } from "../delta/edit.js";
 import { prepareEdit } from "../delta/prepare-edit.js";
@@ -25,6 +26,7 @@ import { SelectionPublisher } from "./selection-publisher.js";
 /** Connects a `Session` to the local copy, undo, presence and the edit store, and reports to the application. */
 export class LiveDocument extends Emitter<Api.DocumentEvents> implements Api.LatticeDocument, SessionListener {
   readonly id: string;
+  readonly conflicts: ConflictTracker;
   role: Api.Role = "viewer";
   frozenSeq: number | null = null;
   error: LatticeError | null = null;
@@ -47,7 +49,14 @@ export class LiveDocument extends Emitter<Api.DocumentEvents> implements Api.Lat
   #rejections: readonly Api.Rejection[] = [];
   #reportedStatus: Api.DocumentStatus = "offline";
 
-  constructor(platform: Platform, settings: Settings, id: string, options: Api.OpenOptions, onClose: () => void) {
+  constructor(
+    platform: Platform,
+    settings: Settings,
+    client: Api.Client,
+    id: string,
+    options: Api.OpenOptions,
+    onClose: () => void,
+  ) {
     super();
     const { presence = true } = options;
     this.#editor = new LocalEditor(this.#state, this.#copy, options, this);
@@ -55,6 +64,7 @@ export class LiveDocument extends Emitter<Api.DocumentEvents> implements Api.Lat
     this.#platform = platform;
     this.#settings = settings;
     this.#onClose = onClose;
+    this.conflicts = new ConflictTracker(client, id, this.#state, this.#copy, () => this.emit("conflicts", undefined));
     this.#session = new Session(platform, settings, id, this.#state, this);
     this.#selection = new SelectionPublisher(this.#state, this.#session.stream);
     this.#participants = presence ? new ParticipantTracker(this.#state, (isNew) => this.#reportPresence(isNew)) : null;
@@ -81,6 +91,10 @@ export class LiveDocument extends Emitter<Api.DocumentEvents> implements Api.Lat
     if (this.error !== null && this.error.code !== "closed") return "error";
     if (!this.#session.stream.isConnected) return "offline";
     return this.#state.pendingEdits.length > 0 || this.isRecovering ? "saving" : "saved";
+  }
+
+  get isEditable(): boolean {
+    return this.error === null && this.role !== "viewer" && this.frozenSeq === null;
   }
 
   get isRecovering(): boolean {
@@ -168,6 +182,14 @@ export class LiveDocument extends Emitter<Api.DocumentEvents> implements Api.Lat
     return this.#editor.history.peekStep("redo") !== undefined;
   }
 
+  getConflicts(): Api.Conflict[] {
+    return this.conflicts.getConflicts();
+  }
+
+  resolveConflict(id: string, wordingIndex?: number): Delta | null {
+    return this.#editor.resolveConflict(id, wordingIndex);
+  }
+
   setSelection(anchor: number, head = anchor): void {
     const length = this.getLength();
     requireArgument(
@@ -217,6 +239,7 @@ export class LiveDocument extends Emitter<Api.DocumentEvents> implements Api.Lat
     const replacement = this.#copy.loadSnapshot(runs, checksum);
     this.#participants?.handleSnapshot();
     this.#editor.history.clear();
+    this.conflicts.reset();
     this.#reportChange("snapshot", replacement, this.#state);
     this.#startRecovery();
     this.#loading?.handleContent(this.#recovery?.waitUntilDone());
@@ -224,9 +247,10 @@ export class LiveDocument extends Emitter<Api.DocumentEvents> implements Api.Lat
 
   handleRemoteEntry(author: Author, logged: Edit, local: Edit): void {
     this.#copy.applyEntry(logged);
-    this.#editor.history.transformSteps(local, author.user);
+    const change = this.#editor.handleRemoteEntry(author, logged, local);
+    if (change !== local) void this.#recordWriter?.requestWrite();
     this.#participants?.handleEntry(author, logged);
-    this.#reportChange("remote", local, author);
+    this.#reportChange("remote", change, author);
   }
 
   prepareOwnEntry(logged: Edit): void {
@@ -235,6 +259,7 @@ export class LiveDocument extends Emitter<Api.DocumentEvents> implements Api.Lat
 
   handleOwnEntry(logged: Edit, expected: Edit): void {
     this.#copy.applyOwnEntry(logged, expected);
+    this.conflicts.handleOwnEntry(logged);
     this.#participants?.handleEntry(null, logged);
     this.#selection.handleAcknowledgement();
     if (this.#state.pendingEdits.length === 0) void this.#recordWriter?.requestWrite();
@@ -242,6 +267,7 @@ export class LiveDocument extends Emitter<Api.DocumentEvents> implements Api.Lat
 
   handleRejection({ code, message }: LatticeError, edits: readonly Edit[]): void {
     this.#editor.history.clear();
+    this.conflicts.reset();
     this.#reportChange("revert", this.#copy.invertEdits(edits), this.#state);
     void this.adoptRejections([createRejection(code, message, edits)]);
   }
@@ -257,6 +283,8 @@ export class LiveDocument extends Emitter<Api.DocumentEvents> implements Api.Lat
       if (this.#reportedStatus === "offline") this.#participants?.handleResume();
       this.connectionError = null;
       this.#selection.requestReport();
+    } else if (message.type === "conflictsChanged") {
+      if (message.users.length === 0 || message.users.includes(this.user)) this.conflicts.list.exchange.requestList();
     } else if (message.type === "frozen" && this.frozenSeq === null) {
       this.frozenSeq = message.seq;
       this.emit("frozen", message.seq);
@@ -269,6 +297,7 @@ export class LiveDocument extends Emitter<Api.DocumentEvents> implements Api.Lat
   }
 
   handleBatchEnd(): void {
+    this.conflicts.list.handleBatchEnd();
     this.#participants?.reportChanges();
     this.#reportStatus();
   }
@@ -329,6 +358,7 @@ export class LiveDocument extends Emitter<Api.DocumentEvents> implements Api.Lat
     this.#session.stop(error);
     this.#recovery?.close();
     this.#selection.stop();
+    this.conflicts.list.exchange.close();
     this.#participants?.stop();
     this.#loading?.fail(error);
     this.#reportStatus();

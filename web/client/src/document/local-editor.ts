@@ -1,19 +1,26 @@
+import type { LocalEditOrigin } from "../conflicts/conflict-detector.js";
+import type { ConflictTracker } from "../conflicts/conflict-tracker.js";
+import { findUndisplayedInterference } from "../conflicts/editor-rebase.js";
 import { Delta, type DeltaLike } from "../delta/delta.js";
 import type { Edit } from "../delta/edit.js";
+import type { Author } from "../protocol/authors.js";
 import { requireArgument } from "../settings.js";
-import type { SyncState } from "../sync/sync-state.js";
+import type { PendingEdit, SyncState } from "../sync/sync-state.js";
 import type { OpenOptions, SubmitOptions } from "../types.js";
 import type { LocalCopy } from "./local-copy.js";
 import { DEFAULT_UNDO_DEPTH, UndoHistory, type UndoDirection } from "./undo-history.js";
 
 export interface LocalEditorListener {
+  readonly conflicts: ConflictTracker;
+  /** Whether `validateEdit` accepts any edit now. */
+  readonly isEditable: boolean;
   /** Returns the canonical edit for `delta`, or throws if the document refuses it. */
   validateEdit(delta: DeltaLike): Edit;
   /** `edit` has been applied to the local copy and queued. */
   handleLocalEdit(edit: Edit): void;
 }
 
-/** Applies this user's edits, undos and redos to the local copy, and records them for undo. */
+/** Applies this user's edits, undos and choices of wording to the local copy, and records them for undo and conflicts. */
 export class LocalEditor {
   readonly history: UndoHistory;
   readonly #state: SyncState;
@@ -33,11 +40,12 @@ export class LocalEditor {
   }
 
   /** Throws if the edit is refused. */
-  submitEdit(delta: DeltaLike, { undo = "merge", startsEntry = false }: SubmitOptions): Promise<number> {
+  submitEdit(delta: DeltaLike, { undo = "merge", startsEntry = false, rebased }: SubmitOptions): Promise<number> {
     const edit = this.#listener.validateEdit(delta);
+    const interference = rebased && findUndisplayedInterference(rebased);
     if (undo === "none" || !this.history.isEnabled) this.history.transformSteps(edit);
     else this.history.recordEdit(edit, edit.invert(this.#copy.readRange), undo);
-    return this.#queueEdit(edit, { mayCompose: !startsEntry, isTyped: true });
+    return this.#publishEdit(edit, !startsEntry, { interference });
   }
 
   applyHistoryStep(direction: UndoDirection): Delta | null {
@@ -46,13 +54,55 @@ export class LocalEditor {
     const edit = this.#listener.validateEdit({ ops: step.edit.toOps() });
     this.history.completeStep(direction, edit.invert(this.#copy.readRange));
     if (edit.isEmpty) return new Delta();
-    void this.#queueEdit(edit, { mayCompose: true, isTyped: false });
+    void this.#publishEdit(edit, true, { isRestoring: true, interference: step.interference });
     return edit.toDelta();
   }
 
-  #queueEdit(edit: Edit, { mayCompose, isTyped }: Record<"mayCompose" | "isTyped", boolean>): Promise<number> {
-    const { saved } = this.#state.addLocalEdit(edit, mayCompose, isTyped);
+  resolveConflict(id: string, wordingIndex: number | undefined): Delta | null {
+    const { conflicts } = this.#listener;
+    const conflict = conflicts.getConflicts().find((candidate) => candidate.id === id);
+    if (conflict === undefined) return null;
+    const wording = conflict.wordings[wordingIndex ?? 0];
+    requireArgument(wording !== undefined, `wordingIndex=${wordingIndex} must be below ${conflict.wordings.length}`);
+    const edit =
+      wordingIndex === undefined
+        ? null
+        : this.#listener.validateEdit(conflicts.createResolvingEdit(conflict, wording!.content));
+    conflicts.forgetConflict(id);
+    if (edit?.isEmpty === false) {
+      if (this.history.isEnabled) this.history.recordEdit(edit, edit.invert(this.#copy.readRange), "step");
+      void this.#publishEdit(edit, true, { isRestoring: true });
+    }
+    conflicts.list.handleSettlement(id);
+    conflicts.list.handleBatchEnd();
+    return edit?.isEmpty === false ? edit.toDelta() : null;
+  }
+
+  /**
+   * Takes a remote entry that the local copy has applied as `local`. If it restores text that a pending undo restores too,
+   * this deletes one copy. Returns the whole change to the local copy.
+   */
+  handleRemoteEntry(author: Author, logged: Edit, local: Edit): Edit {
+    let change = local;
+    this.history.transformSteps(local, author.user);
+    const removeDuplicate = (deletion: Edit) => {
+      if (!this.#listener.isEditable) return;
+      this.history.transformSteps(deletion);
+      this.#queueEdit(deletion, true, { isRestoring: true });
+      change = local.compose(deletion);
+    };
+    this.#listener.conflicts.handleRemoteEntry(author, logged, local, removeDuplicate);
+    return change;
+  }
+
+  #publishEdit(edit: Edit, mayCompose: boolean, origin: LocalEditOrigin): Promise<number> {
+    const { saved } = this.#queueEdit(edit, mayCompose, origin);
     this.#listener.handleLocalEdit(edit);
     return saved.promise;
+  }
+
+  #queueEdit(edit: Edit, mayCompose: boolean, origin: LocalEditOrigin): PendingEdit {
+    const addEdit = () => this.#state.addLocalEdit(edit, mayCompose, !origin.isRestoring);
+    return this.#listener.conflicts.trackLocalEdit(edit, origin, addEdit);
   }
 }

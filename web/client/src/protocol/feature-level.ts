@@ -7,4 +7,5 @@ export const HIGHEST_FEATURE_LEVEL = 2;
 export const FEATURE_LEVELS = {
   continuations: 2,
   transferParts: 2,
+  conflicts: 2,
 } as const;

@@ -79,6 +79,7 @@ const DECODERS = {
     offset: reader.readVarint(),
     part: reader.readBytes(),
   }),
+  40: (reader: ByteReader) => ({ type: "conflictsChanged" as const, users: readStrings(reader) }),
 };
 
 export type ServerMessage = ReturnType<(typeof DECODERS)[keyof typeof DECODERS]>;
@@ -92,6 +93,13 @@ export function readServerMessage(type: number, reader: ByteReader): ServerMessa
 
 function readAppendedVarint(reader: ByteReader, defaultValue: number): number {
   return reader.position < reader.limit ? reader.readVarint() : defaultValue;
+}
+
+function readStrings(reader: ByteReader): string[] {
+  const strings: string[] = [];
+  for (let remainingCount = reader.readVarint(); remainingCount > 0; remainingCount--)
+    strings.push(reader.readString());
+  return strings;
 }
 
 function readPresenceUpdates(reader: ByteReader): PresenceUpdate[] {

@@ -1,3 +1,4 @@
+import type { Segment } from "../conflicts/segment.js";
 import type { Op } from "../delta/delta.js";
 
 /** What one open document has not saved, as one consistent state. It survives `structuredClone`. */
@@ -14,6 +15,8 @@ export interface StoredEdits {
   readonly edits: readonly Op[][];
   /** For each of `edits`, the flag with which it is sent and transformed. */
   readonly continuationFlags?: readonly boolean[];
+  /** The lines that `edits` change, with their history, from which a recovery detects conflicts. */
+  readonly segments?: readonly Segment[];
   readonly rejections: readonly { code: string; message: string; edits: Op[][] }[];
 }
 

@@ -1,3 +1,4 @@
+import type { ConflictTracker } from "../conflicts/conflict-tracker.js";
 import { createRejection } from "../document/rejection.js";
 import type { LatticeError } from "../errors.js";
 import type { SyncState } from "../sync/sync-state.js";
@@ -8,6 +9,7 @@ import type { StoreMonitor } from "./store-monitor.js";
 export interface RecordSource {
   readonly id: string;
   readonly error: LatticeError | null;
+  readonly conflicts: ConflictTracker;
   getRejections(): readonly Rejection[];
 }
 
@@ -86,6 +88,7 @@ export class RecordWriter {
       firstClientSeq: nextClientSeq - pendingEdits.length,
       edits: pendingEdits.map(({ edit }) => edit.toOps()),
       continuationFlags: pendingEdits.map(({ isContinuation }) => isContinuation),
+      segments: this.#source.conflicts.detector.copySegments(),
       rejections: rejections.map(({ code, message, deltas }) => ({
         code,
         message,

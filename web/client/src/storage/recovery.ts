@@ -1,3 +1,5 @@
+import type { ConflictTracker } from "../conflicts/conflict-tracker.js";
+import { RecoveredConflicts } from "../conflicts/recovered-conflicts.js";
 import type { Op } from "../delta/delta.js";
 import { Edit } from "../delta/edit.js";
 import { areEditsEqual, containsEdit } from "../delta/remainder.js";
@@ -22,6 +24,7 @@ const PARTLY_SAVED_MESSAGE = "A copy of this browser profile has saved another v
 export interface RecoveryListener {
   readonly id: string;
   readonly user: string;
+  readonly conflicts: ConflictTracker;
   /** Takes over rejections from a record, and resolves with whether they are now stored elsewhere. */
   adoptRejections(rejections: readonly Rejection[]): Promise<boolean>;
   /** `isBusy` or `savedEdits` has changed. */
@@ -137,6 +140,8 @@ export class Recovery {
     const getPendingEdits = () => state.pendingEdits.map(({ edit }) => edit);
     const outcome = new Deferred<Rejection | null>();
     const savedEdits: Edit[] = [];
+    const conflicts = record.segments && new RecoveredConflicts(state, record.segments);
+    const adoptConflicts = this.#listener.conflicts.list.prepareImport();
     let headSeqAtOpen: number | undefined;
     const finishSession = (rejection: Rejection | null) => {
       // Stop at once: the log may hold later edits of this client, which the record does not know.
@@ -147,6 +152,7 @@ export class Recovery {
       handleMessage(message) {
         if (message.type === "opened") headSeqAtOpen ??= message.headSeq;
       },
+      handleRemoteEntry: (author, logged, local) => conflicts?.detector.handleRemoteEntry(author, logged, local),
       handleOwnEntry(logged, expected) {
         const isLast = state.pendingEdits.length === 0;
         // Typing joins only the last edit, so only its entry can be a later revision than the record's.
@@ -168,6 +174,7 @@ export class Recovery {
     if (!this.#isDisconnected) session.stream.connect();
     return outcome.promise.finally(() => {
       this.#sessions.delete(session);
+      adoptConflicts(conflicts?.collectConflicts() ?? null);
       if (savedEdits.length > 0) this.savedEdits.push(savedEdits);
       this.#listener.handleRecoveryProgress();
     });

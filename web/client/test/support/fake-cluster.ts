@@ -2,7 +2,8 @@ import { afterEach, beforeEach, vi } from "vitest";
 import { BaseClient } from "../../src/base-client.js";
 import { Delta } from "../../src/delta/delta.js";
 import type { Platform, SocketListener } from "../../src/platform/platform.js";
-import type { ClientOptions, DocumentEvents, LatticeDocument, OpenOptions } from "../../src/types.js";
+import type { ClientOptions, DocumentEvents, LatticeDocument, OpenOptions, RequestOptions } from "../../src/types.js";
+import { FakeConflicts } from "./fake-conflicts.js";
 import { FakeConnection, type TokenClaims } from "./fake-gateway.js";
 import { FakeLog, type Submission } from "./fake-log.js";
 
@@ -35,6 +36,7 @@ export function recordEvents<Name extends keyof DocumentEvents>(
 /** Two gateways that serve one document, as a `Platform` on fake timers. */
 export class FakeCluster implements Platform {
   readonly log = new FakeLog();
+  readonly conflicts = new FakeConflicts(this);
   readonly connections = new Set<FakeConnection>();
   /** Every SUBMIT that reached a gateway. */
   readonly submissions: Submission[] = [];
@@ -73,7 +75,13 @@ export class FakeCluster implements Platform {
 
   createClient(options: Partial<ClientOptions> = {}): BaseClient {
     const urls = ["http://gateway-1.test", "http://gateway-2.test"];
-    return new BaseClient({ urls, token: createToken({ user: "alice" }), ...options }, this);
+    const client = new BaseClient({ urls, token: createToken({ user: "alice" }), ...options }, this);
+    const requestJson = client.requestJson.bind(client);
+    client.requestJson = <Body>(path: string, request?: RequestOptions) =>
+      path.includes("/conflicts")
+        ? (this.conflicts.handleRequest(path, request) as Promise<Body>)
+        : requestJson<Body>(path, request);
+    return client;
   }
 
   async openDocument(options: Partial<ClientOptions> & OpenOptions & { user?: string } = {}): Promise<LatticeDocument> {

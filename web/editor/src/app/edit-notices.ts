@@ -9,13 +9,6 @@ export function reportRefusedEdit(notices: NoticeList, error: LatticeError): voi
   notices.show("refused", { title: "That change was not made.", message: describeEditFailure(error) });
 }
 
-export function reportOverlap(notices: NoticeList): void {
-  notices.show("overlap", {
-    title: "Someone else edited the passage that you were replacing.",
-    message: "Both versions were kept, so check its wording.",
-  });
-}
-
 /** Tells the user of every edit that is not or may not be saved, now and later, and displays its text. */
 export function reportUnsavedEdits(context: EditorContext): void {
   const { liveDocument, notices } = context;

@@ -1,6 +1,8 @@
 import type { Client, LatticeDocument } from "@lattice-docs/client";
 import { EditorBinding } from "../binding/editor-binding.js";
 import { createClipboardPlugin } from "../clipboard/clipboard-plugin.js";
+import { createConflictPanel } from "../conflicts/conflict-panel.js";
+import { createConflictPlugin } from "../conflicts/conflict-plugin.js";
 import { createClauseNumberPlugin } from "../editing/clause-number-plugin.js";
 import { createKeymapPlugins } from "../editing/keymap.js";
 import { createLinkClickPlugin } from "../editing/link-click-plugin.js";
@@ -8,7 +10,7 @@ import { HistoryPanel } from "../history/history-panel.js";
 import { createRemoteCursorPlugin } from "../presence/remote-cursors.js";
 import type { EditorContext } from "./context.js";
 import { createElement } from "./dom.js";
-import { reportOverlap, reportRefusedEdit, reportUnsavedEdits } from "./edit-notices.js";
+import { reportRefusedEdit, reportUnsavedEdits } from "./edit-notices.js";
 import logoUrl from "./logo.svg";
 import { createNewDocumentButton } from "./new-document.js";
 import { NoticeList } from "./notices.js";
@@ -30,9 +32,9 @@ export function mountEditorPage(client: Client, liveDocument: LatticeDocument): 
       createClauseNumberPlugin(),
       createLinkClickPlugin(),
       createRemoteCursorPlugin(liveDocument),
+      createConflictPlugin(liveDocument),
     ],
     onRefusedEdit: (error) => reportRefusedEdit(notices, error),
-    onOverlap: () => reportOverlap(notices),
   });
   const context: EditorContext = { client, liveDocument, binding, notices };
   const historyPanel = new HistoryPanel(context);
@@ -40,6 +42,7 @@ export function mountEditorPage(client: Client, liveDocument: LatticeDocument): 
     "div",
     { className: "workspace" },
     createElement("main", { className: "page-scroller" }, page),
+    createConflictPanel(context),
     createOutline(context),
     historyPanel.preview.element,
     historyPanel.element,

@@ -2,11 +2,11 @@ import { type Change, Delta, type LatticeDocument, LatticeError } from "@lattice
 import { keymap } from "prosemirror-keymap";
 import { EditorState, Plugin, TextSelection, type Transaction } from "prosemirror-state";
 import { EditorView } from "prosemirror-view";
+import { watchNewConflicts } from "../conflicts/new-conflicts.js";
 import { composeDeltas, convertDeltaToNode, convertIndexToPosition, convertPositionToIndex } from "./conversion.js";
 import { applyDelta } from "./delta-to-transaction.js";
 import { LineFormatRepair } from "./line-format-repair.js";
 import { createLineViewPlugin } from "./line-view-plugin.js";
-import { OverlapDetector } from "./overlap-detector.js";
 import { PointerTracker } from "./pointer-tracker.js";
 import { ReadOnlyGuard } from "./read-only-guard.js";
 import { createRemoteTransaction } from "./remote-transaction.js";
@@ -27,7 +27,7 @@ export interface BindingOptions {
   label?: string;
   /** Called when the SDK refuses an edit, such as an oversized paste. The edit is not applied. */
   onRefusedEdit: (error: LatticeError) => void;
-  /** Called when another user inserts text in a passage that this user has just replaced. */
+  /** Called when a conflict involves this user. `LatticeDocument.getConflicts` describes it. */
   onOverlap?: () => void;
 }
 
@@ -43,13 +43,14 @@ export class EditorBinding {
   readonly #liveDocument: LatticeDocument;
   readonly #options: BindingOptions;
   readonly #buffer = new RenderBuffer();
-  readonly #overlapDetector = new OverlapDetector();
   readonly #undoGrouping = new UndoGrouping();
   readonly #lineFormatRepair = new LineFormatRepair();
   readonly #pointerTracker: PointerTracker;
   readonly #readOnlyGuard: ReadOnlyGuard;
   readonly #updateListeners = new Set<UpdateListener>();
   readonly #unsubscribers: (() => void)[];
+  /** The buffered changes one by one, or null once a local edit or a partial rendering has transformed them. */
+  #undisplayedChanges: Change[] | null = [];
   #frameRequestId: number | null = null;
 
   constructor(container: HTMLElement, liveDocument: LatticeDocument, options: BindingOptions) {
@@ -76,6 +77,7 @@ export class EditorBinding {
     const refreshEditable = () => this.#updateState(this.view.state, []);
     this.#unsubscribers = [
       liveDocument.on("change", (change) => this.#handleChange(change)),
+      watchNewConflicts(liveDocument, () => options.onOverlap?.()),
       liveDocument.on("role", refreshEditable),
       liveDocument.on("frozen", refreshEditable),
       liveDocument.on("error", refreshEditable),
@@ -90,11 +92,17 @@ export class EditorBinding {
   }
 
   undo(): void {
-    this.#applyUndoStep(() => this.#liveDocument.undo());
+    this.#applySdkEdit(() => this.#liveDocument.undo());
   }
 
   redo(): void {
-    this.#applyUndoStep(() => this.#liveDocument.redo());
+    this.#applySdkEdit(() => this.#liveDocument.redo());
+  }
+
+  /** Like `LatticeDocument.resolveConflict`, and displays its edit. */
+  resolveConflict(id: string, wordingIndex?: number): void {
+    if (wordingIndex === undefined) this.#liveDocument.resolveConflict(id);
+    else this.#applySdkEdit(() => this.#liveDocument.resolveConflict(id, wordingIndex));
   }
 
   /** Removes the view. The `LatticeDocument` stays open. */
@@ -143,15 +151,15 @@ export class EditorBinding {
       if (rebasedEdit.ops.length === 0) return;
       const edit = this.#liveDocument.prepareEdit(rebasedEdit);
       const undo = this.#undoGrouping.classifyEdit(transaction, !this.view.state.selection.empty);
+      const changes = this.#undisplayedChanges ?? [];
+      const rebased = changes.length > 0 ? { original: screenEdit, changes } : undefined;
       // The document's "rejected" and "error" events report an edit that is not saved.
-      const completion = this.#liveDocument.submit(edit, { undo }).catch(() => {});
+      const completion = this.#liveDocument.submit(edit, { undo, rebased }).catch(() => {});
       const endTracking = this.#lineFormatRepair.recordLocalEdit(screenEdit, this.view.state.doc);
       // Concurrent edits that precede the acknowledgement may still await a frame.
       if (endTracking) void completion.then(() => this.#renderUnlessSelecting()).then(endTracking);
     });
-    // An input method replaces its own text with each key.
-    if (this.view.composing) this.#overlapDetector.reset();
-    else this.#overlapDetector.recordLocalEdit(screenEdit);
+    this.#forgetUndisplayedChanges();
   }
 
   #followsOwnTyping(screenIndex: number): boolean {
@@ -170,13 +178,13 @@ export class EditorBinding {
     }
   }
 
-  #applyUndoStep(takeStep: () => Delta | null): void {
+  /** Displays an edit that the SDK makes itself. */
+  #applySdkEdit(makeEdit: () => Delta | null): void {
     if (!this.#isEditable() || this.view.composing) return;
     this.#render();
     this.#runEditOperation(() => {
-      const edit = takeStep();
+      const edit = makeEdit();
       if (edit === null || edit.ops.length === 0) return;
-      this.#overlapDetector.reset();
       this.#lineFormatRepair.transformIndexes(edit);
       const transaction = this.view.state.tr;
       applyDelta(transaction, edit);
@@ -191,7 +199,7 @@ export class EditorBinding {
 
   #handleChange(change: Change): void {
     this.#buffer.append(change.delta);
-    if (change.source !== "remote") this.#overlapDetector.reset();
+    this.#undisplayedChanges?.push(change);
     if (this.#buffer.editCount >= MAX_BUFFERED_EDITS) this.#renderUnlessSelecting();
     this.#scheduleRender();
   }
@@ -210,18 +218,25 @@ export class EditorBinding {
   }
 
   #render(): void {
-    if (this.#buffer.editCount === 0) return;
+    if (this.#buffer.editCount === 0) {
+      this.#forgetUndisplayedChanges();
+      return;
+    }
     // The browser reports a caret movement in a later task, which a frame may precede. The update
     // would then restore the old selection, so ProseMirror must read the current one first.
     if (this.view.hasFocus()) this.view.dom.ownerDocument.dispatchEvent(new Event("selectionchange"));
     const { state } = this.view;
     const delta = this.view.composing ? this.#takeEditsOutsideComposition() : this.#buffer.takeAll();
+    this.#forgetUndisplayedChanges();
     if (delta.ops.length === 0) return;
     this.#applyWithoutSubmitting(createRemoteTransaction(state, delta, (index) => this.#followsOwnTyping(index)));
     // The SDK keeps the published selection before remote inserts, so it must hear of a caret that moved after one.
     if (this.view.state.selection.empty) this.#publishSelection();
-    if (this.#overlapDetector.recordRemoteEdit(delta)) this.#options.onOverlap?.();
     this.#submitRepair(this.#lineFormatRepair.recordRemoteEdit(delta, state.doc, this.view.state.doc));
+  }
+
+  #forgetUndisplayedChanges(): void {
+    this.#undisplayedChanges = this.#buffer.editCount === 0 ? [] : null;
   }
 
   #submitRepair(edit: Delta): void {

@@ -1,5 +1,4 @@
 import { Delta } from "@lattice-docs/client";
-import { expect } from "vitest";
 import { FaultyNetwork } from "../support/faulty-network.js";
 import { test } from "../support/scenario.js";
 

@@ -82,7 +82,7 @@ test("both authors are told when they replace the same passage", async ({ scenar
   await otherEditor.paste({ "text/plain": "300" });
   await resumeFrames();
 
-  for (const { page } of [editor, otherEditor]) await page.getByText("Both versions were kept").waitFor();
+  for (const { page } of [editor, otherEditor]) await page.getByText("Conflicting changes").waitFor();
 });
 
 test("a viewer follows edits and cannot make any", async ({ scenario }) => {

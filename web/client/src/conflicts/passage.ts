@@ -1,0 +1,64 @@
+// A passage is a series of changes with no whole word between them, extended to whole words. It is the unit of conflict.
+import type { ItemRange, SegmentList } from "./segment-list.js";
+import { isChanged, type Segment } from "./segment.js";
+
+/** Scripts without spaces have no words that a pattern could find, so each of their characters stands alone. */
+const WORD_CHARACTER = /^(?![\p{sc=Han}\p{sc=Hiragana}\p{sc=Katakana}\p{sc=Thai}])[\p{L}\p{N}\p{M}]$/u;
+
+/** Longer unchanged text is no part of two neighboring words. */
+const MAX_JOINING_LENGTH = 64;
+
+/** A separator before a digit counts, as in "1,500". */
+export function isWordCharacter(text: string, index: number): boolean {
+  const character = text.charAt(index);
+  return character === "," || character === "." ? /\d/.test(text.charAt(index + 1)) : WORD_CHARACTER.test(character);
+}
+
+/** Returns the first to the last change of each passage. */
+export function findPassages(items: readonly Segment[]): ItemRange[] {
+  const passages: ItemRange[] = [];
+  let current: ItemRange | null = null;
+  let unchangedText = "";
+  for (const [itemIndex, segment] of items.entries()) {
+    if (isChanged(segment)) {
+      if (current === null || !areJoined(items[current.end - 1]!.text!, unchangedText, segment.text!)) {
+        passages.push((current = { first: itemIndex, end: 0 }));
+      }
+      current.end = itemIndex + 1;
+      unchangedText = "";
+    } else if (segment.text === null || unchangedText.length + segment.length > MAX_JOINING_LENGTH) {
+      current = null;
+    } else {
+      unchangedText += segment.text;
+    }
+  }
+  return passages;
+}
+
+/** Returns whether two changes are in one word, or in two with a space between: "24 months" may become "12 weeks". */
+function areJoined(firstChange: string, unchangedText: string, secondChange: string): boolean {
+  if (/^[ \u00a0]?$/.test(unchangedText)) return true;
+  const text = firstChange.slice(-1) + unchangedText + secondChange.charAt(0);
+  let separators = "";
+  for (let index = 0; index < text.length; index++) if (!isWordCharacter(text, index)) separators += text.charAt(index);
+  return /^[ \u00a0]?$/.test(separators);
+}
+
+/** Returns `passage` with the rest of the words at its ends. It splits segments, which shifts the later items. */
+export function extendToWords(list: SegmentList, { first, end }: ItemRange): ItemRange {
+  const countWordCharacters = (itemIndex: number, isFromEnd: boolean) => {
+    const segment = list.items[itemIndex];
+    if (segment?.text == null || isChanged(segment)) return 0;
+    const { text, length } = segment;
+    let count = 0;
+    while (count < length && isWordCharacter(text, isFromEnd ? length - 1 - count : count)) count++;
+    return count;
+  };
+  const endsInWord = /\S$/.test(list.items[end - 1]!.text!.slice(-1));
+  const startsInWord = /^\S/.test(list.items[first]!.text!);
+  for (let count; endsInWord && (count = countWordCharacters(end, false)) > 0; end++) list.splitItem(end, count);
+  for (let count; startsInWord && (count = countWordCharacters(first - 1, true)) > 0; first--) {
+    if (list.splitItem(first - 1, list.items[first - 1]!.length - count)) [first, end] = [first + 1, end + 1];
+  }
+  return { first, end };
+}

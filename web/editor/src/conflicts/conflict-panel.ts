@@ -1,0 +1,121 @@
+import type { Conflict, LatticeDocument } from "@lattice-docs/client";
+import { TextSelection } from "prosemirror-state";
+import type { EditorContext } from "../app/context.js";
+import { createButton, createElement, throttleCalls } from "../app/dom.js";
+import { convertIndexToPosition } from "../binding/conversion.js";
+import { getParticipantName } from "../presence/participant-color.js";
+
+const CONTEXT_LENGTH = 40;
+const REFRESH_INTERVAL_MILLIS = 250;
+
+/**
+ * Shows one open conflict at a time: its passage, and each user's wording. The panel floats over a corner of the window
+ * and never takes the focus, so it neither moves the text nor interrupts typing.
+ */
+export function createConflictPanel(context: EditorContext): HTMLElement {
+  return new ConflictPanel(context).element;
+}
+
+class ConflictPanel {
+  readonly element = createElement("aside", {
+    className: "conflict-panel",
+    ariaLabel: "Conflicting changes",
+    hidden: true,
+  });
+  readonly #context: EditorContext;
+  readonly #title = createElement("strong", { role: "alert" });
+  readonly #passage = createElement("p", { className: "conflict-passage" });
+  readonly #wordings = createElement("div", {});
+  readonly #nextButton = createButton("Next", () => this.#showNext());
+  #conflict: Conflict | undefined;
+  #conflictIndex = 0;
+
+  constructor(context: EditorContext) {
+    this.#context = context;
+    const actions = createElement(
+      "div",
+      { className: "conflict-actions" },
+      createButton("Show in text", () => this.#revealPassage()),
+      createButton("Keep as it reads", () => this.#resolveConflict(undefined)),
+      this.#nextButton,
+    );
+    this.element.append(this.#title, this.#passage, this.#wordings, actions);
+    const { liveDocument, binding } = context;
+    const scheduleRender = throttleCalls(() => this.#render(), REFRESH_INTERVAL_MILLIS);
+    for (const name of ["conflicts", "role", "frozen", "error"] as const) liveDocument.on(name, () => this.#render());
+    binding.onUpdate(() => {
+      if (this.#conflict !== undefined) scheduleRender();
+    });
+    this.#render();
+  }
+
+  #render(): void {
+    const { liveDocument, binding } = this.#context;
+    const conflicts = liveDocument.getConflicts();
+    const knownIndex = conflicts.findIndex(({ id }) => id === this.#conflict?.id);
+    this.#conflictIndex =
+      knownIndex >= 0 ? knownIndex : Math.max(Math.min(this.#conflictIndex, conflicts.length - 1), 0);
+    const conflict = (this.#conflict = conflicts[this.#conflictIndex]);
+    this.element.hidden = conflict === undefined;
+    if (conflict === undefined) return;
+    const counter = conflicts.length > 1 ? ` (${this.#conflictIndex + 1} of ${conflicts.length})` : "";
+    setText(this.#title, `Conflicting changes${counter}`);
+    this.#nextButton.hidden = conflicts.length < 2;
+    const before = liveDocument.getText(Math.max(conflict.start - CONTEXT_LENGTH, 0), conflict.start);
+    const after = liveDocument.getText(conflict.end, conflict.end + CONTEXT_LENGTH);
+    this.#passage.replaceChildren(
+      "It now reads: ",
+      before.slice(before.lastIndexOf("\n") + 1),
+      createElement("mark", {}, conflict.text === "" ? "(nothing)" : conflict.text),
+      after.split("\n")[0]!,
+    );
+    // The rows are reused, so that a button survives from the press of a mouse button to its release.
+    const rows = this.#wordings.children;
+    while (rows.length > conflict.wordings.length) rows[rows.length - 1]!.remove();
+    for (const [index, { user, text }] of conflict.wordings.entries()) {
+      const row = rows[index] ?? this.#wordings.appendChild(this.#createWordingRow(index));
+      setText(row.querySelector("span")!, `${getUserName(liveDocument, user)} ${text === "" ? "deleted it" : "wrote"}`);
+      setText(row.querySelector("q")!, text);
+      row.querySelector("button")!.disabled = !binding.view.editable;
+    }
+  }
+
+  #createWordingRow(index: number): HTMLElement {
+    const content = createElement("div", {}, createElement("span", {}), createElement("q", {}));
+    const button = createButton("Use this", () => this.#resolveConflict(index));
+    return createElement("div", { className: "conflict-wording" }, content, button);
+  }
+
+  #resolveConflict(wordingIndex: number | undefined): void {
+    const { binding } = this.#context;
+    if (this.#conflict !== undefined) binding.resolveConflict(this.#conflict.id, wordingIndex);
+    binding.view.focus();
+  }
+
+  #showNext(): void {
+    const conflicts = this.#context.liveDocument.getConflicts();
+    this.#conflict = conflicts[(this.#conflictIndex + 1) % conflicts.length];
+    this.#revealPassage();
+  }
+
+  #revealPassage(): void {
+    this.#render();
+    if (this.#conflict === undefined) return;
+    const { view } = this.#context.binding;
+    const { doc, tr: transaction } = view.state;
+    const selection = TextSelection.create(doc, convertIndexToPosition(doc, this.#conflict.end));
+    view.focus();
+    view.dispatch(transaction.setSelection(selection).scrollIntoView());
+  }
+}
+
+function getUserName(liveDocument: LatticeDocument, user: string): string {
+  if (user === liveDocument.user) return "You";
+  const participant = liveDocument.getParticipants().find((candidate) => candidate.user === user);
+  return participant === undefined ? user : getParticipantName(participant);
+}
+
+/** Leaves equal text alone, which a screen reader would otherwise announce again. */
+function setText(element: Element, text: string): void {
+  if (element.textContent !== text) element.textContent = text;
+}

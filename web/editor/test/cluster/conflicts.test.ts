@@ -1,0 +1,229 @@
+import { Delta } from "@lattice-docs/client";
+import { expect } from "vitest";
+import { type EditorWindow, POLL_OPTIONS } from "../support/editor-window.js";
+import { FaultyNetwork } from "../support/faulty-network.js";
+import { type Scenario, test } from "../support/scenario.js";
+
+const ROUND_TRIP_MILLIS = 150;
+
+/** Opens `content` for alice and bob, each over a delayed link. */
+async function openWindows(scenario: Scenario, content: string) {
+  await scenario.createDocument(content);
+  const [aliceLink, bobLink] = [0, 1].map(() => new FaultyNetwork({ roundTripMillis: ROUND_TRIP_MILLIS }));
+  const [alice, bob] = await Promise.all([
+    scenario.openWindow({ network: aliceLink }),
+    scenario.openWindow({ user: "bob", network: bobLink }),
+  ]);
+  return { alice, bob, aliceLink: aliceLink!, bobLink: bobLink! };
+}
+
+/** Returns the passage and the sorted wordings that the panel displays, or nothing while it is hidden. */
+function readConflict({ page }: EditorWindow): Promise<string[]> {
+  return page.locator(".conflict-panel").evaluate((panel: HTMLElement) => {
+    if (panel.hidden) return [];
+    const rows = [...panel.querySelectorAll(".conflict-wording > div")];
+    const wordings = rows.map((row) => [...row.children].map(({ textContent }) => textContent).join(": "));
+    return [panel.querySelector("mark")!.textContent, ...wordings.sort()];
+  });
+}
+
+async function expectConflict(editor: EditorWindow, expected: unknown[]): Promise<void> {
+  await expect.poll(() => readConflict(editor), POLL_OPTIONS).toEqual(expected);
+}
+
+async function chooseWording(editor: EditorWindow, label: string): Promise<void> {
+  await editor.page.locator(".conflict-wording", { hasText: label }).getByRole("button").click();
+}
+
+async function goOffline(editor: EditorWindow, link: FaultyNetwork): Promise<void> {
+  link.dropMessages("toServer", "toPage");
+  await editor.waitForStatus("Offline");
+}
+
+async function replaceText(editor: EditorWindow, from: number, to: number, text: string): Promise<void> {
+  await editor.select(from, to);
+  await editor.type(text);
+}
+
+test("both users see an offline replacement's conflict, also after a reload, until one resolves it", async ({
+  scenario,
+}) => {
+  const { alice, bob, aliceLink } = await openWindows(scenario, "Pay 250 now.\n");
+  await goOffline(alice, aliceLink);
+  await replaceText(alice, 4, 7, "500");
+  await replaceText(bob, 4, 7, "300");
+  await scenario.expectConvergence(bob, "Pay 300 now.\n");
+  const boundsBefore = await bob.lines.first().boundingBox();
+
+  aliceLink.restore();
+
+  await expectConflict(alice, ["300500", "You wrote: 500", "bob wrote: 300"]);
+  await expectConflict(bob, ["300500", "You wrote: 300", "alice wrote: 500"]);
+  await expect.poll(() => bob.page.locator(".lattice-conflict").textContent(), POLL_OPTIONS).toBe("300500");
+  expect(await bob.lines.first().boundingBox()).toEqual(boundsBefore);
+  await replaceText(bob, 0, 0, "Fee: ");
+  await scenario.expectConvergence(bob, "Fee: Pay 300500 now.\n");
+  await bob.page.reload();
+  await expectConflict(bob, ["300500", "You wrote: 300", "alice wrote: 500"]);
+  const carol = scenario.createClient("carol");
+  expect(await carol.requestJson(`/v1/documents/${scenario.documentId}/conflicts`)).toMatchObject({ conflicts: [] });
+
+  await chooseWording(bob, "alice wrote");
+
+  await scenario.expectConvergence(alice, "Fee: Pay 500 now.\n");
+  await Promise.all([expectConflict(alice, []), expectConflict(bob, [])]);
+});
+
+test("an edit that is recovered from local storage is checked too", async ({ scenario }) => {
+  const { alice, bob, aliceLink } = await openWindows(scenario, "Pay 250 now.\n");
+  await goOffline(alice, aliceLink);
+  await replaceText(alice, 4, 7, "500");
+  await replaceText(bob, 4, 7, "300");
+  await scenario.expectConvergence(bob, "Pay 300 now.\n");
+  const url = alice.page.url();
+  await alice.page.goto("about:blank");
+
+  aliceLink.restore();
+  await alice.page.goto(url);
+
+  await expectConflict(alice, ["300500", "You wrote: 500", "bob wrote: 300"]);
+  await expectConflict(bob, ["300500", "You wrote: 300", "alice wrote: 500"]);
+});
+
+test("two users who backspace over one number and type both see the conflict", async ({ scenario }) => {
+  const { alice, bob, aliceLink, bobLink } = await openWindows(scenario, "Pay 10 now.\n");
+  await Promise.all([alice.select(6), bob.select(6)]);
+
+  for (const link of [aliceLink, bobLink]) link.holdMessages();
+  await Promise.all([alice.press("Backspace", "Backspace", "1", "5"), bob.press("Backspace", "Backspace", "2", "0")]);
+  for (const link of [aliceLink, bobLink]) link.restore();
+
+  const passage: unknown = expect.stringMatching(/^(1520|2015)$/);
+  await expectConflict(alice, [passage, "You wrote: 15", "bob wrote: 20"]);
+  await expectConflict(bob, [passage, "You wrote: 20", "alice wrote: 15"]);
+  await chooseWording(alice, "You wrote");
+  await scenario.expectConvergence(bob, "Pay 15 now.\n");
+  await Promise.all([expectConflict(alice, []), expectConflict(bob, [])]);
+});
+
+test.for(["at once", "in turn"])("two undos of one deletion, %s, restore it once", async (order, { scenario }) => {
+  const { alice, bob, aliceLink } = await openWindows(scenario, "For 24 months only.\n");
+  aliceLink.holdMessages();
+  for (const editor of [alice, bob]) {
+    await editor.select(4, 13);
+    await editor.press("Backspace");
+  }
+  aliceLink.restore();
+  for (const editor of [alice, bob]) await scenario.expectConvergence(editor, "For  only.\n");
+
+  if (order === "at once") aliceLink.holdMessages();
+  await bob.press("Mod+z");
+  await scenario.expectConvergence(order === "at once" ? bob : alice, "For 24 months only.\n");
+  await alice.press("Mod+z", "End", "!");
+  aliceLink.restore();
+
+  for (const editor of [alice, bob]) await scenario.expectConvergence(editor, "For 24 months only.!\n");
+  expect([await readConflict(alice), await readConflict(bob)]).toEqual([[], []]);
+});
+
+test("text typed offline in a deleted clause can bring the clause back", async ({ scenario }) => {
+  const { alice, bob, aliceLink } = await openWindows(scenario, "Fees\nThe buyer pays.\nTerm\n");
+  await goOffline(alice, aliceLink);
+  await replaceText(alice, 19, 19, " in cash");
+  await bob.select(5, 21);
+  await bob.press("Backspace");
+  await scenario.expectConvergence(bob, "Fees\nTerm\n");
+
+  aliceLink.restore();
+
+  await expectConflict(alice, [" in cash", "You wrote: The buyer pays in cash.\n", "bob deleted it: "]);
+  await expectConflict(bob, [" in cash", "You deleted it: ", "alice wrote: The buyer pays in cash.\n"]);
+  await chooseWording(alice, "You wrote");
+  await scenario.expectConvergence(bob, "Fees\nThe buyer pays in cash.\nTerm\n");
+});
+
+test("an undo after a restore does not double the restored sentence", async ({ scenario }) => {
+  const original = "Fees\nThe buyer pays.\nTerm\n";
+  const { editor } = await scenario.start(original, {
+    network: new FaultyNetwork({ roundTripMillis: ROUND_TRIP_MILLIS }),
+  });
+  await replaceText(editor, 5, 20, "No fee is due.");
+  await scenario.expectConvergence(editor, "Fees\nNo fee is due.\nTerm\n");
+  await scenario
+    .createClient("operator")
+    .getHistory(scenario.documentId)
+    .restoreVersion(1, (await scenario.readLog()).length);
+  await editor.waitForText(original);
+
+  await editor.press("Mod+z", "Mod+Home", "!");
+
+  await scenario.expectConvergence(editor, `!${original}`);
+  expect(await readConflict(editor)).toEqual([]);
+});
+
+test("a restore under a typist shows the typist and the restorer both wordings", async ({ scenario }) => {
+  const network = new FaultyNetwork({ roundTripMillis: ROUND_TRIP_MILLIS });
+  const { editor } = await scenario.start("Fees\nThe buyer pays.\nTerm\n", { network });
+  const operator = scenario.createClient("operator");
+  await replaceText(editor, 5, 20, "No fee");
+  await scenario.expectConvergence(editor, "Fees\nNo fee\nTerm\n");
+  network.holdMessages();
+  await editor.type(" is due.");
+  await operator.getHistory(scenario.documentId).restoreVersion(1, (await scenario.readLog()).length);
+
+  network.restore();
+
+  await expectConflict(editor, [expect.any(String), "You wrote: No fee is due.", "operator wrote: The buyer pays."]);
+  const restorer = await operator.openDocument(scenario.documentId);
+  const readWordings = () => restorer.getConflicts().flatMap(({ wordings }) => wordings.map(({ text }) => text));
+  await expect.poll(readWordings, POLL_OPTIONS).toEqual(["No fee is due.", "The buyer pays."]);
+  await chooseWording(editor, "operator wrote");
+  await scenario.expectConvergence(editor, "Fees\nThe buyer pays.\nTerm\n");
+});
+
+test("typing at one index, with typos, is no conflict", async ({ scenario }) => {
+  const { alice, bob } = await openWindows(scenario, "The buyer pays.\n");
+  await Promise.all([alice.select(14), bob.select(14)]);
+  const typeWithTypo = async ({ page }: EditorWindow, first: string, second: string) => {
+    await page.keyboard.type(`${first}x`, { delay: 60 });
+    await page.keyboard.press("Backspace");
+    await page.keyboard.type(second, { delay: 60 });
+  };
+
+  await Promise.all([typeWithTypo(alice, " unless wai", "ved"), typeWithTypo(bob, " SAVE FOR FR", "AUD")]);
+
+  await expect
+    .poll(() => scenario.readText(), POLL_OPTIONS)
+    .toMatch(/^The buyer pays( unless waived| SAVE FOR FRAUD){2}\.\n$/);
+  for (const editor of [alice, bob]) await editor.waitForText(await scenario.readText());
+  expect([await readConflict(alice), await readConflict(bob)]).toEqual([[], []]);
+});
+
+test("the server checks a report, and never opens a resolved conflict again", async ({ scenario }) => {
+  await scenario.createDocument("Pay 300500 now.\n");
+  const client = scenario.createClient("alice");
+  const path = `/v1/documents/${scenario.documentId}/conflicts`;
+  const wordings = ["alice", "bob"].map((user) => ({ user, content: { ops: [{ insert: user }] } }));
+  const store = (fields: object) =>
+    client.requestJson(`${path}/7`, { method: "PUT", body: { seq: 1, start: 4, end: 10, wordings, ...fields } });
+  const foreignWordings = wordings.map((wording) => ({ ...wording, user: "bob" }));
+  const retainingWordings = wordings.map((wording) => ({ ...wording, content: { ops: [{ delete: 1 }] } }));
+
+  await expect(store({ seq: 2 })).rejects.toMatchObject({ code: "future_seq" });
+  await expect(store({ wordings: foreignWordings })).rejects.toMatchObject({ code: "forbidden" });
+  for (const fields of [
+    { end: 3 },
+    { start: "4" },
+    { wordings: [] },
+    { wordings: [1, 2] },
+    { wordings: retainingWordings },
+  ]) {
+    await expect(store(fields)).rejects.toMatchObject({ code: "malformed_request" });
+  }
+  await store({});
+  await (await client.openDocument(scenario.documentId)).submit(new Delta().retain(4).insert("$"));
+  expect(await client.requestJson(path)).toEqual({ seq: 2, conflicts: [{ id: "7", start: 5, end: 11, wordings }] });
+  await client.requestJson(`${path}/7`, { method: "DELETE" });
+  await store({});
+  expect(await client.requestJson(path)).toEqual({ seq: 2, conflicts: [] });
+});
