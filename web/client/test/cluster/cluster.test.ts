@@ -8,6 +8,7 @@ import { afterAll, beforeAll, describe, expect, it, onTestFinished } from "vites
 import { runLattice, startLocalCluster, type LocalCluster } from "../../../test-support/local-cluster.js";
 import { Delta, LatticeClient, type ClientOptions, type LatticeDocument } from "../../src/node.js";
 import { MemoryStore } from "../support/memory-store.js";
+import { startThrottledRelay } from "../support/throttled-relay.js";
 import { expectConvergence, startTyping } from "../support/typists.js";
 
 let cluster: LocalCluster;
@@ -242,5 +243,43 @@ describe("while six clients type", () => {
     await expect.poll(isListening, { timeout: 30_000 }).toBe(false);
     await expectConvergence(client, documents, stopTyping());
     expect(statuses).toEqual(new Set(["saving", "saved"]));
+  });
+});
+
+describe("a slow link", () => {
+  const TEXT = "x".repeat(600_000);
+
+  /** Returns a copy on a direct connection that types, and a client that needs 10 s to transfer `TEXT`. */
+  async function prepareLink(id: string, content: string) {
+    const directClient = createClient();
+    await directClient.createDocument(id, content);
+    const directCopy = await directClient.openDocument(id);
+    const relay = await startThrottledRelay(cluster.gatewayUrls[0]!, TEXT.length / 10);
+    const timers = [setInterval(() => void directCopy.submit(new Delta().insert("k")).catch(() => undefined), 200)];
+    timers.push(setInterval(() => relay.resetConnections(), 4000));
+    const stopTimers = () => timers.forEach(clearInterval);
+    onTestFinished(stopTimers);
+    const expectEqualCopy = async (slowCopy: LatticeDocument) => {
+      stopTimers();
+      await directCopy.waitUntilSaved();
+      await expect.poll(() => [slowCopy.seq, slowCopy.getText()]).toEqual([directCopy.seq, directCopy.getText()]);
+      expect(slowCopy.getText().replaceAll("k", "")).toBe(`${TEXT}\n`);
+    };
+    return { relay, expectEqualCopy, slowClient: createClient({ urls: [relay.url], timeoutMillis: 8000 }) };
+  }
+
+  it("carries a paste once in each direction, across resets", async () => {
+    const id = "slow-paste";
+    const { relay, slowClient, expectEqualCopy } = await prepareLink(id, "\n");
+    const slowCopy = await slowClient.openDocument(id);
+    await slowCopy.submit(new Delta().insert(TEXT));
+    await expectEqualCopy(slowCopy);
+    expect(Math.max(relay.byteCounts.up, relay.byteCounts.down)).toBeLessThan(1.3 * TEXT.length);
+  });
+
+  it("opens a document that takes longer than timeoutMillis, across resets", async () => {
+    const { relay, slowClient, expectEqualCopy } = await prepareLink("slow-open", `${TEXT}\n`);
+    await expectEqualCopy(await slowClient.openDocument("slow-open"));
+    expect(relay.byteCounts.down).toBeLessThan(1.3 * TEXT.length);
   });
 });

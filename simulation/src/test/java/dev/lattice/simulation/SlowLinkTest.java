@@ -143,8 +143,10 @@ class SlowLinkTest {
 
         void assertCurrentWithinTransferTime(long byteCount, long bytesPerSecond) {
             String gatewayName = editor.getGatewayName();
-            waitUntilCurrent(
-                    Duration.ofMillis(1100 * byteCount / bytesPerSecond).plus(MARGIN));
+            Duration transferTime = Duration.ofSeconds(byteCount).dividedBy(bytesPerSecond);
+            long startNanos = run.context.getNanoTime();
+            waitUntilCurrent(transferTime.plus(transferTime.dividedBy(10)).plus(MARGIN));
+            assertThat(Duration.ofNanos(run.context.getNanoTime() - startNanos)).isGreaterThanOrEqualTo(transferTime);
             assertThat(countPath("client.connection-failure")).isZero();
             assertThat(gatewayName).isIn(editor.getGatewayName(), "");
             network.removeBandwidthLimit(editor.getName());
