@@ -39,8 +39,7 @@ public final class HttpApi {
     private int callCount;
     private @Nullable Runnable onIdle;
 
-    /** A request whose head was accepted, and whose body may now be read. */
-    public final class Admission {
+    private final class Admission implements AdmittedRequest {
         private final ApiRoute route;
         private final Map<String, String> pathParameters;
         private final ApiRequest request;
@@ -53,15 +52,12 @@ public final class HttpApi {
             this.grant = grant;
         }
 
+        @Override
         public int getMaxBodyBytes() {
             return route.maxBodyBytes();
         }
 
-        /**
-         * Calls {@code onResponse} or {@code onRefused}, possibly before returning.
-         *
-         * @param reserveMemory sets the bytes that the call holds, or throws a {@link RefusalException}
-         */
+        @Override
         public void execute(
                 ByteChunks body,
                 LongConsumer reserveMemory,
@@ -129,7 +125,8 @@ public final class HttpApi {
     }
 
     /** Calls one of the callbacks, possibly before returning, or throws a {@link RefusalException}. */
-    public void admitRequest(ApiRequest request, Consumer<Admission> onAdmitted, Consumer<RefusalException> onRefused) {
+    public void admitRequest(
+            ApiRequest request, Consumer<AdmittedRequest> onAdmitted, Consumer<RefusalException> onRefused) {
         ApiRoute route = findRoute(request);
         Map<String, String> parameters = route.matchPath(request.path()).orElseThrow();
         String documentId = ApiCall.getDocumentId(parameters);
@@ -175,7 +172,7 @@ public final class HttpApi {
                         ErrorCode.METHOD_NOT_ALLOWED, "This resource supports " + String.join(", ", methods));
     }
 
-    private static String readBearerToken(@Nullable String authorization) {
+    public static String readBearerToken(@Nullable String authorization) {
         if (authorization == null || !authorization.regionMatches(true, 0, BEARER_PREFIX, 0, BEARER_PREFIX.length())) {
             throw new RefusalException(
                     ErrorCode.INVALID_TOKEN, "The request needs the header Authorization: Bearer JWT");

@@ -49,7 +49,7 @@ public final class GatewayServer implements AutoCloseable {
         var origins = new OriginPolicy(config.gatewayUrls(), config.allowedOrigins());
         var server = new GatewayServer(config);
         try {
-            server.startWorkers(origins, new GatewayMetrics(registry));
+            server.startWorkers(origins, registry);
             server.bindPort();
         } catch (RuntimeException exception) {
             server.close();
@@ -94,7 +94,9 @@ public final class GatewayServer implements AutoCloseable {
         }
     }
 
-    private void startWorkers(OriginPolicy origins, GatewayMetrics metrics) {
+    private void startWorkers(OriginPolicy origins, MeterRegistry registry) {
+        var metrics = new GatewayMetrics(registry);
+        var httpStreams = new HttpStreams(config.settings().gatewayId(), registry);
         // A large body exists in up to four forms while it is parsed and forwarded.
         var memory = new MemoryBudget(
                 Math.max(MIN_MEMORY_BUDGET_BYTES, Runtime.getRuntime().maxMemory() / 8));
@@ -118,6 +120,7 @@ public final class GatewayServer implements AutoCloseable {
                     conversionExecutor,
                     new FrameBuffer(),
                     memory,
+                    httpStreams,
                     origins,
                     resources,
                     metrics);

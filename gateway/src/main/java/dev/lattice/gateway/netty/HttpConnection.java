@@ -25,11 +25,12 @@ import io.netty.util.ReferenceCountUtil;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Runs a connection's HTTP requests one at a time and in order, until it closes or becomes a WebSocket. */
+/** Runs a connection's HTTP requests one at a time and in order, until it closes or becomes a stream. */
 final class HttpConnection extends ChannelInboundHandlerAdapter {
     private static final long FIRST_REQUEST_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
     /** Longer than the 60 s for which common load balancers keep an idle connection. */
@@ -117,12 +118,12 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         resumeInput(false);
     }
 
-    /** The decoder must reach the end of the request before it is removed. */
-    void upgradeAfterRequest(String documentId, byte[] handshakeResponse) {
+    /** Passes the channel to a stream's handlers. The decoder must reach the end of the request before it is removed. */
+    void upgradeAfterRequest(Consumer<SocketChannel> installHandlers) {
         upgrade = () -> {
             timeout.cancel();
             channel.pipeline().get(HttpServerCodec.class).removeOutboundHandler();
-            WebSocketHandler.install(worker, channel, documentId, handshakeResponse);
+            installHandlers.accept(channel);
             channel.pipeline().remove(this).remove(HttpServerCodec.class);
         };
     }
@@ -152,6 +153,10 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
     @Override
     public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+        closeAfterFailure(context, cause);
+    }
+
+    static void closeAfterFailure(ChannelHandlerContext context, Throwable cause) {
         if (cause instanceof IOException || cause instanceof DecoderException) {
             LOGGER.debug("HTTP connection failed", cause);
         } else {

@@ -1,6 +1,7 @@
 package dev.lattice.gateway.netty;
 
 import dev.lattice.gateway.common.RefusalException;
+import dev.lattice.gateway.http.AdmittedRequest;
 import dev.lattice.gateway.http.ApiRequest;
 import dev.lattice.gateway.http.ApiResponse;
 import dev.lattice.gateway.http.HttpApi;
@@ -35,7 +36,7 @@ final class HttpExchange {
     private final MemoryBudget.Reservation reservation;
     private String path = "";
     private @Nullable String allowedOrigin;
-    private HttpApi.@Nullable Admission admission;
+    private @Nullable AdmittedRequest admission;
     private ByteChunks.@Nullable Builder body;
     private boolean executing;
     private boolean responded;
@@ -101,20 +102,15 @@ final class HttpExchange {
             allowedOrigin = origin;
         }
         Optional<String> streamDocumentId = WebSocketHandshake.findDocumentId(path);
-        if (streamDocumentId.isPresent()) {
-            HttpApi.requireValidDocumentId(streamDocumentId.get());
-            // A load balancer tries another gateway after a 503, but cannot see a refusal within the WebSocket.
-            if (worker.core().getHealth().isDegraded()
-                    && (head.headers().contains("X-Forwarded-For")
-                            || head.headers().contains("Forwarded"))) {
-                throw StreamHub.createDegradedRefusal();
-            }
-            connection.upgradeAfterRequest(streamDocumentId.get(), WebSocketHandshake.createResponse(head));
-        } else if (allowedOrigin != null && head.method().equals(HttpMethod.OPTIONS)) {
+        if (allowedOrigin != null && head.method().equals(HttpMethod.OPTIONS)) {
             respond(ApiResponse.createText(204, "")
                     .withHeader("Access-Control-Allow-Methods", String.join(", ", HttpApi.findMethods(path)))
                     .withHeader("Access-Control-Allow-Headers", "Authorization, Content-Type")
                     .withHeader("Access-Control-Max-Age", "600"));
+        } else if (streamDocumentId.isPresent()) {
+            openStream(streamDocumentId.get());
+        } else if (path.equals(HttpStreams.MESSAGES_PATH) && head.method().equals(HttpMethod.POST)) {
+            admitStreamMessages(query.getOrDefault("route", List.of()));
         } else if (!path.startsWith(API_PREFIX)
                 && (head.method().equals(HttpMethod.GET) || head.method().equals(HttpMethod.HEAD))) {
             servePublicResource();
@@ -124,6 +120,39 @@ final class HttpExchange {
                     head.method().name(), path, query, head.headers().get(HttpHeaderNames.AUTHORIZATION));
             worker.api().admitRequest(request, this::acceptBody, this::refuse);
         }
+    }
+
+    private void openStream(String documentId) {
+        HttpApi.requireValidDocumentId(documentId);
+        // A load balancer tries another gateway after a 503, but cannot see a refusal within the stream.
+        if (worker.core().getHealth().isDegraded()
+                && (head.headers().contains("X-Forwarded-For") || head.headers().contains("Forwarded"))) {
+            throw StreamHub.createDegradedRefusal();
+        }
+        if (head.method().equals(HttpMethod.POST)) {
+            connection.upgradeAfterRequest(channel -> HttpStream.install(worker, channel, documentId, allowedOrigin));
+        } else {
+            byte[] response = WebSocketHandshake.createResponse(head);
+            connection.upgradeAfterRequest(channel -> WebSocketHandler.install(worker, channel, documentId, response));
+        }
+    }
+
+    private void admitStreamMessages(List<String> routes) {
+        if (worker.httpStreams().isMisdirected(routes)) {
+            // A load balancer that assigns whole connections would send the repetition here again.
+            HttpUtil.setKeepAlive(head, false);
+            respond(worker.httpStreams().createMisdirectedResponse());
+            return;
+        }
+        connection.suspendInput();
+        String key = HttpApi.readBearerToken(head.headers().get(HttpHeaderNames.AUTHORIZATION));
+        worker.httpStreams().admitRequest(key, worker.loop()::execute, request -> {
+            try {
+                acceptBody(request);
+            } catch (RefusalException refusal) {
+                refuse(refusal);
+            }
+        });
     }
 
     /** Sets {@link #path} and returns the query parameters. */
@@ -155,14 +184,14 @@ final class HttpExchange {
                                         exception -> refuse(RefusalException.fromException(exception))));
     }
 
-    private void acceptBody(HttpApi.Admission newAdmission) {
+    private void acceptBody(AdmittedRequest newAdmission) {
         requireBodyLimit(HttpUtil.getContentLength(head, 0L), newAdmission);
         admission = newAdmission;
         body = new ByteChunks.Builder();
         connection.resumeInput(HttpUtil.is100ContinueExpected(head));
     }
 
-    private static void requireBodyLimit(long byteCount, HttpApi.Admission admission) {
+    private static void requireBodyLimit(long byteCount, AdmittedRequest admission) {
         if (byteCount > admission.getMaxBodyBytes()) {
             throw new RefusalException(
                     ErrorCode.REQUEST_TOO_LARGE,

@@ -26,8 +26,8 @@ import java.io.IOException;
 
 /** The receiving half of a WebSocket: passes complete messages to the core, and bounds incomplete ones. */
 final class WebSocketHandler extends ChannelInboundHandlerAdapter {
-    private static final int MAX_UNAUTHENTICATED_BYTES = 16 << 10;
-    private static final int MAX_MESSAGE_BYTES = Limits.MAX_EDIT_BYTES + (64 << 10);
+    static final int MAX_UNAUTHENTICATED_BYTES = 16 << 10;
+    static final int MAX_MESSAGE_BYTES = Limits.MAX_EDIT_BYTES + (64 << 10);
     private static final int CONTROL_HEADER_BYTES = 6;
     private static final WebSocketDecoderConfig DECODER_CONFIG = WebSocketDecoderConfig.newBuilder()
             .maxFramePayloadLength(MAX_MESSAGE_BYTES)

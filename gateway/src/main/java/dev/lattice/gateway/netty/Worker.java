@@ -14,6 +14,7 @@ record Worker(
         BackgroundExecutor conversionExecutor,
         FrameBuffer frameBuffer,
         MemoryBudget memory,
+        HttpStreams httpStreams,
         OriginPolicy origins,
         PublicResources resources,
         GatewayMetrics metrics) {}

@@ -31,14 +31,29 @@ final class BlockingWebSocket implements AutoCloseable {
         this.socket = socket;
         input = new DataInputStream(new BufferedInputStream(socket.getInputStream()));
         sendRaw(createHandshake(documentId, "lattice.v9, lattice.v1", "").getBytes(StandardCharsets.US_ASCII));
+        // The key and this value are the example of RFC 6455.
+        assertThat(readResponseHead(input))
+                .startsWith("HTTP/1.1 101")
+                .contains("s3pPLMBiTxaQ9kYGzzhZRbK+xOo=", "Protocol: lattice.v1");
+    }
+
+    static String readResponseHead(DataInputStream input) throws IOException {
         var head = new StringBuilder();
         while (head.indexOf("\r\n\r\n") < 0) {
             head.append((char) input.readUnsignedByte());
         }
-        // The key and this value are the example of RFC 6455.
-        assertThat(head.toString())
-                .startsWith("HTTP/1.1 101")
-                .contains("s3pPLMBiTxaQ9kYGzzhZRbK+xOo=", "Protocol: lattice.v1");
+        return head.toString();
+    }
+
+    /** Reads the rest of a frame after its first byte. */
+    static byte[] readPayload(DataInputStream input) throws IOException {
+        int lengthCode = input.readUnsignedByte();
+        var payload = new byte
+                [lengthCode < 126
+                        ? lengthCode
+                        : lengthCode == 126 ? input.readUnsignedShort() : (int) input.readLong()];
+        input.readFully(payload);
+        return payload;
     }
 
     static String createHandshake(String documentId, String protocols, String extraHeaders) {
@@ -91,12 +106,7 @@ final class BlockingWebSocket implements AutoCloseable {
                     .as("time past the timeout")
                     .isNegative();
             int firstByte = input.readUnsignedByte();
-            int lengthCode = input.readUnsignedByte();
-            var payload = new byte
-                    [lengthCode < 126
-                            ? lengthCode
-                            : lengthCode == 126 ? input.readUnsignedShort() : (int) input.readLong()];
-            input.readFully(payload);
+            byte[] payload = readPayload(input);
             if (firstByte == FINAL_BINARY) {
                 received.addMessage(payload);
             } else {
