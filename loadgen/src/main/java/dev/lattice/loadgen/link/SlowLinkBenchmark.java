@@ -8,6 +8,7 @@ import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
@@ -86,7 +87,8 @@ public final class SlowLinkBenchmark {
             Map<String, Future<Result>> futures = new LinkedHashMap<>();
             for (String name : names.isEmpty() ? cases.keySet() : names) {
                 String documentId = "slow-link-" + System.currentTimeMillis() + "-" + futures.size();
-                Callable<Result> task = () -> cases.get(name).runCase(documentId);
+                Callable<Result> task =
+                        () -> Objects.requireNonNull(cases.get(name)).runCase(documentId);
                 futures.put(name, threads.submit(task));
             }
             Map<String, Result> results = new LinkedHashMap<>();
