@@ -59,6 +59,48 @@ class RollbackTest {
         assertThat(cluster.getHistory(0).getEntryCount()).isEqualTo(4);
     }
 
+    /** The owner appends before it can notice anything, so its counters pass the witnessed ones again. */
+    @ParameterizedTest
+    @CsvSource({"0, 0", "0, 1", "0, 50", "1, 0"})
+    void resumedProcessExitsAndKeepsNothingThatItWroteMeanwhile(int restoredIndex, int appendCount) {
+        TestNode restored = cluster.getNode(restoredIndex);
+        TestNode dead = cluster.getNode(1 - restoredIndex);
+        Runnable restoreSnapshot = restored.saveMachine();
+        lagging.kill();
+        cluster.runFor(Duration.ofMillis(100));
+        cluster.commitEntries(0, 1);
+        cluster.getNodes().forEach(TestNode::kill);
+        cluster.runFor(Duration.ofMillis(100));
+
+        cluster.getNetwork().partitionHosts(restored.getNodeId(), SimulatedCoordinator.HOST);
+        restoreSnapshot.run();
+        restored.enableSupervisor();
+        appendEntries(restored, appendCount);
+        lagging.start();
+        cluster.waitUntil("the exit", () -> restored.getRestartCount() == 1);
+        cluster.getNetwork().healPartitions();
+        assertShardWaitsFor(dead);
+    }
+
+    /** Every replica has the entry, so nobody has told the coordinators. A second entry at its index would look equal. */
+    @Test
+    void resumedOwnerDoesNotReuseIndexOfItsEpoch() {
+        TestNode owner = cluster.getNode(0);
+        cluster.getCoordinator().setAvailable(false);
+        Runnable restoreSnapshot = owner.saveMachine();
+        cluster.commitEntries(0, 1);
+        cluster.runFor(Duration.ofMillis(5));
+        cluster.isolateNode(owner);
+        restoreSnapshot.run();
+        owner.enableSupervisor();
+        appendEntries(owner, 50);
+        cluster.getNetwork().healPartitions();
+        cluster.waitUntil("the exit", () -> owner.getRestartCount() == 1);
+        cluster.getCoordinator().setAvailable(true);
+        cluster.assertReplicasConverge();
+        assertThat(cluster.getHistory(0).getEntryCount()).isEqualTo(2);
+    }
+
     @Test
     void publishesNothingWhileAllReplicasKeepUp() {
         long publicationCount = countPublications();
@@ -83,6 +125,13 @@ class RollbackTest {
         cluster.getNetwork().resetConnections("node-0", 1);
         cluster.runFor(Duration.ofMillis(100));
         cluster.commitEntries(0, 3);
+    }
+
+    private void appendEntries(TestNode node, int entryCount) {
+        for (int count = 0; count < entryCount; count++) {
+            assertThat(node.getUser().tryAppend(0, 20)).isPresent();
+            cluster.runFor(Duration.ofMillis(3));
+        }
     }
 
     private long countPublications() {

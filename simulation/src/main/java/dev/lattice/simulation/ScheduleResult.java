@@ -20,15 +20,17 @@ record ScheduleResult(
         int fingerprint,
         SortedMap<String, Long> pathCounts) {
     private static final int SEEDS_PER_SINGLE_FAULT_SCHEDULE = 4;
+    private static final int SEEDS_PER_ROLLBACK_SCHEDULE = 16;
 
-    /** Runs the schedule of {@code seed}. Every fourth seed is the next single fault, and the others are random faults. */
+    /** Runs the schedule of {@code seed}. Every fourth seed is the next single fault, one in 16 is a rollback, and the others are random faults. */
     static ScheduleResult runSeed(long seed) {
         var context = new ScheduleContext(seed);
         RandomGenerator random = context.getRandom();
         boolean singleFault = seed % SEEDS_PER_SINGLE_FAULT_SCHEDULE == 0;
+        boolean rollback = seed % SEEDS_PER_ROLLBACK_SCHEDULE == SEEDS_PER_ROLLBACK_SCHEDULE - 1;
         var run = new ClusterRun(
                 context,
-                singleFault
+                singleFault || rollback
                         ? ScheduleSettings.pickRealisticSettings(random)
                         : ScheduleSettings.pickStressSettings(random));
         Throwable failure = null;
@@ -38,6 +40,8 @@ record ScheduleResult(
                 Fault fault = faults.get(Math.floorMod(seed / SEEDS_PER_SINGLE_FAULT_SCHEDULE, faults.size()));
                 // Some faults outlast the 10 s within which the cluster must work around them.
                 new SingleFaultSchedule(run, fault).runSchedule(Duration.ofMillis(random.nextInt(15_000)));
+            } else if (rollback) {
+                new RollbackSchedule(run).runSchedule();
             } else {
                 RandomFaultSchedule.runSchedule(run);
             }

@@ -28,6 +28,10 @@ final class SimulatedLink implements Link {
     private boolean open;
     private boolean closed;
     private boolean reset;
+
+    /** Whether the link is closed, but a process that has returned to a snapshot has not noticed that yet. */
+    private boolean orphaned;
+
     private boolean deliveryScheduled;
     private boolean readingPaused;
 
@@ -54,7 +58,7 @@ final class SimulatedLink implements Link {
 
     @Override
     public boolean isWritable() {
-        return open && !closed && unreadBytes < network.getSendBufferBytes();
+        return orphaned || (open && !closed && unreadBytes < network.getSendBufferBytes());
     }
 
     @Override
@@ -64,6 +68,7 @@ final class SimulatedLink implements Link {
 
     @Override
     public void close() {
+        orphaned = false;
         if (closed) {
             return;
         }
@@ -74,6 +79,22 @@ final class SimulatedLink implements Link {
         }
         framesInTransit.add(END_OF_STREAM);
         scheduleDelivery();
+    }
+
+    /** Returns an action for the resumed process. The peer resets the link at once, or is gone and stays silent. */
+    Runnable takeSnapshot() {
+        LinkListener savedListener = Objects.requireNonNull(listener);
+        return () -> {
+            orphaned = true;
+            if (network.getSimulation().getRandom().nextBoolean()) {
+                process.schedule(network.sampleDelayNanos(), () -> {
+                    if (orphaned) {
+                        close();
+                        savedListener.onClose(this);
+                    }
+                });
+            }
+        };
     }
 
     SimulatedProcess getProcess() {

@@ -58,6 +58,7 @@ public final class SimulatedNetwork {
     /** Returns the network as {@code process} sees it. Its address is its host name. */
     public Network attachProcess(SimulatedProcess process) {
         process.addExitListener(() -> closeLinks(process));
+        process.addSnapshotListener(() -> takeSnapshot(process));
         var clusterLevel = new ClusterLevel();
         return new Network() {
             @Override
@@ -216,6 +217,19 @@ public final class SimulatedNetwork {
             });
             link.getProcess().runTask(link::notifyOpen);
         }
+    }
+
+    private Runnable takeSnapshot(SimulatedProcess process) {
+        var savedListeners = new HashMap<>(listeners);
+        savedListeners.values().removeIf(listener -> listener.process() != process);
+        List<Runnable> linkActions = links.stream()
+                .filter(link -> link.getProcess() == process && !link.isClosed())
+                .map(SimulatedLink::takeSnapshot)
+                .toList();
+        return () -> {
+            listeners.putAll(savedListeners);
+            linkActions.forEach(Runnable::run);
+        };
     }
 
     private void closeLinks(SimulatedProcess process) {
