@@ -66,6 +66,11 @@ const DECODERS = {
     expiresInMillis: reader.readVarint(),
   }),
   27: (reader: ByteReader) => ({ type: "frozen" as const, seq: reader.readVarint() }),
+  32: (reader: ByteReader) => ({
+    type: "route" as const,
+    redirects: reader.readBoolean(),
+    urls: Array.from({ length: reader.readVarint() }, () => reader.readString()),
+  }),
   29: (reader: ByteReader) => ({ type: "pong" as const, id: reader.readVarint() }),
   30: (reader: ByteReader) => ({
     type: "uploaded" as const,

@@ -39,7 +39,7 @@ export class Stream implements ConnectionListener, ProbeHandler {
   readonly #refreshTimer = new Timer(() => this.#refreshToken());
   #current: Connection | null = null;
   #candidate: Connection | null = null;
-  /** Whether the candidate is a return to the preferred gateway, whose failure changes nothing. */
+  /** Whether the candidate is a return or a redirect to the preferred gateway, whose failure changes nothing. */
   #isReturning = false;
   #failureCount = 0;
   #upgradeTimeoutCount = 0;
@@ -55,9 +55,7 @@ export class Stream implements ConnectionListener, ProbeHandler {
     this.#platform = platform;
     this.#settings = settings;
     this.#listener = listener;
-    this.#selector = new GatewaySelector(
-      settings.urls.map((url) => `${url.replace(/^http/, "ws")}/v1/documents/${documentId}/stream`),
-    );
+    this.#selector = new GatewaySelector(settings.urls, documentId);
   }
 
   get isConnected(): boolean {
@@ -132,7 +130,9 @@ export class Stream implements ConnectionListener, ProbeHandler {
     this.#settings.getToken().then(
       (token) => {
         if (connection === this.#candidate)
-          connection.sendOpenMessage(encodeOpen(token, this.#listener.createOpenRequest()));
+          connection.sendOpenMessage(
+            encodeOpen(token, this.#listener.createOpenRequest(), this.#selector.isRoute(connection.url)),
+          );
       },
       (error: unknown) => this.handleLoss(connection, error as LatticeError, false),
     );
@@ -150,6 +150,7 @@ export class Stream implements ConnectionListener, ProbeHandler {
       this.#scheduleTokenRefresh();
     }
     if (message.type === "move") this.#scheduleRetry(connection, 0);
+    else if (message.type === "route") this.#handleRoute(connection, message);
     else if (message.type === "pong") this.#probe?.handleMessage(connection, message);
     else this.#listener.handleMessage(message);
   }
@@ -199,8 +200,19 @@ export class Stream implements ConnectionListener, ProbeHandler {
     else this.#returnTimer.setDelay(MIN_RETURN_DELAY_MILLIS * (1 + Math.random()));
   }
 
+  #handleRoute(connection: Connection, { urls, redirects }: MessageOf<"route">): void {
+    const movesNow = this.#selector.handleRoute(urls, redirects, connection.url);
+    if (this.#isReconnecting) return;
+    if (movesNow) this.#returnTimer.setDelay(0);
+    else this.#scheduleReturn();
+  }
+
   #connectPreferredGateway(): void {
-    if (this.#candidate !== null) return;
+    if (this.#candidate !== null || this.#current?.url === this.#selector.preferredUrl) return;
+    if (this.#listener.getUnfinishedUpload() !== null || this.#current?.isReceivingParts) {
+      this.#scheduleReturn();
+      return;
+    }
     this.#openCandidate(this.#selector.preferredUrl);
     this.#isReturning = true;
   }

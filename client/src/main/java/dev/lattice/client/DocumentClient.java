@@ -366,7 +366,7 @@ public final class DocumentClient {
 
     private final class StreamHandler implements GatewayConnector.Handler {
         @Override
-        public ClientMessage.Open createOpenMessage(String token) {
+        public ClientMessage.Open createOpenMessage(String token, boolean isRouted) {
             // During a move the old connection still advances the copy, which a snapshot could then rewind.
             boolean acceptsSnapshot = pendingEdits.isEmpty() && connector.getActiveConnection() == null;
             return new ClientMessage.Open(
@@ -379,7 +379,8 @@ public final class DocumentClient {
                     acceptsSnapshot,
                     FeatureLevel.HIGHEST,
                     Schema.VERSION,
-                    parts.describeProgress());
+                    parts.describeProgress(),
+                    isRouted);
         }
 
         @Override

@@ -15,13 +15,13 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A connection is the <em>candidate</em> until it receives {@code OPENED}, and then the <em>active</em> one. After
  * {@code MOVE} both exist, and the active one works until its successor has opened. A <em>return</em> to the
- * preferred gateway works in the same way, but its failure changes nothing. A {@link GatewayProbe} may supply
+ * preferred gateway works in the same way, but its failure changes nothing; a redirect is an immediate return. A {@link GatewayProbe} may supply
  * the candidate.
  */
 final class GatewayConnector implements GatewayConnection.Handler, GatewayProbe.Handler {
     /** Receives the messages of the active connection. */
     interface Handler {
-        ClientMessage.Open createOpenMessage(String token);
+        ClientMessage.Open createOpenMessage(String token, boolean isRouted);
 
         void onOpened(GatewayConnection connection, ServerMessage.Opened opened);
 
@@ -136,7 +136,7 @@ final class GatewayConnector implements GatewayConnection.Handler, GatewayProbe.
                 connection.abandon("The token provider returned no token");
             } else {
                 tokenRefreshedSinceOpen = false;
-                connection.send(handler.createOpenMessage(token));
+                connection.send(handler.createOpenMessage(token, selector.isRoute(connection.getGatewayUrl())));
             }
         });
     }
@@ -154,6 +154,11 @@ final class GatewayConnector implements GatewayConnection.Handler, GatewayProbe.
         } else if (message instanceof ServerMessage.Move) {
             resetBackoffIfStable();
             scheduleConnectElsewhere(0);
+        } else if (message instanceof ServerMessage.Route route) {
+            if (selector.handleRoute(route.urls(), route.redirects())) {
+                returnTimer.scheduleBy(loop.getNanoTime());
+            }
+            scheduleReturn();
         } else if (message instanceof ServerMessage.Pong pong) {
             if (probe != null) {
                 probe.handleActivePong(pong);
@@ -268,9 +273,7 @@ final class GatewayConnector implements GatewayConnection.Handler, GatewayProbe.
         if (active != null) {
             active.close();
         }
-        if (connection.getGatewayUrl().equals(selector.getPreferredUrl())) {
-            selector.handleReturn();
-        }
+        selector.handleOpened(connection.getGatewayUrl());
         returnTimer.cancel();
         scheduleReturn();
         stopProbe();
@@ -326,14 +329,19 @@ final class GatewayConnector implements GatewayConnection.Handler, GatewayProbe.
     }
 
     private void scheduleReturn() {
-        if (!selector.getSelectedUrl().equals(selector.getPreferredUrl())) {
+        if (!selector.isAtPreferredUrl()) {
             returnTimer.scheduleBy(
                     loop.getNanoTime() + loop.getRandom().nextLong(MIN_RETURN_DELAY_NANOS, 2 * MIN_RETURN_DELAY_NANOS));
         }
     }
 
     private void connectPreferredGateway() {
-        if (active != null && !connecting) {
+        if (active == null || connecting || candidate != null || selector.isAtPreferredUrl()) {
+            return;
+        }
+        if (isTransferring()) {
+            scheduleReturn();
+        } else {
             connectCandidate(selector.getPreferredUrl());
         }
     }

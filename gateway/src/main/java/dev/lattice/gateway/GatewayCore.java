@@ -5,6 +5,7 @@ import dev.lattice.gateway.auth.ResumeTokens;
 import dev.lattice.gateway.auth.RevocationList;
 import dev.lattice.gateway.auth.UserQuotas;
 import dev.lattice.gateway.common.TimerWheel;
+import dev.lattice.gateway.routing.ClientRoutes;
 import dev.lattice.gateway.routing.HealthMonitor;
 import dev.lattice.gateway.routing.RequestClient;
 import dev.lattice.gateway.routing.ShardRouter;
@@ -36,13 +37,14 @@ public final class GatewayCore {
     public GatewayCore(GatewayEnvironment environment, GatewaySettings settings) {
         loop = environment.loop();
         wheel = new TimerWheel(loop);
-        var identity = new GatewayIdentity(settings.gatewayId());
+        GatewayIdentity identity = settings.identity();
         router = new ShardRouter(loop, environment.network(), identity, settings.sequencerAddresses());
         requests = new RequestClient(loop, environment.network(), router);
         authenticator = new Authenticator(loop, environment.tokenExecutor(), settings.tokenVerifier());
         quotas = new UserQuotas(loop, wheel, settings.userLimits());
         uploads = environment.uploads();
         clusterLevel = environment.network().getClusterLevel();
+        health = new HealthMonitor(loop, router, identity, this::setDegraded);
         hub = new StreamHub(new StreamContext(
                 loop,
                 wheel,
@@ -54,8 +56,8 @@ public final class GatewayCore {
                 new ResumeTokens(settings.resumeSecret()),
                 environment.metrics(),
                 clusterLevel,
+                new ClientRoutes(router, health, identity, loop::getRandom),
                 uploads));
-        health = new HealthMonitor(loop, router, identity, hub::setDegraded);
     }
 
     public void start() {
@@ -122,6 +124,10 @@ public final class GatewayCore {
 
     public UserQuotas getQuotas() {
         return quotas;
+    }
+
+    private void setDegraded(boolean degraded) {
+        hub.setDegraded(degraded);
     }
 
     private void removeExpiredUploads() {

@@ -3,6 +3,7 @@ package dev.lattice.gateway;
 import dev.lattice.gateway.auth.Secrets;
 import dev.lattice.gateway.auth.TokenVerifier;
 import dev.lattice.gateway.auth.UserLimits;
+import dev.lattice.protocol.link.GatewayIdentity;
 import java.util.List;
 
 /**
@@ -12,7 +13,7 @@ import java.util.List;
  * @param resumeSecret signs resume tokens, and must be the same on every gateway
  */
 public record GatewaySettings(
-        String gatewayId,
+        GatewayIdentity identity,
         List<String> sequencerAddresses,
         TokenVerifier tokenVerifier,
         byte[] resumeSecret,

@@ -30,6 +30,7 @@ import java.util.function.Function;
 /** The sequencer's side of the gateway links, for a cluster with one shard. */
 public final class FakeSequencer {
     int featureLevel = FeatureLevel.HIGHEST;
+    String cell = "";
 
     private static final int MAX_PAGE_BYTES = 1 << 20;
 
@@ -125,7 +126,7 @@ public final class FakeSequencer {
     }
 
     private void sendShardMap(Link link) {
-        link.send(new OwnerMessage.ShardMap(nodeId, clusterId, 1, nodes, List.of(route), featureLevel));
+        link.send(new OwnerMessage.ShardMap(nodeId, clusterId, 1, nodes, List.of(route), featureLevel, cell));
     }
 
     private void sendProbes() {

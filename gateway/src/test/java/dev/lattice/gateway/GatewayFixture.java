@@ -11,6 +11,7 @@ import dev.lattice.ot.Delta;
 import dev.lattice.protocol.ErrorCode;
 import dev.lattice.protocol.client.ClientMessage;
 import dev.lattice.protocol.client.ServerMessage;
+import dev.lattice.protocol.link.GatewayIdentity;
 import dev.lattice.protocol.link.NodeAddress;
 import dev.lattice.testkit.SimulatedNetwork;
 import dev.lattice.testkit.SimulatedProcess;
@@ -45,12 +46,19 @@ final class GatewayFixture {
     }
 
     GatewayFixture(long seed, UserLimits limits) {
+        this(seed, limits, new GatewayIdentity("gateway"));
+    }
+
+    /** The first sequencer is in the cell of {@code identity}, and the second in the cell "other". */
+    GatewayFixture(long seed, UserLimits limits, GatewayIdentity identity) {
         simulation = new Simulation(seed);
         network = new SimulatedNetwork(simulation);
         firstProcess = new SimulatedProcess(simulation, "s1");
         first = new FakeSequencer(firstProcess, network.attachProcess(firstProcess), "s1", NODES, store);
         var secondProcess = new SimulatedProcess(simulation, "s2");
         second = new FakeSequencer(secondProcess, network.attachProcess(secondProcess), "s2", NODES, store);
+        first.cell = identity.cell();
+        second.cell = "other";
         first.announceOwner(1, "s1");
         second.announceOwner(1, "s1");
         store.createDocument(DOCUMENT, Delta.insertAt(0, "hello\n"));
@@ -65,7 +73,7 @@ final class GatewayFixture {
                         new GatewayMetrics(registry),
                         new UploadStore(0)),
                 // The owner is not a seed: the gateway must learn its address.
-                new GatewaySettings("gateway", List.of("s2"), verifier, new byte[32], limits));
+                new GatewaySettings(identity, List.of("s2"), verifier, new byte[32], limits));
         core.start();
         runMillis(300);
     }

@@ -22,6 +22,7 @@ public record LogEnvironment(
         String nodeId,
         String address,
         String zone,
+        String cell,
         EventLoop loop,
         Network network,
         MetadataStore metadata,

@@ -70,7 +70,13 @@ final class Shutdown {
                         MetadataTable.NODES,
                         node.nodeId(),
                         registration.nodeRecord().version(),
-                        new NodeRecord(node.nodeId(), node.address(), node.zone(), node.incarnation(), writeCounter),
+                        new NodeRecord(
+                                node.nodeId(),
+                                node.address(),
+                                node.zone(),
+                                node.incarnation(),
+                                writeCounter,
+                                node.cell()),
                         outcome -> {
                             if (outcome == MetadataStore.Outcome.APPLIED) {
                                 context.environment().crashMarker().delete();

@@ -79,7 +79,7 @@ public final class SequencerNode {
                     directory,
                     new RevocationRelay(environment.loop(), environment.metadata()),
                     metrics);
-            var health = new HealthMonitor(environment.loop(), log);
+            var health = new HealthMonitor(environment.loop(), log, directory);
             var statusReporter = new StatusReporter(environment, log, shards, activeDocuments, health);
             health.setChangeListener(statusReporter::reportChange);
             member = new ClusterMember(shards, directory, statusReporter);

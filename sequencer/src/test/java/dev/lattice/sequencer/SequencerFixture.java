@@ -40,6 +40,7 @@ final class SequencerFixture {
                 NODE_ID,
                 NODE_ID,
                 "zone",
+                "",
                 process,
                 network.attachProcess(process),
                 coordinator.attachProcess(process),

@@ -43,7 +43,14 @@ record ClusterStatus(
     record Coordinator(String address, String state) {}
 
     record Sequencer(
-            String id, String address, String zone, String state, int servedShards, int replicas, int editsPerSecond) {}
+            String id,
+            String address,
+            String zone,
+            String cell,
+            String state,
+            int servedShards,
+            int replicas,
+            int editsPerSecond) {}
 
     record HotDocument(String id, String owner, int editsPerSecond) {}
 
@@ -136,6 +143,7 @@ record ClusterStatus(
                 node.getId(),
                 node.record().address(),
                 node.record().zone(),
+                node.record().cell(),
                 describeState(cluster, node, replicaCount),
                 status.map(current -> current.servingShards().size()).orElse(0),
                 replicaCount,

@@ -84,12 +84,13 @@ final class StatusCommand implements Callable<Integer> {
         }
         printTable(List.of("COORDINATOR", "STATE"), status.coordinators(), row -> List.of(row.address(), row.state()));
         printTable(
-                List.of("SEQUENCER", "ADDRESS", "ZONE", "STATE", "SERVES", "REPLICAS", "EDITS/S"),
+                List.of("SEQUENCER", "ADDRESS", "ZONE", "CELL", "STATE", "SERVES", "REPLICAS", "EDITS/S"),
                 status.sequencers(),
                 row -> List.of(
                         row.id(),
                         row.address(),
                         row.zone(),
+                        row.cell().isEmpty() ? "-" : row.cell(),
                         row.state(),
                         row.servedShards(),
                         row.replicas(),

@@ -23,6 +23,13 @@ final class OwnClusterOptions {
     }
 
     @Option(
+            names = "--cells",
+            paramLabel = "N",
+            description =
+                    "Divides the benchmark's own cluster into N cells of at least three sequencers and two gateways.")
+    private int cellCount;
+
+    @Option(
             names = "--base-port",
             paramLabel = "PORT",
             description = "The first port of the benchmark's own cluster. Default: a free range.")
@@ -61,17 +68,21 @@ final class OwnClusterOptions {
     private int runOnOwnCluster(int gatewayCount, int sequencerCount, Path directory, Benchmark benchmark)
             throws IOException, InterruptedException, ExecutionException {
         if (basePort != null) {
-            return runOnOwnCluster(
-                    new LocalClusterSpec(gatewayCount, sequencerCount, COORDINATOR_COUNT, basePort),
-                    directory,
-                    benchmark);
+            return runOnOwnCluster(createSpec(gatewayCount, sequencerCount, basePort), directory, benchmark);
         }
         try (var ports = PortRange.reserveRange()) {
-            return runOnOwnCluster(
-                    new LocalClusterSpec(gatewayCount, sequencerCount, COORDINATOR_COUNT, ports.getBasePort()),
-                    directory,
-                    benchmark);
+            return runOnOwnCluster(createSpec(gatewayCount, sequencerCount, ports.getBasePort()), directory, benchmark);
         }
+    }
+
+    private LocalClusterSpec createSpec(int gatewayCount, int sequencerCount, int firstPort) {
+        return new LocalClusterSpec(
+                Math.max(gatewayCount, 2 * cellCount),
+                Math.max(sequencerCount, 3 * cellCount),
+                COORDINATOR_COUNT,
+                firstPort,
+                LocalClusterSpec.DEFAULT_SHARD_COUNT,
+                cellCount);
     }
 
     private static int runOnOwnCluster(LocalClusterSpec spec, Path directory, Benchmark benchmark)

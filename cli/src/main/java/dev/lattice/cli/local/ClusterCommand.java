@@ -38,6 +38,13 @@ public final class ClusterCommand {
         @Option(names = "--sequencers", paramLabel = "N", description = "Default: as in the previous start, or 3.")
         private @Nullable Integer sequencerCount;
 
+        @Option(
+                names = "--cells",
+                paramLabel = "N",
+                description =
+                        "Divides the sequencers and gateways among N cells, and adds some if there are too few. Default: as in the previous start, or none.")
+        private @Nullable Integer cellCount;
+
         @Option(names = "--coordinators", paramLabel = "N", description = "Default: as in the previous start, or 3.")
         private @Nullable Integer coordinatorCount;
 
@@ -78,12 +85,14 @@ public final class ClusterCommand {
             LocalClusterSpec defaults = LocalCluster.exists(directory.dataDirectory)
                     ? LocalCluster.open(directory.dataDirectory).getSpec()
                     : new LocalClusterSpec(2, 3, 3, 8080);
+            int cells = Objects.requireNonNullElse(cellCount, defaults.cellCount());
             return new LocalClusterSpec(
-                    Objects.requireNonNullElse(gatewayCount, defaults.gatewayCount()),
-                    Objects.requireNonNullElse(sequencerCount, defaults.sequencerCount()),
+                    Objects.requireNonNullElse(gatewayCount, Math.max(defaults.gatewayCount(), cells)),
+                    Objects.requireNonNullElse(sequencerCount, Math.max(defaults.sequencerCount(), 3 * cells)),
                     Objects.requireNonNullElse(coordinatorCount, defaults.coordinatorCount()),
                     Objects.requireNonNullElse(basePort, defaults.basePort()),
-                    defaults.shardCount());
+                    defaults.shardCount(),
+                    cells);
         }
     }
 

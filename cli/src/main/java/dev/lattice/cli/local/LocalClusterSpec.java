@@ -10,9 +10,10 @@ import java.util.stream.Stream;
  * The nodes of a local cluster and their ports, which all lie in {@code [basePort, basePort + 198]}, so they fit a {@link PortRange}.
  *
  * @param shardCount used only when the cluster is created
+ * @param cellCount 0 for no cells, and no routing of clients
  */
 public record LocalClusterSpec(
-        int gatewayCount, int sequencerCount, int coordinatorCount, int basePort, int shardCount) {
+        int gatewayCount, int sequencerCount, int coordinatorCount, int basePort, int shardCount, int cellCount) {
     public static final int DEFAULT_SHARD_COUNT = 256;
     public static final String HOST = "127.0.0.1";
 
@@ -23,7 +24,7 @@ public record LocalClusterSpec(
     private static final int MONITORING_PORT_OFFSET = 100;
 
     /** One node. {@code role} is also the command that runs it. */
-    record NodeSpec(String id, String role, int port) {
+    record NodeSpec(String id, String role, int port, String cell) {
         String getAddress() {
             return HOST + ":" + port;
         }
@@ -36,6 +37,7 @@ public record LocalClusterSpec(
     public LocalClusterSpec {
         requireRange("--gateways", gatewayCount, 1, MAX_NODES_PER_ROLE);
         requireRange("--sequencers", sequencerCount, 3, MAX_NODES_PER_ROLE);
+        requireRange("--cells", cellCount, 0, Math.min(gatewayCount, sequencerCount / 3));
         requireRange("--base-port", basePort, 1024, 65536 - PortRange.PORT_COUNT);
         if (coordinatorCount != 1 && coordinatorCount != 3 && coordinatorCount != 5) {
             throw new IllegalArgumentException("--coordinators must be 1, 3 or 5, not " + coordinatorCount);
@@ -43,7 +45,7 @@ public record LocalClusterSpec(
     }
 
     public LocalClusterSpec(int gatewayCount, int sequencerCount, int coordinatorCount, int basePort) {
-        this(gatewayCount, sequencerCount, coordinatorCount, basePort, DEFAULT_SHARD_COUNT);
+        this(gatewayCount, sequencerCount, coordinatorCount, basePort, DEFAULT_SHARD_COUNT, 0);
     }
 
     List<NodeSpec> listNodes() {
@@ -64,8 +66,16 @@ public record LocalClusterSpec(
 
     private Stream<NodeSpec> createNodes(String role, int nodeCount, int portOffset, int portStride) {
         return IntStream.range(0, nodeCount)
-                .mapToObj(index ->
-                        new NodeSpec(role + "-" + (index + 1), role, basePort + portOffset + index * portStride));
+                .mapToObj(index -> new NodeSpec(
+                        role + "-" + (index + 1),
+                        role,
+                        basePort + portOffset + index * portStride,
+                        getCell(role, index)));
+    }
+
+    /** Sequencers are dealt in threes, so that a larger cluster keeps the cells of a smaller one. */
+    private String getCell(String role, int index) {
+        return cellCount == 0 ? "" : "cell-" + ((role.equals("sequencer") ? index / 3 : index) % cellCount + 1);
     }
 
     private static void requireRange(String option, int value, int minimum, int maximum) {

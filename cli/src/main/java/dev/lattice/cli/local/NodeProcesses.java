@@ -59,6 +59,12 @@ final class NodeProcesses {
                                 "--jwt-secret-file=" + secretFile,
                                 "--public-metrics");
                 });
+        if (!spec.cell().isEmpty() && !node.role().equals("coordinator")) {
+            arguments.add("--cell=" + spec.cell());
+            if (node.role().equals("gateway")) {
+                arguments.add("--advertise-url=http://" + spec.getAddress());
+            }
+        }
         List<String> command = JavaLauncher.createCommand(arguments);
         command.add(1, LocalNode.createProcessLabel(node.dataDir()));
         try {

@@ -36,6 +36,15 @@ public final class GatewayCommand implements Callable<Integer> {
     @Mixin
     private TokenOptions tokenOptions;
 
+    @Mixin
+    private CellOption cell;
+
+    @Option(
+            names = "--advertise-url",
+            paramLabel = "URL",
+            description = "Where clients reach this gateway. Turns on the routing of clients by document.")
+    private @Nullable URI advertisedUrl;
+
     @Option(names = "--id", description = "The node's name. Default: host name and port.")
     private @Nullable String nodeId;
 
@@ -118,6 +127,7 @@ public final class GatewayCommand implements Callable<Integer> {
                         sequencers,
                         createVerifier(),
                         readResumeSecret(credentials))
+                .route(cell.getName(), getAdvertisedUrl())
                 .eventLoopCount(eventLoopCount)
                 .pollInterval(pollInterval)
                 .gatewayUrls(gatewayUrls)
@@ -143,6 +153,21 @@ public final class GatewayCommand implements Callable<Integer> {
         GatewayServer server = GatewayServer.start(config.build(), process.getMetrics());
         process.runUntilSignal(server::isReady, server::drainAndStop);
         return 0;
+    }
+
+    private String getAdvertisedUrl() {
+        if (advertisedUrl == null) {
+            if (!cell.getName().isEmpty()) {
+                throw new IllegalArgumentException(
+                        "--cell needs --advertise-url, to which the cell's clients are sent");
+            }
+            return "";
+        }
+        if (advertisedUrl.getHost() == null
+                || !String.valueOf(advertisedUrl.getScheme()).matches("https?")) {
+            throw new IllegalArgumentException("--advertise-url=" + advertisedUrl + " must be an http or https URL");
+        }
+        return advertisedUrl.toString();
     }
 
     private TokenVerifier createVerifier() {

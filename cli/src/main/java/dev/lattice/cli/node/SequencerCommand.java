@@ -62,6 +62,9 @@ public final class SequencerCommand implements Callable<Integer> {
             description = "The host name at which other nodes reach this one. Default: --bind.")
     private @Nullable String advertisedHost;
 
+    @Mixin
+    private CellOption cell;
+
     @Option(names = "--zone", description = "The failure domain. Default: the advertised host.")
     private @Nullable String zone;
 
@@ -108,6 +111,7 @@ public final class SequencerCommand implements Callable<Integer> {
                 nodeId,
                 host + ":" + port,
                 Objects.requireNonNullElse(zone, host),
+                cell.getName(),
                 loop,
                 network,
                 metadata,

@@ -119,6 +119,7 @@ final class WarmupCluster implements AutoCloseable {
                 nodeId,
                 address,
                 nodeId,
+                "",
                 loop,
                 network,
                 new MemoryMetadataStore(tables, loop),

@@ -48,7 +48,8 @@ public final class WebSocketTransport implements ClientTransport {
         int port = gatewayUrl.getPort() >= 0 ? gatewayUrl.getPort() : defaultPort;
         String basePath = gatewayUrl.getRawPath();
         URI streamUrl = URI.create((secure ? "wss://" : "ws://") + host + ":" + port + basePath
-                + (basePath.endsWith("/") ? "" : "/") + "v1/documents/" + documentId + "/stream");
+                + (basePath.endsWith("/") ? "" : "/") + "v1/documents/" + documentId + "/stream"
+                + (gatewayUrl.getRawQuery() == null ? "" : "?" + gatewayUrl.getRawQuery()));
         var handler = new WebSocketHandler(this, streamUrl, listener);
         var connectFuture = new Bootstrap()
                 .group(loop.getNettyLoop())

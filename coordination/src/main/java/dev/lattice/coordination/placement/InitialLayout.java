@@ -13,7 +13,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
- * Plans the shards of a new cluster. The nodes form a ring, and each shard's replicas are three adjacent nodes where the
+ * Plans the shards of a new cluster. The nodes of each cell form a ring, and each shard's replicas are three adjacent nodes where the
  * zones allow it. A node then replicates with four peers at any cluster size, so a group commit sends four packets and
  * not one per node. See journal/replica-ring.md.
  */
@@ -25,7 +25,7 @@ public final class InitialLayout {
     private final boolean windowsDiverse;
 
     private InitialLayout(List<NodeRecord> nodes, int shardCount) {
-        this.selector = new ReplicaSelector(nodes);
+        this.selector = new ReplicaSelector(nodes, shard -> "");
         this.ring = interleaveZones(nodes);
         this.replicaCount = Math.min(ClusterView.REPLICATION_FACTOR, nodes.size());
         this.shardCount = shardCount;
@@ -36,6 +36,23 @@ public final class InitialLayout {
 
     /** Returns a plan for every shard. Each preferred owner is the first of its shard's replicas. */
     public static List<ShardPlan> planShards(List<NodeRecord> nodes, int shardCount) {
+        List<String> homeCells = HomeCells.assignShards(nodes, shardCount);
+        Map<String, List<Integer>> shardsByCell =
+                IntStream.range(0, shardCount).boxed().collect(Collectors.groupingBy(homeCells::get));
+        var plans = new ShardPlan[shardCount];
+        shardsByCell.forEach((cell, shards) -> {
+            List<NodeRecord> members = nodes.stream()
+                    .filter(node -> cell.isEmpty() || node.cell().equals(cell))
+                    .toList();
+            for (ShardPlan plan : planRing(members, shards.size())) {
+                int shard = shards.get(plan.shard());
+                plans[shard] = new ShardPlan(shard, plan.preferredOwner(), plan.targetReplicas());
+            }
+        });
+        return List.of(plans);
+    }
+
+    private static List<ShardPlan> planRing(List<NodeRecord> nodes, int shardCount) {
         var layout = new InitialLayout(nodes, shardCount);
         for (int shard = 0; shard < shardCount; shard++) {
             layout.selector.adjustReplicaCount(

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One round of decisions about replica sets. A move changes one replica of a shard, and never leaves it with fewer.
- * Repairs get the limited moves first, then drains, zone diversity, and last the balance of replica counts.
+ * Repairs get the limited moves first, then drains, zone diversity, home cells, and last the balance of replica counts.
  */
 final class ReplicaPlanner {
     /** Counts that differ by at most this many, or by this fraction of the larger one, are balanced. */
@@ -40,8 +40,14 @@ final class ReplicaPlanner {
     private ReplicaPlanner(ClusterView cluster, PlacementSettings settings) {
         this.cluster = cluster;
         this.settings = settings;
+        List<String> homeCells = HomeCells.assignShards(
+                cluster.nodes().values().stream()
+                        .filter(node -> node.action() == Action.ACTIVE)
+                        .map(NodeView::record)
+                        .toList(),
+                cluster.shards().size());
         selector = new ReplicaSelector(
-                cluster.nodes().values().stream().map(NodeView::record).toList());
+                cluster.nodes().values().stream().map(NodeView::record).toList(), homeCells::get);
         destinations = cluster.nodes().values().stream()
                 .filter(NodeView::acceptsShards)
                 .map(NodeView::getId)
@@ -109,7 +115,7 @@ final class ReplicaPlanner {
         }
     }
 
-    /** Moves a replica of a fully healthy shard if that gains a zone, or evens out the counts without losing one. */
+    /** Moves a replica of a fully healthy shard if that gains a zone, else reaches its home cell, else evens out the counts. */
     private void improveLayout(ShardView shard) {
         if (shard.isUnderReplicated()) {
             return;
@@ -121,8 +127,8 @@ final class ReplicaPlanner {
                 .toList();
         for (String source : sources) {
             List<String> retained = getOtherReplicas(shard, source);
-            Optional<String> destination =
-                    selectDestination(shard, retained).filter(candidate -> isImprovement(source, candidate, retained));
+            Optional<String> destination = selectDestination(shard, retained)
+                    .filter(candidate -> isImprovement(shard.getShard(), source, candidate, retained));
             if (destination.isPresent()) {
                 startMove(shard, source, destination.get());
                 return;
@@ -130,11 +136,14 @@ final class ReplicaPlanner {
         }
     }
 
-    private boolean isImprovement(String source, String destination, List<String> retained) {
+    private boolean isImprovement(int shard, String source, String destination, List<String> retained) {
         int zoneGain = selector.countZonePeers(source, retained) - selector.countZonePeers(destination, retained);
         int sourceCount = selector.getReplicaCount(source);
         double tolerance = Math.max(COUNT_TOLERANCE, sourceCount * RELATIVE_COUNT_TOLERANCE);
-        return zoneGain > 0 || (zoneGain == 0 && sourceCount - selector.getReplicaCount(destination) > tolerance);
+        int gain = zoneGain != 0
+                ? zoneGain
+                : Boolean.compare(selector.isInHomeCell(shard, destination), selector.isInHomeCell(shard, source));
+        return gain > 0 || (gain == 0 && sourceCount - selector.getReplicaCount(destination) > tolerance);
     }
 
     /** Returns the best node, or nothing while it is at its limit: a worse choice would have to be moved again. */

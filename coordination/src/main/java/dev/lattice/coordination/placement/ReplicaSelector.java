@@ -7,16 +7,24 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.SplittableRandom;
+import java.util.function.IntFunction;
 
-/** Chooses the node for a new replica: first by zone diversity, then by the number of replicas that it holds. */
+/** Chooses the node for a new replica: first by zone diversity, then by the shard's home cell, then by the number of replicas that it holds. */
 final class ReplicaSelector {
 
     private final Map<String, String> zonesByNode = new HashMap<>();
     private final Map<String, Integer> replicaCounts = new HashMap<>();
 
-    ReplicaSelector(List<NodeRecord> nodes) {
-        nodes.forEach(node -> zonesByNode.put(node.nodeId(), node.zone()));
+    private final Map<String, String> cellsByNode = new HashMap<>();
+    private final IntFunction<String> getHomeCell;
+
+    /** @param getHomeCell see {@link HomeCells#assignShards} */
+    ReplicaSelector(List<NodeRecord> nodes, IntFunction<String> getHomeCell) {
+        this.getHomeCell = getHomeCell;
+        for (NodeRecord node : nodes) {
+            zonesByNode.put(node.nodeId(), node.zone());
+            cellsByNode.put(node.nodeId(), node.cell());
+        }
     }
 
     /** Returns the best of {@code candidates} to join {@code retainedReplicas}. */
@@ -24,8 +32,15 @@ final class ReplicaSelector {
         return candidates.stream()
                 .filter(nodeId -> !retainedReplicas.contains(nodeId))
                 .min(Comparator.<String>comparingInt(nodeId -> countZonePeers(nodeId, retainedReplicas))
+                        .thenComparing(nodeId -> !isInHomeCell(shard, nodeId))
                         .thenComparingInt(this::getReplicaCount)
-                        .thenComparingLong(nodeId -> hashPair(shard, nodeId)));
+                        // A failed node's shards spread over many nodes.
+                        .thenComparingLong(nodeId -> HomeCells.hashPair(shard, nodeId)));
+    }
+
+    boolean isInHomeCell(int shard, String nodeId) {
+        String homeCell = getHomeCell.apply(shard);
+        return homeCell.isEmpty() || homeCell.equals(cellsByNode.get(nodeId));
     }
 
     /** Returns how many of {@code replicas} are in the zone of {@code nodeId}. */
@@ -43,10 +58,5 @@ final class ReplicaSelector {
 
     void adjustReplicaCount(String nodeId, int change) {
         replicaCounts.merge(nodeId, change, Integer::sum);
-    }
-
-    /** Breaks ties differently for each shard, so that a failed node's shards spread over many nodes. */
-    private static long hashPair(int shard, String nodeId) {
-        return new SplittableRandom(((long) shard << 32) ^ nodeId.hashCode()).nextLong();
     }
 }

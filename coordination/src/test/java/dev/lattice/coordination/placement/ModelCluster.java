@@ -29,6 +29,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
 
 /**
  * The production {@link Placement} over a model of the sequencers. Each second the model fails over, executes plans and
@@ -72,9 +73,17 @@ final class ModelCluster {
         runSeconds(20);
     }
 
-    void startNode(String nodeId, String zone) {
+    /** @param location a zone, or {@code CELL/ZONE} */
+    void startNode(String nodeId, String location) {
         NodeRecord previous = nodes.get(nodeId);
-        var record = new NodeRecord(nodeId, nodeId, zone, previous == null ? 1 : previous.incarnation() + 1, -1);
+        int zoneIndex = location.indexOf('/') + 1;
+        var record = new NodeRecord(
+                nodeId,
+                nodeId,
+                location.substring(zoneIndex),
+                previous == null ? 1 : previous.incarnation() + 1,
+                -1,
+                location.substring(0, Math.max(0, zoneIndex - 1)));
         nodes.put(nodeId, record);
         runningNodes.add(nodeId);
         coordinator.putRecord(MetadataTable.NODES, nodeId, record);
@@ -128,6 +137,19 @@ final class ModelCluster {
                 .map(nodeId -> Objects.requireNonNull(nodes.get(nodeId)).zone())
                 .distinct()
                 .count();
+    }
+
+    /** Returns how many shards have their replicas in each combination of cells, such as "x" or "xy". */
+    Map<String, Long> countShardsByCells() {
+        return getShards().stream()
+                .collect(Collectors.groupingBy(
+                        shard -> shard.replicas().stream()
+                                .map(nodeId -> Objects.requireNonNull(nodes.get(nodeId))
+                                        .cell())
+                                .distinct()
+                                .sorted()
+                                .collect(Collectors.joining()),
+                        Collectors.counting()));
     }
 
     double getGauge(String name) {

@@ -27,6 +27,7 @@ public final class GatewayMetrics {
     public final Counter fetchedEntries;
     public final Counter resubscriptions;
     public final Counter moves;
+    public final Counter redirects;
     public final Timer fanOutLatency;
     private final MeterRegistry registry;
 
@@ -46,6 +47,7 @@ public final class GatewayMetrics {
         fetchedEntries = createCounter("entries.fetched", "Entries read from an owner for readers that are behind");
         resubscriptions = createCounter("resubscriptions", "Subscriptions restored after an owner or link change");
         moves = createCounter("moves", "Clients asked to move to another gateway");
+        redirects = createCounter("redirects", "Clients referred to a gateway that suits their document");
         fanOutLatency = Timer.builder(PREFIX + "fanout.latency")
                 .description("From the arrival of a flush's first entry to the write to its last current reader")
                 .serviceLevelObjectives(IntStream.of(1, 2, 5, 10, 20, 50, 100, 200, 500, 1000)

@@ -3,6 +3,7 @@ package dev.lattice.gateway.netty;
 import dev.lattice.gateway.GatewaySettings;
 import dev.lattice.gateway.auth.TokenVerifier;
 import dev.lattice.gateway.auth.UserLimits;
+import dev.lattice.protocol.link.GatewayIdentity;
 import dev.lattice.runtime.netty.ClusterCredentials;
 import java.net.InetSocketAddress;
 import java.net.URI;
@@ -43,7 +44,12 @@ public record GatewayConfig(
             TokenVerifier tokenVerifier,
             byte[] resumeSecret) {
         return new Builder(
-                new GatewaySettings(gatewayId, sequencerAddresses, tokenVerifier, resumeSecret, UserLimits.DEFAULT),
+                new GatewaySettings(
+                        new GatewayIdentity(gatewayId),
+                        sequencerAddresses,
+                        tokenVerifier,
+                        resumeSecret,
+                        UserLimits.DEFAULT),
                 bindAddress);
     }
 
@@ -101,9 +107,20 @@ public record GatewayConfig(
             return this;
         }
 
+        /** Puts the gateway in a cell, and gives the URL to which the others send clients. Either may be empty. */
+        public Builder route(String cell, String url) {
+            settings = new GatewaySettings(
+                    new GatewayIdentity(settings.identity().gatewayId(), cell, url),
+                    settings.sequencerAddresses(),
+                    settings.tokenVerifier(),
+                    settings.resumeSecret(),
+                    settings.userLimits());
+            return this;
+        }
+
         public Builder userLimits(UserLimits value) {
             settings = new GatewaySettings(
-                    settings.gatewayId(),
+                    settings.identity(),
                     settings.sequencerAddresses(),
                     settings.tokenVerifier(),
                     settings.resumeSecret(),

@@ -96,7 +96,7 @@ public final class GatewayServer implements AutoCloseable {
 
     private void startWorkers(OriginPolicy origins, MeterRegistry registry) {
         var metrics = new GatewayMetrics(registry);
-        var httpStreams = new HttpStreams(config.settings().gatewayId(), registry);
+        var httpStreams = new HttpStreams(config.settings().identity().gatewayId(), registry);
         // A large body exists in up to four forms while it is parsed and forwarded.
         var memory = new MemoryBudget(
                 Math.max(MIN_MEMORY_BUDGET_BYTES, Runtime.getRuntime().maxMemory() / 8));

@@ -12,7 +12,6 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -23,7 +22,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * A gateway's part in finding degraded nodes. It observes the sequencers, tells them which of them are outliers, and
- * judges the gateways of its cell, itself included, by what the sequencers report.
+ * judges the gateways, itself included, by what the sequencers report.
  */
 public final class HealthMonitor {
     private static final int PROBE_TICKS = 2;
@@ -47,7 +46,7 @@ public final class HealthMonitor {
     private final OutlierDetector sequencerOutliers = new OutlierDetector();
     private final DegradedNodes degradedGateways = new DegradedNodes();
     private final Map<String, GatewayIdentity> liveGateways = new TreeMap<>();
-    private Set<String> cellGatewayIds = Set.of();
+    private Map<String, String> cellsByGateway = Map.of();
     private boolean directoryChanged;
     private long tickCount;
 
@@ -79,10 +78,8 @@ public final class HealthMonitor {
     private void mergeDirectories() {
         liveGateways.clear();
         sequencers.values().forEach(sequencer -> liveGateways.putAll(sequencer.liveGateways));
-        cellGatewayIds = liveGateways.values().stream()
-                .filter(gateway -> gateway.cell().equals(identity.cell()))
-                .map(GatewayIdentity::gatewayId)
-                .collect(Collectors.toSet());
+        cellsByGateway = liveGateways.values().stream()
+                .collect(Collectors.toMap(GatewayIdentity::gatewayId, GatewayIdentity::cell));
     }
 
     private void judgeGateways() {
@@ -93,7 +90,7 @@ public final class HealthMonitor {
             }
         });
         boolean wasDegraded = isDegraded();
-        if (degradedGateways.updateNodes(loop.getNanoTime(), cellGatewayIds, reports.values())) {
+        if (degradedGateways.updateNodes(loop.getNanoTime(), cellsByGateway, reports.values())) {
             LOGGER.warn("The degraded gateways are now {}", degradedGateways.listNodeIds());
         }
         if (isDegraded() != wasDegraded) {

@@ -48,6 +48,7 @@ final class SequencerLink implements LinkListener {
     private long queuedBytes;
     private @Nullable Link link;
     private @Nullable String nodeId;
+    private String cell = "";
     private int ticksSinceReceive;
     private int ticksInState;
     private int failureCount;
@@ -68,6 +69,10 @@ final class SequencerLink implements LinkListener {
     @Nullable
     String getNodeId() {
         return nodeId;
+    }
+
+    String getCell() {
+        return cell;
     }
 
     boolean isResponsive() {
@@ -154,6 +159,7 @@ final class SequencerLink implements LinkListener {
         readingFirstMap = nodeId == null;
         if (readingFirstMap && message instanceof OwnerMessage.ShardMap map) {
             nodeId = map.nodeId();
+            cell = map.cell();
             failureCount = 0;
             LOGGER.info("Connected to sequencer {} at {}", nodeId, address);
         }

@@ -75,6 +75,7 @@ final class ClientSession extends TimerWheel.Task implements ConnectionListener 
     private int unauthenticatedPingCount;
     private boolean hasPresence;
     private boolean moving;
+    private boolean routed;
 
     ClientSession(
             StreamContext context, StreamHub hub, ClientConnection connection, long connectionId, String documentId) {
@@ -199,6 +200,28 @@ final class ClientSession extends TimerWheel.Task implements ConnectionListener 
         return schemaVersion <= maxSchemaVersion;
     }
 
+    /** Sends the first route, which must follow the snapshot: a client that moved earlier would load it twice. */
+    void sendFirstRoute() {
+        sendRoute(routed);
+    }
+
+    /** Sends a new route after the document has moved, so the client's earlier choice no longer counts. */
+    void sendChangedRoute() {
+        sendRoute(false);
+    }
+
+    private void sendRoute(boolean isRouted) {
+        if (state != State.OPEN || Objects.requireNonNull(reader).isSendingSnapshot()) {
+            return;
+        }
+        ServerMessage.Route route = context.routes()
+                .findRoute(documentId, isRouted, Objects.requireNonNull(stream).countSessions());
+        if (route != null) {
+            context.metrics().redirects.increment(route.redirects() ? 1 : 0);
+            sendControl(route.toBytes());
+        }
+    }
+
     void sendMove() {
         moving = true;
         sendControl(new ServerMessage.Move().toBytes());
@@ -236,6 +259,9 @@ final class ClientSession extends TimerWheel.Task implements ConnectionListener 
         liveStream.addReader(reader);
         reader.start(request, opened, seq, snapshot);
         liveStream.announceState(this);
+        if (snapshot == null) {
+            sendFirstRoute();
+        }
     }
 
     @Override
@@ -329,6 +355,7 @@ final class ClientSession extends TimerWheel.Task implements ConnectionListener 
         hub.requireAdmission(open.clientId());
         state = State.OPENING;
         openRequest = open;
+        routed = open.isRouted();
         maxSchemaVersion = open.maxSchemaVersion();
         clientId = open.clientId();
         lastProgressNanos = lastReceiveNanos;

@@ -41,6 +41,7 @@ final class DocumentStream extends TimerWheel.Task implements SubscriptionListen
     private long headSeq;
     private int schemaVersion = Schema.INITIAL_VERSION;
     private long outageStartNanos = NONE;
+    private int poolId;
     private boolean cutOff;
     private boolean frozen;
     private boolean hasHadConflicts;
@@ -82,6 +83,10 @@ final class DocumentStream extends TimerWheel.Task implements SubscriptionListen
 
     SnapshotLoader getSnapshots() {
         return snapshots;
+    }
+
+    int countSessions() {
+        return sessions.size();
     }
 
     boolean isCutOff() {
@@ -181,6 +186,11 @@ final class DocumentStream extends TimerWheel.Task implements SubscriptionListen
         onEntries(newHeadSeq + 1, List.of());
         byte[] reset = new ServerMessage.Reset(headSeq).toBytes();
         fanOut.copyReaders().forEach(reader -> reader.getSession().sendReset(reset));
+        int previousPoolId = poolId;
+        poolId = context.routes().identifyPool(documentId);
+        if (poolId != previousPoolId) {
+            fanOut.copyReaders().forEach(reader -> hub.requestRoute(reader.getSession()));
+        }
         endOutage();
     }
 

@@ -6,6 +6,7 @@ import dev.lattice.gateway.auth.RevocationList;
 import dev.lattice.gateway.auth.UserQuotas;
 import dev.lattice.gateway.common.GatewayMetrics;
 import dev.lattice.gateway.common.TimerWheel;
+import dev.lattice.gateway.routing.ClientRoutes;
 import dev.lattice.gateway.routing.RequestClient;
 import dev.lattice.gateway.routing.Subscriptions;
 import dev.lattice.runtime.ClusterLevel;
@@ -23,4 +24,5 @@ public record StreamContext(
         ResumeTokens resumeTokens,
         GatewayMetrics metrics,
         ClusterLevel clusterLevel,
+        ClientRoutes routes,
         UploadStore uploads) {}

@@ -134,6 +134,10 @@ public final class StreamHub {
         moves.add(session::sendMove);
     }
 
+    void requestRoute(ClientSession session) {
+        moves.add(session::sendChangedRoute);
+    }
+
     DocumentStream getOrOpenStream(String documentId) {
         return streams.computeIfAbsent(documentId, key -> {
             context.metrics().documents.increment();

@@ -153,6 +153,7 @@ final class StreamReader {
             snapshotOffset += part.part().length;
             if (snapshotOffset == part.totalBytes()) {
                 releaseSnapshot();
+                context.loop().execute(session::sendFirstRoute);
             }
             return part.toBytes();
         }

@@ -86,7 +86,8 @@ public final class Registration {
 
     /** Cluster creation assigns shards to the nodes that it can see. Incarnation 0 has promised nothing. */
     private void announceNode() {
-        var record = new NodeRecord(environment.nodeId(), environment.address(), environment.zone(), 0, -1);
+        var record = new NodeRecord(
+                environment.nodeId(), environment.address(), environment.zone(), 0, -1, environment.cell());
         environment
                 .metadata()
                 .compareAndSet(
@@ -153,7 +154,8 @@ public final class Registration {
                         diskIncarnation,
                         previous.map(record -> record.value().incarnation()).orElse(0L));
         int version = previous.map(Versioned::version).orElse(MetadataStore.ABSENT);
-        var record = new NodeRecord(nodeId, environment.address(), environment.zone(), incarnation, -1);
+        var record =
+                new NodeRecord(nodeId, environment.address(), environment.zone(), incarnation, -1, environment.cell());
         Consumer<MetadataStore.Outcome> handleOutcome = outcome -> {
             if (outcome == MetadataStore.Outcome.APPLIED) {
                 readTable(

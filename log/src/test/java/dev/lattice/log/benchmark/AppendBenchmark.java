@@ -96,6 +96,7 @@ public final class AppendBenchmark {
                 nodeId,
                 "127.0.0.1:" + network.bind("127.0.0.1", 0),
                 nodeId,
+                "",
                 loop,
                 network,
                 metadata.attachLoop(loop),

@@ -115,6 +115,7 @@ public final class TestNode {
                 nodeId,
                 nodeId,
                 nodeId,
+                "",
                 process,
                 cluster.getNetwork().attachProcess(process),
                 cluster.getCoordinator().attachProcess(process),

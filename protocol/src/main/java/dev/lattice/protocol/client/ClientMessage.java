@@ -28,7 +28,8 @@ public sealed interface ClientMessage extends TypedMessage {
                         fields.readBoolean(),
                         FeatureLevel.readAppended(fields),
                         fields.hasRemaining() ? fields.readVarint32() : Schema.INITIAL_VERSION,
-                        fields.hasRemaining() ? PartialDownload.readFrom(fields) : PartialDownload.NONE);
+                        fields.hasRemaining() ? PartialDownload.readFrom(fields) : PartialDownload.NONE,
+                        fields.hasRemaining() && fields.readBoolean());
             case Submit.TYPE -> readSubmit(fields);
             case SetPresence.TYPE ->
                 new SetPresence(readSafeInteger(fields), fields.readVarint32(), fields.readVarint32());
@@ -63,6 +64,7 @@ public sealed interface ClientMessage extends TypedMessage {
      * Authenticates, and opens the document (generation 0) or resumes it.
      *
      * @param schemaVersion always {@link Schema#INITIAL_VERSION}, which is all that older gateways accept
+     * @param isRouted whether the client chose this gateway from a {@link ServerMessage.Route}
      */
     record Open(
             int schemaVersion,
@@ -74,7 +76,8 @@ public sealed interface ClientMessage extends TypedMessage {
             boolean acceptsSnapshot,
             int maxFeatureLevel,
             int maxSchemaVersion,
-            PartialDownload partialDownload)
+            PartialDownload partialDownload,
+            boolean isRouted)
             implements ClientMessage {
         public static final int TYPE = 1;
 
@@ -97,7 +100,8 @@ public sealed interface ClientMessage extends TypedMessage {
                     acceptsSnapshot,
                     FeatureLevel.HIGHEST,
                     Schema.VERSION,
-                    PartialDownload.NONE);
+                    PartialDownload.NONE,
+                    false);
         }
 
         @Override
@@ -117,6 +121,7 @@ public sealed interface ClientMessage extends TypedMessage {
                     .writeVarint(maxFeatureLevel)
                     .writeVarint(maxSchemaVersion);
             partialDownload.writeTo(writer);
+            writer.writeBoolean(isRouted);
         }
     }
 

@@ -44,6 +44,7 @@ public sealed interface ServerMessage extends TypedMessage {
             case Failure.TYPE ->
                 new Failure(fields.readString(), fields.readString(), fields.readBoolean(), fields.readVarint32());
             case Move.TYPE -> new Move();
+            case Route.TYPE -> new Route(fields.readBoolean(), fields.readList(ByteReader::readString));
             case Presence.TYPE -> new Presence(fields.readList(ByteReader::readBytes));
             case TokenAccepted.TYPE -> new TokenAccepted(fields.readString(), fields.readVarint());
             case Frozen.TYPE -> new Frozen(fields.readVarint());
@@ -245,6 +246,21 @@ public sealed interface ServerMessage extends TypedMessage {
 
         @Override
         public void writeFields(ByteWriter writer) {}
+    }
+
+    /** The gateways of the document's cell, best first. With {@code redirects}, the client should move to the first. */
+    record Route(boolean redirects, List<String> urls) implements ServerMessage {
+        public static final int TYPE = 32;
+
+        @Override
+        public int getType() {
+            return TYPE;
+        }
+
+        @Override
+        public void writeFields(ByteWriter writer) {
+            writer.writeBoolean(redirects).writeList(urls, ByteWriter::writeString);
+        }
     }
 
     /** Encoded participants that changed. */

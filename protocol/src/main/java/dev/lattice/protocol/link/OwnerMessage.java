@@ -23,7 +23,8 @@ public sealed interface OwnerMessage extends TypedMessage {
                         fields.readVarint32(),
                         fields.readList(NodeAddress::readFrom),
                         fields.readList(ShardRoute::readFrom),
-                        FeatureLevel.readAppended(fields));
+                        FeatureLevel.readAppended(fields),
+                        fields.hasRemaining() ? fields.readString() : "");
             // Feature level 1 sends type 2, which only shows that the sequencer is alive.
             case Probe.TYPE -> new Probe(fields.readList(ByteReader::readString));
             case ProbeReply.TYPE -> new ProbeReply(fields.readVarint());
@@ -78,7 +79,8 @@ public sealed interface OwnerMessage extends TypedMessage {
             int shardCount,
             List<NodeAddress> nodes,
             List<ShardRoute> routes,
-            int featureLevel)
+            int featureLevel,
+            String cell)
             implements OwnerMessage {
         public static final int TYPE = 1;
 
@@ -94,7 +96,8 @@ public sealed interface OwnerMessage extends TypedMessage {
                     .writeVarint(shardCount)
                     .writeList(nodes, (output, node) -> node.writeTo(output))
                     .writeList(routes, (output, route) -> route.writeTo(output))
-                    .writeVarint(featureLevel);
+                    .writeVarint(featureLevel)
+                    .writeString(cell);
         }
     }
 

@@ -1,6 +1,7 @@
 package dev.lattice.runtime.health;
 
 import java.util.Collection;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -43,10 +44,12 @@ public final class DegradedNodes {
     /**
      * Reassesses the group, and returns whether the set of degraded nodes changed.
      *
-     * @param group the live nodes of one role that can take each other's work
+     * @param cellsByNode the live nodes of one role. Those of one cell take each other's work.
      * @param reports the latest outliers according to each live observer
      */
-    public boolean updateNodes(long nowNanos, Set<String> group, Collection<? extends Collection<String>> reports) {
+    public boolean updateNodes(
+            long nowNanos, Map<String, String> cellsByNode, Collection<? extends Collection<String>> reports) {
+        Set<String> group = cellsByNode.keySet();
         probations.values().removeIf(probation -> nowNanos - probation.endNanos() > HISTORY_NANOS);
         Set<String> outliers = findMajorityOutliers(group, reports);
         // Nodes that are out stay ahead of new outliers. Load that overwhelms any node would otherwise circulate.
@@ -54,8 +57,15 @@ public final class DegradedNodes {
         candidates.removeIf(
                 nodeId -> !group.contains(nodeId) || !(outliers.contains(nodeId) || isOnProbation(nodeId, nowNanos)));
         candidates.addAll(outliers);
-        int maxCount = candidates.size() == group.size() ? 0 : Math.max(1, group.size() / MAX_SHARE_DIVISOR);
-        var degraded = new LinkedHashSet<>(candidates.stream().limit(maxCount).toList());
+        var degraded = new LinkedHashSet<String>();
+        for (String cell : candidates.stream().map(cellsByNode::get).distinct().toList()) {
+            List<String> cellCandidates = candidates.stream()
+                    .filter(nodeId -> cell.equals(cellsByNode.get(nodeId)))
+                    .toList();
+            int cellSize = Collections.frequency(cellsByNode.values(), cell);
+            int maxCount = cellCandidates.size() == cellSize ? 0 : Math.max(1, cellSize / MAX_SHARE_DIVISOR);
+            cellCandidates.stream().limit(maxCount).forEach(degraded::add);
+        }
         for (String nodeId : degraded) {
             if (outliers.contains(nodeId)) {
                 restartProbation(nodeId, nowNanos);

@@ -88,12 +88,21 @@ class DegradedNodesTest {
         return nowSeconds - startSeconds;
     }
 
+    @Test
+    void limitsDegradedNodesInEachCell() {
+        assertThat(judge("abcABC", "abA")).isEqualTo("Aa");
+    }
+
     /** Advances by one second, and returns the degraded nodes. */
     private String judge(String group, String... reports) {
         List<String> before = nodes.listNodeIds();
         boolean changed = nodes.updateNodes(
                 SECONDS.toNanos(++nowSeconds),
-                splitNodeIds(group),
+                // Upper-case nodes form a second cell.
+                splitNodeIds(group).stream()
+                        .collect(Collectors.toMap(
+                                nodeId -> nodeId,
+                                nodeId -> Character.isUpperCase(nodeId.charAt(0)) ? "upper" : "lower")),
                 Stream.of(reports).map(DegradedNodesTest::splitNodeIds).toList());
         assertThat(changed).isEqualTo(!nodes.listNodeIds().equals(before));
         return String.join("", nodes.listNodeIds());

@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BinaryOperator;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -43,6 +44,7 @@ public final class HealthMonitor {
 
     private final EventLoop loop;
     private final ReplicatedLog log;
+    private final ShardDirectory directory;
     private final Map<LiveSession, GatewayState> gateways = new LinkedHashMap<>();
     private final OutlierDetector gatewayOutliers = new OutlierDetector();
     private final DegradedNodes degradedSequencers = new DegradedNodes();
@@ -51,7 +53,8 @@ public final class HealthMonitor {
     private Runnable changeListener = () -> {};
     private long tickCount;
 
-    public HealthMonitor(EventLoop loop, ReplicatedLog log) {
+    public HealthMonitor(EventLoop loop, ReplicatedLog log, ShardDirectory directory) {
+        this.directory = directory;
         this.loop = loop;
         this.log = log;
     }
@@ -127,7 +130,9 @@ public final class HealthMonitor {
         List<List<String>> reports = probes.values().stream()
                 .map(GatewayMessage.Probe::outlierSequencers)
                 .toList();
-        if (degradedSequencers.updateNodes(loop.getNanoTime(), log.listLiveNodes(), reports)) {
+        Map<String, String> cellsByNode =
+                log.listLiveNodes().stream().collect(Collectors.toMap(nodeId -> nodeId, directory::getCell));
+        if (degradedSequencers.updateNodes(loop.getNanoTime(), cellsByNode, reports)) {
             LOGGER.warn("The degraded sequencers are now {}", listDegradedSequencers());
             log.setDegradedNodes(listDegradedSequencers());
             changeListener.run();

@@ -23,6 +23,7 @@ public final class ShardDirectory {
     private final ClusterConfig config;
     private final ServedShards servedShards;
     private final Map<String, NodeAddress> addresses = new TreeMap<>();
+    private final Map<String, String> cellsByNode = new HashMap<>();
     private final Map<Integer, ShardRecord> records = new HashMap<>();
     private final Map<Integer, ShardRoute> routes = new TreeMap<>();
     private Consumer<OwnerMessage.ShardMap> changeListener = change -> {};
@@ -63,6 +64,7 @@ public final class ShardDirectory {
         changeListener = listener;
         environment.getClusterLevel().addListener(() -> changeListener.accept(createMap(List.of(), List.of())));
         environment.metadata().watchTable(MetadataTable.NODES, (nodeId, node) -> {
+            cellsByNode.put(nodeId, node.value().cell());
             var address = new NodeAddress(nodeId, node.value().address());
             if (!nodeId.equals(environment.nodeId()) && !address.equals(addresses.put(nodeId, address))) {
                 changeListener.accept(createMap(List.of(address), List.of()));
@@ -83,6 +85,10 @@ public final class ShardDirectory {
         return createMap(List.copyOf(addresses.values()), List.copyOf(routes.values()));
     }
 
+    String getCell(String nodeId) {
+        return cellsByNode.getOrDefault(nodeId, "");
+    }
+
     /** Returns the last known replicas, which may lag the coordinators. */
     List<String> getReplicas(int shard) {
         ShardRecord record = records.get(shard);
@@ -96,6 +102,7 @@ public final class ShardDirectory {
                 config.shardCount(),
                 nodes,
                 changedRoutes,
-                environment.getClusterLevel().getLevel());
+                environment.getClusterLevel().getLevel(),
+                environment.cell());
     }
 }

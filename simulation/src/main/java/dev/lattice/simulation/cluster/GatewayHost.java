@@ -60,7 +60,7 @@ public final class GatewayHost extends Host {
                         new GatewayMetrics(cluster.getContext().getMetrics()),
                         new UploadStore(0)),
                 new GatewaySettings(
-                        getName(),
+                        new GatewayIdentity(getName()),
                         cluster.getSequencers().stream().map(Host::getName).toList(),
                         user -> new Grant(user, user, Grant.ALL_DOCUMENTS, Role.EDITOR, false, Long.MAX_VALUE, 0),
                         RESUME_SECRET,

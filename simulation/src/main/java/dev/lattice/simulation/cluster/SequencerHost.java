@@ -122,6 +122,7 @@ public final class SequencerHost extends Host {
                 getName(),
                 getName(),
                 getName(),
+                "",
                 process,
                 cluster.getNetwork().attachProcess(process),
                 cluster.getCoordinator().attachProcess(process),

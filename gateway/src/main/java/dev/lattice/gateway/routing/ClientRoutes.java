@@ -1,0 +1,93 @@
+package dev.lattice.gateway.routing;
+
+import dev.lattice.protocol.client.ServerMessage;
+import dev.lattice.protocol.link.GatewayIdentity;
+import java.net.URI;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Tells clients which gateway suits their document. Its <em>pool</em> is the healthy gateways on its owner's machine or,
+ * if there is none, in its owner's cell. Every gateway ranks them alike for a document. Its first few clients share the
+ * first, and later ones spread over the pool. Any gateway serves any document, so a wrong route costs only time.
+ */
+public final class ClientRoutes {
+    /** With more clients of a document on one gateway, busy documents would load the gateways unevenly. */
+    static final int MAX_SHARING_CLIENT_COUNT = 8;
+
+    private final ShardRouter router;
+    private final HealthMonitor health;
+    private final GatewayIdentity identity;
+    private final Supplier<RandomGenerator> getRandom;
+
+    public ClientRoutes(
+            ShardRouter router, HealthMonitor health, GatewayIdentity identity, Supplier<RandomGenerator> getRandom) {
+        this.router = router;
+        this.health = health;
+        this.identity = identity;
+        this.getRandom = getRandom;
+    }
+
+    /** Returns a value that changes when a change of owner gives the document another pool. */
+    public int identifyPool(String documentId) {
+        SequencerLink owner = findOwner(documentId);
+        return owner == null ? 0 : selectPool(listCellGateways(owner), owner).hashCode();
+    }
+
+    /**
+     * Returns the route of one client, or null if there is no advice.
+     *
+     * @param isRouted whether the client chose this gateway from an earlier route
+     * @param clientCount the document's clients on this gateway, that one included
+     */
+    public ServerMessage.@Nullable Route findRoute(String documentId, boolean isRouted, int clientCount) {
+        SequencerLink owner = findOwner(documentId);
+        if (owner == null) {
+            return null;
+        }
+        List<GatewayIdentity> gateways = listCellGateways(owner);
+        gateways.sort(Comparator.comparingLong(gateway -> new SplittableRandom(((long) documentId.hashCode() << 32)
+                        ^ gateway.gatewayId().hashCode())
+                .nextLong()));
+        List<GatewayIdentity> pool = selectPool(gateways, owner);
+        if (pool.isEmpty()) {
+            return null;
+        }
+        int rank = pool.indexOf(identity);
+        boolean isCrowded = clientCount > MAX_SHARING_CLIENT_COUNT;
+        GatewayIdentity target;
+        if (rank == 0 && isCrowded) {
+            target = pool.get(getRandom.get().nextInt(pool.size()));
+        } else {
+            target = rank >= 0 && (isRouted || isCrowded) ? identity : pool.get(0);
+        }
+        gateways.remove(target);
+        gateways.add(0, target);
+        return new ServerMessage.Route(
+                !target.equals(identity),
+                gateways.stream().map(GatewayIdentity::url).toList());
+    }
+
+    private @Nullable SequencerLink findOwner(String documentId) {
+        return identity.url().isEmpty() ? null : router.getServingLink(router.getShard(documentId));
+    }
+
+    private List<GatewayIdentity> listCellGateways(SequencerLink owner) {
+        var gateways = new ArrayList<>(health.listHealthyGateways());
+        gateways.removeIf(gateway -> gateway.url().isEmpty() || !gateway.cell().equals(owner.getCell()));
+        return gateways;
+    }
+
+    private static List<GatewayIdentity> selectPool(List<GatewayIdentity> gateways, SequencerLink owner) {
+        String ownerHost = URI.create("//" + owner.getAddress()).getHost();
+        List<GatewayIdentity> colocated = gateways.stream()
+                .filter(gateway -> gateway.url().contains("//" + ownerHost + ":"))
+                .toList();
+        return colocated.isEmpty() ? List.copyOf(gateways) : colocated;
+    }
+}

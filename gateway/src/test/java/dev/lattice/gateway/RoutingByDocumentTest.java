@@ -1,0 +1,115 @@
+package dev.lattice.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.lattice.gateway.auth.Role;
+import dev.lattice.gateway.auth.UserLimits;
+import dev.lattice.ot.Delta;
+import dev.lattice.protocol.client.ClientMessage;
+import dev.lattice.protocol.client.PartialDownload;
+import dev.lattice.protocol.client.ServerMessage;
+import dev.lattice.protocol.client.ServerMessage.Route;
+import dev.lattice.protocol.link.GatewayIdentity;
+import dev.lattice.protocol.link.OwnerMessage;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class RoutingByDocumentTest {
+    private static final GatewayIdentity SELF = new GatewayIdentity("gateway", "own", "http://self:1");
+    private static final GatewayIdentity PEER = new GatewayIdentity("peer", "own", "http://peer:1");
+    private static final GatewayIdentity FOREIGN = new GatewayIdentity("foreign", "other", "http://foreign:1");
+
+    private final GatewayFixture fixture = new GatewayFixture(1, UserLimits.DEFAULT, SELF);
+
+    @Test
+    void dividesDocumentsAmongTheCellAndKeepsRoutedClients() {
+        announceGateways(SELF, PEER, FOREIGN);
+        var routes = new ArrayList<Route>();
+
+        for (int index = 0; index < 100; index++) {
+            fixture.store.createDocument("deal-" + index + "a", Delta.insertAt(0, "\n"));
+            routes.add(openDocument("deal-" + index + "a", false));
+            assertThat(openDocument("deal-" + index + "a", true).redirects()).isFalse();
+        }
+
+        assertThat(routes)
+                .containsOnly(
+                        new Route(false, List.of(SELF.url(), PEER.url())),
+                        new Route(true, List.of(PEER.url(), SELF.url())));
+        assertThat(routes.stream().filter(Route::redirects).count()).isBetween(35L, 65L);
+    }
+
+    @Test
+    void spreadsLargeRoomOverTheCell() {
+        announceGateways(SELF, PEER);
+        String documentId = IntStream.range(0, 100)
+                .mapToObj(index -> "room-" + index)
+                .filter(id -> {
+                    fixture.store.createDocument(id, Delta.insertAt(0, "\n"));
+                    return !openDocument(id, false).redirects();
+                })
+                .findFirst()
+                .orElseThrow();
+
+        List<Route> routes = IntStream.range(0, 107)
+                .mapToObj(index -> openDocument(documentId, true))
+                .toList();
+
+        assertThat(routes.subList(0, 7)).noneMatch(Route::redirects);
+        assertThat(routes.stream().filter(Route::redirects).count()).isBetween(35L, 65L);
+    }
+
+    @Test
+    void servesAndRedirectsOnceTheDocumentMovesToAnotherCell() {
+        announceGateways(SELF, FOREIGN);
+        FakeConnection alice = fixture.openEditor("alice");
+
+        fixture.first.announceOwner(2, "s2");
+        fixture.second.announceOwner(2, "s2");
+        fixture.runMillis(3_000);
+        alice.submitInsert(1, 1, "x");
+        fixture.runMillis(50);
+
+        assertThat(alice.received.getAll(Route.class))
+                .containsExactly(new Route(false, List.of(SELF.url())), new Route(true, List.of(FOREIGN.url())));
+        assertThat(alice.received.getText()).isEqualTo("xhello\n");
+    }
+
+    @Test
+    void servesWithoutAdviceWhenTheCellHasNoGateway() {
+        announceGateways(FOREIGN);
+
+        FakeConnection alice = fixture.openEditor("alice");
+
+        assertThat(alice.received.getAll(Route.class)).isEmpty();
+        assertThat(alice.received.getText()).isEqualTo("hello\n");
+    }
+
+    @Test
+    void prefersGatewayOnTheOwnersMachine() {
+        var colocated = new GatewayIdentity("colocated", "own", "http://s1:1");
+        announceGateways(SELF, PEER, colocated);
+
+        Route route = openDocument(GatewayFixture.DOCUMENT, true);
+
+        assertThat(route.redirects()).isTrue();
+        assertThat(route.urls()).hasSize(3).startsWith(colocated.url());
+    }
+
+    private void announceGateways(GatewayIdentity... gateways) {
+        fixture.first.broadcast(new OwnerMessage.Gateways(List.of(gateways), List.of()));
+        fixture.runMillis(200);
+    }
+
+    private Route openDocument(String documentId, boolean isRouted) {
+        var connection = new FakeConnection(fixture.core, documentId, 0);
+        String token = fixture.createToken("bob", "*", Role.EDITOR, false, Duration.ofHours(1));
+        connection.sendToGateway(new ClientMessage.Open(
+                1, token, "client", 0, 0, new byte[0], false, 2, 1, PartialDownload.NONE, isRouted));
+        fixture.runMillis(50);
+        return connection.received.getLast(ServerMessage.Route.class);
+    }
+}
