@@ -10,7 +10,7 @@ if (($# != 1)); then
 fi
 readonly BASE_PORT=${BASE_PORT:-8080}
 readonly TIMEOUT_SECONDS=120
-readonly LOAD_SECONDS=120
+readonly LOAD_SECONDS=180
 
 source_directory=$(realpath "$(dirname "${BASH_SOURCE[0]}")/..")
 work_directory=$(mktemp -d)
