@@ -71,7 +71,12 @@ class BackupTest {
                 for (int index = 0; index < TYPED_DOCUMENT_COUNT; index++) {
                     assertRestoredPrefix(source, target, "typed-" + index, seqsBeforeBackup[index]);
                 }
-                assertThat(target.submitEditWithGeneration("large", "a", LARGE_EDIT_COUNT, 1, "[]")
+                assertThat(target.submitEditWithGeneration(
+                                        "large",
+                                        "a",
+                                        LARGE_EDIT_COUNT,
+                                        LARGE_EDIT_COUNT,
+                                        createLargeInsert(LARGE_EDIT_COUNT))
                                 .body()
                                 .path("seq")
                                 .asLong())
@@ -197,16 +202,15 @@ class BackupTest {
         }
     }
 
+    private static String createLargeInsert(int edit) {
+        return "[{\"insert\":\"" + Integer.toString(edit).repeat(600_000) + "\"}]";
+    }
+
     /** Its history takes several log records to restore. */
     private static void createLargeDocument(TestCluster cluster) throws Exception {
         cluster.sendRequest("PUT", "large", "{\"text\":\"" + "0".repeat(600_000) + "\"}");
         for (int edit = 1; edit <= LARGE_EDIT_COUNT; edit++) {
-            assertThat(cluster.submitEdit(
-                                    "large",
-                                    "a",
-                                    edit,
-                                    edit,
-                                    "[{\"insert\":\"" + Integer.toString(edit).repeat(600_000) + "\"}]")
+            assertThat(cluster.submitEdit("large", "a", edit, edit, createLargeInsert(edit))
                             .status())
                     .isEqualTo(200);
         }
