@@ -38,3 +38,22 @@ start. 68 rounds in 5 minutes, 8,087 acknowledged writes: none was lost, and eve
 original experiment. A real power loss was not part of this run.
 
 From the launch of three JVMs, a new cluster with 256 shards existed after 2.7 to 3.2 s. After SIGKILL of all three, the first read succeeded in 1.8 to 2.4 s (4 trials).
+
+## A restart while another member is down
+
+The price above was too high: with one machine lost, a deploy on a second stopped every document, because its sequencer cannot register without the coordinators.
+
+| Option | Problem |
+|---|---|
+| A crash marker alone | A snapshot with memory rolls it back with the disk, which reopens the experiment above |
+| A marker, and any peer's word | A peer that was down during the lost write has nothing to say |
+| A marker, and peers that have kept running since they were in a quorum (chosen) | Both survivors restarted at once still wait for the third |
+
+The marker holds the accepted epoch and the last fsynced zxid, and is written between the fsync and the acknowledgement (`DurableSnapshotLog`). It is created only once the
+member serves: a marker written by a member that started on an unproven disk would vouch for that disk. Each member sends its position to its peers every 250 ms. A Kubernetes pod loses
+`/dev/shm` at every deploy, so a clean shutdown also sends a final position, which replaces the marker until the next start withdraws it.
+
+The proof is used only while some member does not answer. If all answer, the bare majority must stay bare, or a proven member and an old one could elect each other without the running one.
+A race of that kind remains, in which the missing member starts with an old disk during the other's 2 s poll and the running one misses the election.
+
+`CoordinatorRestartTest` covers both outcomes, and `RestartClusterTest` kills real processes machine by machine. A resumed coordinator process is not checked: ZooKeeper votes before a poll could stop it.
