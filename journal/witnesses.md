@@ -40,4 +40,6 @@ Each rule was removed in turn. With all in place, 1,000 rollback schedules passe
 | Reporting a commit that a silent replica lacks | 2 | 19 of 200 |
 | The clock in a report | 1 | 1 of 200 |
 | Dropping an old owner's entries | 3 | 0 of 200 |
-| NOHANDSHAKE |
+| The handshake's wait for the coordinators | 0 | 0 of 200 |
+
+The last rule survived, because the read after a lost link was faster than any new link. `newLinkWaitsForSlowCoordinators` now fails without it.

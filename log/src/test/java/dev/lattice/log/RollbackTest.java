@@ -101,6 +101,28 @@ class RollbackTest {
         assertThat(cluster.getHistory(0).getEntryCount()).isEqualTo(2);
     }
 
+    /** The lagging replica has kept running, so it knows nothing until it reads the coordinators for its new link. */
+    @Test
+    void newLinkWaitsForSlowCoordinators() {
+        TestNode owner = cluster.getNode(0);
+        cluster.isolateNode(lagging);
+        cluster.runFor(Duration.ofSeconds(10));
+        Runnable restoreSnapshot = owner.saveMachine();
+        cluster.commitEntries(0, 1);
+        owner.kill();
+        cluster.getNode(1).kill();
+        cluster.runFor(Duration.ofMillis(100));
+
+        cluster.getNetwork().impairHost(SimulatedCoordinator.HOST, Duration.ofSeconds(3), 0);
+        restoreSnapshot.run();
+        owner.enableSupervisor();
+        appendEntries(owner, 1);
+        cluster.getNetwork().healPartitions();
+        cluster.waitUntil("the exit", () -> owner.getRestartCount() == 1);
+        cluster.getNetwork().impairHost(SimulatedCoordinator.HOST, Duration.ZERO, 0);
+        assertShardWaitsFor(cluster.getNode(1));
+    }
+
     @Test
     void publishesNothingWhileAllReplicasKeepUp() {
         long publicationCount = countPublications();

@@ -26,7 +26,7 @@ final class PositionSender {
                 ScheduledExecutorService executor = Executors.newSingleThreadScheduledExecutor(
                         new DefaultThreadFactory("coordinator-witness", true));
                 executorsByPeer.put(peer, executor);
-                var unused = executor.scheduleWithFixedDelay(
+                executor.scheduleWithFixedDelay(
                         () -> sendPosition(peer, false), 0, INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
             }
         }
