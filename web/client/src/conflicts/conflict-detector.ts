@@ -13,6 +13,8 @@ import { hasOwnChangeAfter, isChanged, isInWording, isVisible, joinText, OWN_SID
 
 /** Remote edits add this many segments before the passages that cannot conflict are forgotten. */
 const PRUNING_INTERVAL = 256;
+/** A passage forgets its saved changes beyond this length, which every keystroke would copy to the edit store. */
+const MAX_SAVED_LENGTH = 20_000;
 const RETAINED_ACKNOWLEDGEMENT_COUNT = 1000;
 const MAX_WORDING_COUNT = 64;
 const RESTORE_CLIENT_ID = /^restore:\d+:(\d+)$/;
@@ -246,8 +248,12 @@ export class ConflictDetector {
   /** Keeps only the passages with a conflict or a pending change. */
   #prunePassages(): void {
     const savedClientSeq = this.#savedClientSeq;
-    const isNeeded = (segment: Segment) => segment.conflictId !== null || hasOwnChangeAfter(segment, savedClientSeq);
-    this.#acceptPassages((segments) => !segments.some(isNeeded));
+    this.#acceptPassages((segments) => {
+      if (segments.some(({ conflictId }) => conflictId !== null)) return false;
+      const saved = segments.filter((segment) => !hasOwnChangeAfter(segment, savedClientSeq));
+      return saved.length === segments.length || saved.reduce((sum, { length }) => sum + length, 0) > MAX_SAVED_LENGTH;
+    });
+    this.#list.discardDistantText();
     this.#list.compact(this.#savedClientSeq);
     this.#prunedCount = this.#list.items.length;
   }

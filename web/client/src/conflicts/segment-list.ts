@@ -134,6 +134,22 @@ export class SegmentList {
     if (removed.size > 0) this.items = this.items.filter((segment) => !removed.has(segment));
   }
 
+  /** Turns unchanged text that is far from every change into gaps. `compact` merges them. */
+  discardDistantText(): void {
+    const ranges: IndexRange[] = [];
+    let [index, unchangedStart] = [0, 0];
+    for (const segment of this.items) {
+      const endsText = segment.text === null || isChanged(segment);
+      if (endsText && index - unchangedStart > 3 * MAX_CONTEXT_LENGTH) {
+        ranges.push({ from: unchangedStart + MAX_CONTEXT_LENGTH, to: index - MAX_CONTEXT_LENGTH });
+      }
+      if (isVisible(segment)) index += segment.length;
+      if (endsText) unchangedStart = index;
+    }
+    if (ranges.length === 0) return;
+    for (const segment of this.selectRanges(ranges).flat()) Object.assign(segment, createSegment(segment.length));
+  }
+
   /** Turns each stretch between gaps that has no change into a gap, and merges equal neighbors. */
   compact(savedClientSeq: number): void {
     const merged: Segment[] = [];

@@ -1,5 +1,7 @@
 import { describe, expect, it } from "vitest";
+import { joinText } from "../../src/conflicts/segment.js";
 import { Delta } from "../../src/delta/delta.js";
+import { LiveDocument } from "../../src/document/live-document.js";
 import type { LatticeDocument } from "../../src/types.js";
 import { advanceTime, FakeCluster, insertAt, useFakeTimers } from "../support/fake-cluster.js";
 import { MemoryStore } from "../support/memory-store.js";
@@ -271,6 +273,17 @@ it("detects a restore that the server rebased past saved typing", async () => {
   cluster.deliverEntries();
   await advanceTime(SETTLE_MILLIS);
   expect(describeConflicts(alice)).toEqual([{ text: "big ", alice: "New big clause.\n", carol: "" }]);
+});
+
+it.for(["pasting", "deleting"])("retains little text while a user types after %s much", async (action) => {
+  const text = "The buyer pays.\n".repeat(10_000);
+  const document = await new FakeCluster(`${text}\n`).openDocument();
+  void document.submit(action === "pasting" ? insertAt(0, `${text}.`) : new Delta().delete(text.length));
+  await advanceTime(100);
+  await Promise.all([typeKeys(document, action === "pasting" ? text.length + 1 : 0, "ab"), advanceTime(SETTLE_MILLIS)]);
+  const segments = document instanceof LiveDocument ? document.conflicts.detector.copySegments() : [];
+  expect(joinText(segments)).toContain("ab");
+  expect(joinText(segments).length).toBeLessThan(10_000);
 });
 
 it("reports a conflict once the server is available again", async () => {

@@ -30,7 +30,11 @@ test("two windows under random keys end with the markup of a freshly opened wind
     }),
   );
 
-  const readMarkup = async (editor: EditorWindow) => (await editor.getMarkup()).replace(' data-caret=""', "");
+  const readMarkup = async (editor: EditorWindow) => {
+    // Random keys cause conflicts, which only their users see highlighted. This ends one, if there is any.
+    await editor.page.getByText("Keep as it reads").dispatchEvent("click");
+    return (await editor.getMarkup()).replace(' data-caret=""', "");
+  };
   const expectedMarkup = await readMarkup(await scenario.openWindow({ user: "bob" }));
   for (const editor of editors) {
     await expect.poll(() => readMarkup(editor), POLL_OPTIONS).toBe(expectedMarkup);
