@@ -139,13 +139,17 @@ describe("without faults", () => {
     const documents = await openCopies(client, "large", 2);
     const writer = documents[0]!;
     await writer.submit(new Delta().insert("é".repeat(2_000_000)));
-    // Only the server counts the bytes of formatting.
-    const links = Array.from({ length: 4500 }, (_, index) => ({
+    // Each edit is within the limit on formatting, and the writer has not seen the first.
+    const links = Array.from({ length: 2250 }, (_, index) => ({
       insert: "x",
       attributes: { link: `https://${index}`.padEnd(2000, "a") },
     }));
-    await expect(writer.submit({ ops: links })).rejects.toMatchObject({ code: "edit_too_large" });
-    expect(writer.getRejections()).toMatchObject([{ text: "x".repeat(4500) }]);
+    writer.disconnect();
+    await documents[1]!.submit({ ops: links });
+    const saving = writer.submit({ ops: links });
+    writer.reconnect();
+    await expect(saving).rejects.toMatchObject({ code: "document_too_large" });
+    expect(writer.getRejections()).toMatchObject([{ text: "x".repeat(2250) }]);
     await writer.submit(new Delta().insert("Next"));
     await expectConvergence(client, documents);
   });
