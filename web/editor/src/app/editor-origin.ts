@@ -34,8 +34,8 @@ async function fetchGatewayOrigins(pageUrl: string): Promise<readonly string[]> 
   }
 }
 
-/** Edits from a visit while the first gateway was down can be recovered only here. */
-function hasStoredEdits(documentId: string): Promise<boolean> {
+/** Returns whether this origin holds unsaved edits of the document, which no other origin can recover. */
+export function hasStoredEdits(documentId: string): Promise<boolean> {
   const timeout = new Promise<boolean>((resolve) => setTimeout(resolve, CHECK_TIMEOUT_MILLIS, false));
   return Promise.race([new IndexedDbStore().hasRecords(documentId).catch(() => false), timeout]);
 }

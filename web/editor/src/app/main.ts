@@ -2,7 +2,7 @@ import { LatticeClient, LatticeError, type LatticeDocument } from "@lattice-docs
 import { AccessToken } from "./access-token.js";
 import { createButton, createElement } from "./dom.js";
 import { formatHash, parseEditorLink } from "./editor-link.js";
-import { readGatewayOrigins, tryMovingToOrigin } from "./editor-origin.js";
+import { hasStoredEdits, readGatewayOrigins, tryMovingToOrigin } from "./editor-origin.js";
 import { mountEditorPage } from "./editor-page.js";
 import { canReloadHelp, describeError } from "./error-messages.js";
 import { createNewDocumentButton } from "./new-document.js";
@@ -51,7 +51,13 @@ async function openLinkedDocument(): Promise<void> {
   } catch (error) {
     const { role, doc } = token.claims;
     const mayCreate = hasCode(error, "document_not_found") && role !== "viewer" && doc?.endsWith("*");
-    showOpenFailure(error, ...(mayCreate ? [createNewDocumentButton(client)] : []));
+    const details = mayCreate ? [createNewDocumentButton(client)] : [];
+    if (hasCode(error, "token_expired") && (await hasStoredEdits(link.documentId))) {
+      details.push(
+        createElement("p", {}, "Your unsaved changes stay in this browser until you open the new link here."),
+      );
+    }
+    showOpenFailure(error, ...details);
     const followToken = (value: string) => token.isRenewal(value) && (location.hash = formatHash("token", value));
     if (hasCode(error, "token_expired")) {
       client.close();

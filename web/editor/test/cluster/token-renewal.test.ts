@@ -64,6 +64,20 @@ test("a new link in another tab saves the expired tab's edits", async ({ scenari
   await expectResumption(scenario, editor);
 });
 
+test("an expired link says that edits are waiting, and a new link saves and announces them", async ({ scenario }) => {
+  const expired = await typeAcrossExpiry(scenario);
+  const [profile, url] = [expired.page.context(), expired.page.url()];
+  await expired.page.close();
+  const editor = new EditorWindow(await profile.newPage());
+  await editor.load(url);
+  await editor.page.getByText("Your unsaved changes stay in this browser").waitFor();
+
+  await editor.page.evaluate((newUrl) => location.assign(newUrl), scenario.formatUrl());
+
+  await editor.page.getByText("They added: “two”").waitFor();
+  await scenario.expectConvergence(editor, "Rone two\n");
+});
+
 test("the host page renews the token before the user notices", async ({ scenario, onTestFinished }) => {
   const server = createServer((_, response) =>
     response.setHeader("content-type", "text/html").end("<button>Open</button>"),
