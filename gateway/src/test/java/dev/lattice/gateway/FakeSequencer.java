@@ -259,7 +259,8 @@ public final class FakeSequencer {
             DocumentResponse realResponse = answerRequest(documentId, request);
             DocumentResponse response = forcedResponses.isEmpty() ? realResponse : forcedResponses.remove();
             if (splitsContents && response instanceof DocumentResponse.Content content) {
-                var part = new DocumentResponse.ContentPart(content.chunks().copyRange(0, 3));
+                var part = new DocumentResponse.ContentPart(
+                        content.chunks().copyRange(0, 3), content.chunks().size());
                 link.send(writer -> part.writeTo(writer.writeVarint(requestId)));
                 DocumentResponse last = forcedEndings.isEmpty()
                         ? content.withChunks(ByteChunks.wrap(content.chunks().copyRange(3, Integer.MAX_VALUE)))

@@ -7,7 +7,9 @@ public enum Feature {
     /** Stored conflict records. */
     CONFLICTS(2),
     /** SUBMIT_PART, EDITS_PART and PONG. */
-    TRANSFER_PARTS(2);
+    TRANSFER_PARTS(2),
+    /** A gateway cancels a request to an owner. */
+    CANCELLATION(2);
 
     private final int level;
 

@@ -11,7 +11,7 @@ import java.time.Duration;
  * @param maxInlineCost the work, in delta components, that one document may do on the event loop without yielding; a
  *     single edit that costs more is prepared on another thread
  * @param maxWaitingEdits the most edits that may wait for one document
- * @param maxWaitingBytes the most bytes of edits and initial contents that may wait on the node
+ * @param maxWaitingBytes the most bytes of small edits that may wait on the node
  * @param maxLiveFrameBytes the most entry bytes in one frame of a live link; gateways read the rest with requests
  * @param commitTickNanos how often the edits of a hot document are sequenced, or 0 to let its gateway count decide
  *     (journal/flush-tick.md)
@@ -70,6 +70,11 @@ public record SequencerSettings(
                 maxLiveFrameBytes,
                 0,
                 DEFAULT_UPLOAD_TIMEOUT_MILLIS);
+    }
+
+    /** Returns the memory for requests and large edits: a quarter of the heap, where the cache has three eighths. */
+    public long getBudgetBytes() {
+        return Math.max(cacheBytes, DEFAULT.cacheBytes) / 3 * 2;
     }
 
     /** Returns the commit tick of a hot document to which {@code gatewayCount} gateway event loops subscribe. */

@@ -13,6 +13,7 @@ import dev.lattice.protocol.link.DocumentResponse;
 import dev.lattice.protocol.link.GatewayIdentity;
 import dev.lattice.protocol.link.GatewayMessage;
 import dev.lattice.protocol.link.OwnerMessage;
+import dev.lattice.protocol.link.RequestFrame;
 import dev.lattice.runtime.Link;
 import dev.lattice.runtime.LinkListener;
 import dev.lattice.runtime.Network;
@@ -40,6 +41,8 @@ final class FakeGateway {
 
     /** False by default, as in a gateway of release 0.1.0. */
     boolean acceptsParts;
+
+    String user = "";
 
     final List<byte[]> contentParts = new ArrayList<>();
 
@@ -134,10 +137,14 @@ final class FakeGateway {
         requestLink.send(writer -> {
             request.writeTo(writer.writeVarint(requestId).writeString(documentId));
             if (acceptsParts) {
-                writer.writeBoolean(true);
+                writer.writeBoolean(true).writeString(user);
             }
         });
         return requestId;
+    }
+
+    void cancelRequest(long requestId) {
+        requestLink.send(new RequestFrame(requestId, "", new DocumentRequest.Cancel(), true, user));
     }
 
     boolean hasResponse(long requestId) {

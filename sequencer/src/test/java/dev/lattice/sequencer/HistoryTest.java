@@ -12,6 +12,7 @@ import dev.lattice.protocol.history.Passage;
 import dev.lattice.protocol.link.DocumentRequest;
 import dev.lattice.protocol.link.DocumentResponse;
 import dev.lattice.protocol.link.DocumentResponse.Committed;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -165,20 +166,21 @@ class HistoryTest {
 
     @Test
     void refusesExcessHistoryRequestsAndStillServesEditsAndOpens() {
-        fixture.log.hasQuorum = false;
+        fixture.disk.setMaxDelay(Duration.ofMillis(30));
+        gateway.acceptsParts = true;
+        gateway.user = "alice";
         long lastRequestId = 0;
         for (int count = 0; count < 200; count++) {
             lastRequestId = gateway.sendRequest(DOCUMENT_ID, new DocumentRequest.ReadContent(1));
         }
-        assertThat(getErrorCode(gateway.awaitResponse(lastRequestId))).isEqualTo(ErrorCode.OVERLOADED);
-        long lastAdmittedId = lastRequestId - 70;
-        fixture.log.hasQuorum = true;
+        long admittedId = lastRequestId - 170;
 
         submitEdit("alice", Delta.insertAt(0, "a"));
         assertThat(gateway.readText(DOCUMENT_ID)).isEqualTo("aPay 100 now\n");
 
-        assertThat(gateway.hasResponse(lastAdmittedId)).isFalse();
-        assertThat(gateway.awaitResponse(lastAdmittedId)).isInstanceOf(DocumentResponse.Content.class);
+        assertThat(gateway.hasResponse(admittedId)).isFalse();
+        assertThat(gateway.awaitResponse(admittedId)).isInstanceOf(DocumentResponse.Content.class);
+        assertThat(getErrorCode(gateway.awaitResponse(lastRequestId))).isEqualTo(ErrorCode.RATE_LIMITED);
     }
 
     @Test

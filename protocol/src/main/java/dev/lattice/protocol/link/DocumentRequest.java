@@ -9,7 +9,7 @@ import dev.lattice.protocol.codec.ByteWriter;
 import dev.lattice.protocol.codec.MalformedDataException;
 import dev.lattice.protocol.codec.TypedMessage;
 
-/** A request to a document's owner. A frame holds {@code requestId: varint}, {@code documentId: string}, the message and, except from release 0.1.0, {@code acceptsParts: bool}. Any request may be answered by {@link DocumentResponse.Failure}. */
+/** A request to a document's owner, in a {@link RequestFrame}. Any request may be answered by {@link DocumentResponse.Failure}. */
 public sealed interface DocumentRequest extends TypedMessage {
     /** Reads one message. */
     static DocumentRequest readFrom(ByteReader reader) {
@@ -47,6 +47,7 @@ public sealed interface DocumentRequest extends TypedMessage {
                         Revocation.readFrom(fields),
                         fields.hasRemaining() ? fields.readString() : StoredRevocation.OPERATOR);
             case IfGeneration.TYPE -> new IfGeneration(fields.readVarint(), fields.readBytes());
+            case Cancel.TYPE -> new Cancel();
             default -> throw new MalformedDataException("Unknown message type=" + type);
         };
     }
@@ -365,5 +366,18 @@ public sealed interface DocumentRequest extends TypedMessage {
         public void writeFields(ByteWriter writer) {
             writer.writeString(user);
         }
+    }
+
+    /** Stops the earlier request with this frame's {@code requestId}, which may then get no answer. Needs {@code Feature.CANCELLATION}. */
+    record Cancel() implements DocumentRequest {
+        public static final int TYPE = 56;
+
+        @Override
+        public int getType() {
+            return TYPE;
+        }
+
+        @Override
+        public void writeFields(ByteWriter writer) {}
     }
 }

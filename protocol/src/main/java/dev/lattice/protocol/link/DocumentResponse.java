@@ -2,6 +2,7 @@ package dev.lattice.protocol.link;
 
 import dev.lattice.ot.Schema;
 import dev.lattice.protocol.Conflict;
+import dev.lattice.protocol.Entry;
 import dev.lattice.protocol.ErrorCode;
 import dev.lattice.protocol.codec.ByteChunks;
 import dev.lattice.protocol.codec.ByteReader;
@@ -14,6 +15,26 @@ import java.util.List;
 
 /** The answer to a {@link DocumentRequest}. A frame holds {@code requestId: varint} and the message. Answers may come in any order. */
 public sealed interface DocumentResponse extends TypedMessage {
+    /** An owner sends a larger {@link Divisible} in parts. */
+    int MAX_UNSPLIT_BYTES = 512 << 10;
+
+    /** Returns about how much memory this answer holds. */
+    default long estimateBytes() {
+        return 0;
+    }
+
+    /** An answer whose bulk may precede it in {@link ContentPart}s. */
+    sealed interface Divisible extends DocumentResponse {
+        ByteChunks chunks();
+
+        Divisible withChunks(ByteChunks newChunks);
+
+        @Override
+        default long estimateBytes() {
+            return chunks().size();
+        }
+    }
+
     /** Reads one message. */
     static DocumentResponse readFrom(ByteReader reader) {
         int type = reader.readByte();
@@ -29,7 +50,14 @@ public sealed interface DocumentResponse extends TypedMessage {
                         fields.readInt32(),
                         ByteChunks.wrap(fields.readBytes()),
                         fields.hasRemaining() ? fields.readVarint32() : Schema.INITIAL_VERSION);
-            case ContentPart.TYPE -> new ContentPart(fields.readBytes());
+            case ContentPart.TYPE ->
+                new ContentPart(fields.readBytes(), fields.hasRemaining() ? fields.readVarint32() : 0);
+            case LargeEntry.TYPE ->
+                new LargeEntry(
+                        fields.readVarint(),
+                        fields.readVarint(),
+                        Entry.readFrom(fields),
+                        ByteChunks.wrap(fields.readBytes()));
             case Entries.TYPE ->
                 new Entries(fields.readVarint(), fields.readVarint(), fields.readList(ByteReader::readBytes));
             case Placement.TYPE ->
@@ -78,8 +106,7 @@ public sealed interface DocumentResponse extends TypedMessage {
     }
 
     /** The content as an encoded delta. */
-    record Content(long generation, long seq, int checksum, ByteChunks chunks, int schemaVersion)
-            implements DocumentResponse {
+    record Content(long generation, long seq, int checksum, ByteChunks chunks, int schemaVersion) implements Divisible {
         public static final int TYPE = 3;
 
         public Content(long generation, long seq, int checksum, byte[] content) {
@@ -91,6 +118,7 @@ public sealed interface DocumentResponse extends TypedMessage {
             return chunks.joinChunks();
         }
 
+        @Override
         public Content withChunks(ByteChunks newChunks) {
             return new Content(generation, seq, checksum, newChunks, schemaVersion);
         }
@@ -111,10 +139,12 @@ public sealed interface DocumentResponse extends TypedMessage {
     }
 
     /**
-     * The next bytes of a large {@link Content}, which follows with the same {@code requestId} and the last bytes. Sent
-     * only if the request's frame has {@code acceptsParts}.
+     * The next bytes of a large {@link Divisible}, which follows with the same {@code requestId} and the last bytes. Sent
+     * only if {@link RequestFrame#acceptsPartsOf}.
+     *
+     * @param totalBytes of all parts and the last bytes; 0 from an owner before feature level 2
      */
-    record ContentPart(byte[] bytes) implements DocumentResponse {
+    record ContentPart(byte[] bytes, int totalBytes) implements DocumentResponse {
         public static final int TYPE = 32;
 
         @Override
@@ -124,13 +154,18 @@ public sealed interface DocumentResponse extends TypedMessage {
 
         @Override
         public void writeFields(ByteWriter writer) {
-            writer.writeBytes(bytes);
+            writer.writeBytes(bytes).writeVarint(totalBytes);
         }
     }
 
     /** Consecutive encoded entries. */
     record Entries(long generation, long firstSeq, List<byte[]> entries) implements DocumentResponse {
         public static final int TYPE = 4;
+
+        @Override
+        public long estimateBytes() {
+            return entries.stream().mapToLong(entry -> entry.length).sum();
+        }
 
         @Override
         public int getType() {
@@ -177,8 +212,22 @@ public sealed interface DocumentResponse extends TypedMessage {
     }
 
     /** Consecutive encoded {@link Passage}s, in document order. */
-    record Redline(long toSeq, byte[] passages) implements DocumentResponse {
+    record Redline(long toSeq, ByteChunks chunks) implements Divisible {
         public static final int TYPE = 17;
+
+        public Redline(long toSeq, byte[] passages) {
+            this(toSeq, ByteChunks.wrap(passages));
+        }
+
+        /** Like {@link Content#content}. */
+        public byte[] passages() {
+            return chunks.joinChunks();
+        }
+
+        @Override
+        public Redline withChunks(ByteChunks newChunks) {
+            return new Redline(toSeq, newChunks);
+        }
 
         @Override
         public int getType() {
@@ -187,13 +236,18 @@ public sealed interface DocumentResponse extends TypedMessage {
 
         @Override
         public void writeFields(ByteWriter writer) {
-            writer.writeVarint(toSeq).writeBytes(passages);
+            writer.writeVarint(toSeq).writeBytes(passages());
         }
     }
 
     /** An encoded edit that has not been submitted. */
     record Edit(byte[] delta) implements DocumentResponse {
         public static final int TYPE = 18;
+
+        @Override
+        public long estimateBytes() {
+            return delta.length;
+        }
 
         @Override
         public int getType() {
@@ -226,6 +280,14 @@ public sealed interface DocumentResponse extends TypedMessage {
         public static final int TYPE = 48;
 
         @Override
+        public long estimateBytes() {
+            return conflicts.stream()
+                    .flatMap(conflict -> conflict.wordings().stream())
+                    .mapToLong(wording -> wording.content().length)
+                    .sum();
+        }
+
+        @Override
         public int getType() {
             return TYPE;
         }
@@ -233,6 +295,32 @@ public sealed interface DocumentResponse extends TypedMessage {
         @Override
         public void writeFields(ByteWriter writer) {
             writer.writeVarint(seq).writeList(conflicts, (output, element) -> element.writeTo(output));
+        }
+    }
+
+    /**
+     * Replaces the {@link Entries} of a page that consists of a large entry 1, if the request names a user.
+     *
+     * @param header the entry, with an empty delta
+     * @param chunks its delta
+     */
+    record LargeEntry(long generation, long seq, Entry header, ByteChunks chunks) implements Divisible {
+        public static final int TYPE = 56;
+
+        @Override
+        public LargeEntry withChunks(ByteChunks newChunks) {
+            return new LargeEntry(generation, seq, header, newChunks);
+        }
+
+        @Override
+        public int getType() {
+            return TYPE;
+        }
+
+        @Override
+        public void writeFields(ByteWriter writer) {
+            header.writeTo(writer.writeVarint(generation).writeVarint(seq));
+            writer.writeBytes(chunks.joinChunks());
         }
     }
 }

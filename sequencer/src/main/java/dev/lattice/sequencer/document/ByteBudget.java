@@ -1,10 +1,7 @@
 package dev.lattice.sequencer.document;
 
-/** Bounds the bytes of input that wait on a node. It admits one item of any size while nothing else waits. */
+/** Bounds the bytes of the small edits that wait on a node. It admits one of any size while nothing else waits. */
 public final class ByteBudget {
-    /** Items under this size may use the budget's last quarter, so that large pastes cannot shut out keystrokes. */
-    private static final int SMALL_ITEM_BYTES = 4096;
-
     private final long maxBytes;
     private long reservedBytes;
 
@@ -13,8 +10,7 @@ public final class ByteBudget {
     }
 
     public boolean tryReserve(long byteCount) {
-        long limitBytes = byteCount < SMALL_ITEM_BYTES ? maxBytes : maxBytes / 4 * 3;
-        if (reservedBytes > 0 && reservedBytes + byteCount > limitBytes) {
+        if (reservedBytes > 0 && reservedBytes + byteCount > maxBytes) {
             return false;
         }
         reservedBytes += byteCount;

@@ -1,6 +1,7 @@
 package dev.lattice.sequencer.document;
 
 import dev.lattice.protocol.link.DocumentResponse.Failure;
+import dev.lattice.runtime.budget.Job;
 import dev.lattice.sequencer.shard.DocumentLog;
 import dev.lattice.sequencer.shard.TaskClass;
 import dev.lattice.sequencer.store.DocumentReader;
@@ -8,20 +9,26 @@ import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
 
-/** Runs a query that loads a document's latest content in the {@link TaskClass} for its size, which only the store knows. */
+/** Runs a query that loads a document's latest content as a lookup if that is small, which only the store knows. */
 public final class ContentLoader {
     private ContentLoader() {}
 
-    /** Like {@link DocumentLog#readCommitted}. */
+    /** Like {@link DocumentLog#readCommitted}. A large content is loaded in {@code largeClass}. */
     public static <T> void loadContent(
-            DocumentLog log, Function<DocumentReader, T> query, Consumer<T> onSuccess, Consumer<Failure> onFailure) {
+            DocumentLog log,
+            Job job,
+            TaskClass largeClass,
+            Function<DocumentReader, T> query,
+            Consumer<T> onSuccess,
+            Consumer<Failure> onFailure) {
         log.readCommitted(
+                job,
                 TaskClass.LOOKUP,
                 reader -> TaskClass.selectForContent(reader.estimateLoadBytes()) == TaskClass.LOOKUP
                         ? Optional.of(query.apply(reader))
                         : Optional.<T>empty(),
                 result -> result.ifPresentOrElse(
-                        onSuccess, () -> log.readCommitted(TaskClass.CONTENT, query, onSuccess, onFailure)),
+                        onSuccess, () -> log.readCommitted(job, largeClass, query, onSuccess, onFailure)),
                 onFailure);
     }
 }

@@ -6,6 +6,7 @@ import dev.lattice.protocol.Limits;
 import dev.lattice.protocol.RestoreClientId;
 import dev.lattice.protocol.link.DocumentResponse.Failure;
 import dev.lattice.runtime.EventLoop;
+import dev.lattice.runtime.budget.Job;
 import dev.lattice.sequencer.SequencerSettings;
 import dev.lattice.sequencer.shard.DocumentLog;
 import dev.lattice.sequencer.shard.Failures;
@@ -60,7 +61,7 @@ final class DocumentSequencer {
         this.log = log;
         this.loop = loop;
         this.settings = settings;
-        this.queue = new SubmissionQueue(waitingBytes, settings);
+        this.queue = new SubmissionQueue(waitingBytes, log.getBudget(), settings);
         this.rebaser = new LateEditRebaser(log, queue, settings);
         this.onGrowth = onGrowth;
         this.recentEntries = new RecentEntries(log.getAssignedSeq(), settings.maxTransformEntries());
@@ -84,7 +85,8 @@ final class DocumentSequencer {
             onGrowth.run();
         };
         if (standby == null) {
-            ContentLoader.loadContent(log, query, onLoaded, onFailure);
+            ContentLoader.loadContent(
+                    log, Job.createUnmetered(queue.getFirstUser()), TaskClass.SEQUENCING, query, onLoaded, onFailure);
         } else {
             // Only the last second of entries is replayed, so the document need not wait behind large loads.
             log.readCommitted(TaskClass.LOOKUP, query, onLoaded, onFailure);
@@ -254,7 +256,8 @@ final class DocumentSequencer {
         paused = true;
         EditPreparation backgroundPreparation = preparation.copyContent();
         log.runInBackground(
-                TaskClass.CONTENT,
+                Job.createUnmetered(submission.client().user()),
+                TaskClass.SEQUENCING,
                 () -> prepareCostlyEdit(backgroundPreparation),
                 backgroundResult -> {
                     if (!canAppend()) {

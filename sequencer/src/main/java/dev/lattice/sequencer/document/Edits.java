@@ -8,8 +8,6 @@ import dev.lattice.ot.TransformBuffer;
 import dev.lattice.protocol.ErrorCode;
 import dev.lattice.protocol.Limits;
 import dev.lattice.protocol.codec.DeltaCodec;
-import dev.lattice.sequencer.SequencerSettings;
-import dev.lattice.sequencer.shard.TaskClass;
 import dev.lattice.sequencer.store.ClientRecord;
 import dev.lattice.sequencer.store.DocumentReader;
 import java.util.Objects;
@@ -28,16 +26,14 @@ public final class Edits {
     /** Bounds the memory of the entries that are transformed together. */
     private static final int MAX_BATCH_BYTES = 64 << 10;
 
+    /** A cancellation is noticed between batches, and this many entries take the largest edit under a second. */
+    private static final int MAX_BATCH_COUNT = 128;
+
     private Edits() {}
 
     public static ClientRecord.Rejection createRejection(InvalidDeltaException exception) {
         return new ClientRecord.Rejection(
                 ErrorCode.valueOf(exception.getReason().name()), Objects.requireNonNull(exception.getMessage()));
-    }
-
-    /** Returns the class of a rebase through {@code entryCount} entries. */
-    public static TaskClass selectRebaseClass(long entryCount, SequencerSettings settings) {
-        return entryCount <= settings.maxTransformEntries() ? TaskClass.CONTENT : TaskClass.HISTORY;
     }
 
     /**
@@ -69,7 +65,7 @@ public final class Edits {
             batch.add(seq, logged);
             state.cost += logged.getComponentCount() + insertCount + entry.delta().length / DECODED_BYTES_PER_COST;
             state.batchBytes += entry.delta().length;
-            if (seq == lastSeq || state.batchBytes >= MAX_BATCH_BYTES) {
+            if (seq == lastSeq || state.batchBytes >= MAX_BATCH_BYTES || batch.size() >= MAX_BATCH_COUNT) {
                 state.cost += batch.estimateEditCost(baseSeq, state.edit.getComponentCount());
                 if (state.cost <= maxCost) {
                     state.edit = batch.transformAfter(baseSeq, state.edit, continuation);

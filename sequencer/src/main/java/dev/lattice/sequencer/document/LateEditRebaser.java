@@ -1,6 +1,7 @@
 package dev.lattice.sequencer.document;
 
 import dev.lattice.protocol.Limits;
+import dev.lattice.runtime.budget.Job;
 import dev.lattice.sequencer.SequencerSettings;
 import dev.lattice.sequencer.shard.DocumentLog;
 import dev.lattice.sequencer.shard.Failures;
@@ -16,7 +17,7 @@ final class LateEditRebaser {
     /** In an overloaded document every keystroke is late, and a resend is then far cheaper than a rebase. */
     private static final int MAX_CONCURRENT_SMALL_REBASES = 4;
 
-    /** A small edit that is this few entries behind, as after a failover, does not wait for the loads of documents. */
+    /** A small edit that is this few entries behind, as after a failover, does not wait for long rebases. */
     private static final int MAX_LOOKUP_ENTRY_COUNT = 256;
 
     private final DocumentLog log;
@@ -47,7 +48,8 @@ final class LateEditRebaser {
         runningCount++;
         submission.listener().onRebase();
         log.readCommitted(
-                isLookup ? TaskClass.LOOKUP : Edits.selectRebaseClass(entryCount, settings),
+                Job.createUnmetered(submission.client().user()),
+                isLookup ? TaskClass.LOOKUP : TaskClass.HISTORY,
                 reader -> Edits.rebaseEdit(
                         reader, submission.delta(), submission.continuation(), submission.baseSeq(), lastSeq, maxCost),
                 delta -> {

@@ -1,26 +1,35 @@
 package dev.lattice.sequencer.document;
 
+import dev.lattice.runtime.budget.BudgetException;
+import dev.lattice.runtime.budget.Job;
+import dev.lattice.runtime.budget.MemoryBudget;
 import dev.lattice.sequencer.SequencerSettings;
 import java.util.ArrayDeque;
+import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The submissions that wait for one document. Each counts toward the document's and the node's limits from {@link
- * #tryAdd} until {@link #releaseSubmission}, also while it is outside the queue to wait for a read.
+ * #tryAdd} until {@link #releaseSubmission}, also while it is outside the queue to wait for a read. A large one counts
+ * toward its user's share instead of the node's limit, so that pastes cannot shut out keystrokes.
  */
 final class SubmissionQueue {
     private static final int HEAP_BYTES_PER_SUBMISSION = 256;
+    private static final int MAX_SMALL_EDIT_BYTES = 4096;
 
     private final ArrayDeque<Submission> submissions = new ArrayDeque<>(2);
     private final ByteBudget nodeBudget;
-    private final ByteBudget documentBudget;
+    private final MemoryBudget sharedBudget;
+    private final Map<Submission, Job> largeEditJobs = new IdentityHashMap<>(1);
     private final int maxCount;
     private int admittedCount;
 
-    SubmissionQueue(ByteBudget nodeBudget, SequencerSettings settings) {
+    SubmissionQueue(ByteBudget nodeBudget, MemoryBudget sharedBudget, SequencerSettings settings) {
         this.nodeBudget = nodeBudget;
-        this.documentBudget = new ByteBudget(settings.maxWaitingBytes() / 4);
+        this.sharedBudget = sharedBudget;
         this.maxCount = settings.maxWaitingEdits();
     }
 
@@ -30,12 +39,7 @@ final class SubmissionQueue {
 
     /** Starts the accounting of {@code submission}, which then counts as polled. */
     boolean tryAdmit(Submission submission) {
-        long byteCount = estimateHeapBytes(submission);
-        if (admittedCount >= maxCount || !documentBudget.tryReserve(byteCount)) {
-            return false;
-        }
-        if (!nodeBudget.tryReserve(byteCount)) {
-            documentBudget.releaseBytes(byteCount);
+        if (admittedCount >= maxCount || !tryReserve(submission)) {
             return false;
         }
         admittedCount++;
@@ -56,15 +60,41 @@ final class SubmissionQueue {
 
     /** Ends the accounting of a polled submission, and returns the listener that must be told its outcome. */
     Submission.Listener releaseSubmission(Submission submission) {
-        long byteCount = estimateHeapBytes(submission);
         admittedCount--;
-        documentBudget.releaseBytes(byteCount);
-        nodeBudget.releaseBytes(byteCount);
+        if (isSmall(submission)) {
+            nodeBudget.releaseBytes(estimateHeapBytes(submission));
+        } else {
+            Objects.requireNonNull(largeEditJobs.remove(submission)).close();
+        }
         return submission.listener();
     }
 
     boolean isIdle() {
         return admittedCount == 0;
+    }
+
+    /** Returns the user of the next submission, or {@link Job#NO_USER}. */
+    String getFirstUser() {
+        return submissions.isEmpty()
+                ? Job.NO_USER
+                : submissions.element().client().user();
+    }
+
+    private boolean tryReserve(Submission submission) {
+        if (isSmall(submission)) {
+            return nodeBudget.tryReserve(estimateHeapBytes(submission));
+        }
+        try {
+            largeEditJobs.put(
+                    submission, sharedBudget.startJob(submission.client().user(), estimateHeapBytes(submission)));
+            return true;
+        } catch (BudgetException refusal) {
+            return false;
+        }
+    }
+
+    private static boolean isSmall(Submission submission) {
+        return submission.delta().length <= MAX_SMALL_EDIT_BYTES;
     }
 
     private static long estimateHeapBytes(Submission submission) {

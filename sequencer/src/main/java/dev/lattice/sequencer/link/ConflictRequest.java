@@ -14,13 +14,10 @@ import java.util.List;
 import java.util.function.Consumer;
 
 /** Stores, resolves or lists the conflicts that clients have detected. Each request is safe to repeat. */
-record ConflictRequest(DocumentLog document, Consumer<DocumentResponse> respond) {
+record ConflictRequest(DocumentLog document, Responder respond) {
     /** Confirms the epoch before {@code action}, so that no answer rests on a deposed owner's state. */
     static void handleRequest(
-            ServiceContext context,
-            String documentId,
-            Consumer<DocumentResponse> respond,
-            Consumer<ConflictRequest> action) {
+            ServiceContext context, String documentId, Responder respond, Consumer<ConflictRequest> action) {
         LifecycleRequest.handleRequest(
                 context,
                 documentId,
@@ -43,7 +40,8 @@ record ConflictRequest(DocumentLog document, Consumer<DocumentResponse> respond)
     void listConflicts(String user) {
         long headSeq = document.getCommittedSeq();
         document.readCommitted(
-                TaskClass.VERSIONS,
+                respond.job(),
+                TaskClass.HISTORY,
                 reader -> new DocumentResponse.Conflicts(
                         headSeq, transformConflicts(reader, reader.readOpenConflicts(user), headSeq)),
                 respond::accept,

@@ -10,7 +10,6 @@ import dev.lattice.protocol.codec.DeltaCodec;
 import dev.lattice.protocol.link.DocumentRequest;
 import dev.lattice.protocol.link.DocumentResponse;
 import dev.lattice.protocol.link.DocumentResponse.Failure;
-import dev.lattice.sequencer.document.ByteBudget;
 import dev.lattice.sequencer.document.Edits;
 import dev.lattice.sequencer.shard.DocumentLog;
 import dev.lattice.sequencer.shard.Failures;
@@ -21,7 +20,7 @@ import java.util.Optional;
 import java.util.function.Consumer;
 
 /** Creates a document, without activating it. Large content arrives in parts; see {@link StagedContent}. */
-record CreateRequest(ServiceContext context, DocumentLog document, Consumer<DocumentResponse> respond) {
+record CreateRequest(ServiceContext context, DocumentLog document, Responder respond) {
     /** The violation that refuses a content, or else the content's schema version. */
     private record Validation(Optional<Failure> violation, int schemaVersion) {
         Validation(Failure violation) {
@@ -33,27 +32,18 @@ record CreateRequest(ServiceContext context, DocumentLog document, Consumer<Docu
     private static final int MAX_UNAPPLIED_PART_COUNT = 16;
 
     static void handleRequest(
-            ServiceContext context,
-            String documentId,
-            DocumentRequest.Create request,
-            Consumer<DocumentResponse> respond) {
+            ServiceContext context, String documentId, DocumentRequest.Create request, Responder respond) {
         admitRequest(
                 context, documentId, request.content().length, respond, creation -> creation.validateContent(request));
     }
 
     static void handlePart(
-            ServiceContext context,
-            String documentId,
-            DocumentRequest.StagePart part,
-            Consumer<DocumentResponse> respond) {
+            ServiceContext context, String documentId, DocumentRequest.StagePart part, Responder respond) {
         admitRequest(context, documentId, part.bytes().length, respond, creation -> creation.appendPart(part));
     }
 
     static void handleCompletion(
-            ServiceContext context,
-            String documentId,
-            DocumentRequest.CreateFromParts request,
-            Consumer<DocumentResponse> respond) {
+            ServiceContext context, String documentId, DocumentRequest.CreateFromParts request, Responder respond) {
         admitRequest(
                 context,
                 documentId,
@@ -66,25 +56,18 @@ record CreateRequest(ServiceContext context, DocumentLog document, Consumer<Docu
             ServiceContext context,
             String documentId,
             int byteCount,
-            Consumer<DocumentResponse> respond,
+            Responder respond,
             Consumer<CreateRequest> action) {
-        ByteBudget budget = context.activeDocuments().getWaitingBytes();
         if (byteCount > Limits.MAX_CONTENT_BYTES) {
             respond.accept(Failures.createPermanent(
                     ErrorCode.DOCUMENT_TOO_LARGE,
                     "contentBytes=" + byteCount + " exceeds the limit of " + Limits.MAX_CONTENT_BYTES));
-        } else if (!budget.tryReserve(byteCount)) {
-            respond.accept(Failures.createOverloaded("too much content is waiting"));
         } else {
-            Consumer<DocumentResponse> finish = response -> {
-                budget.releaseBytes(byteCount);
-                respond.accept(response);
-            };
             context.shards()
                     .openDocument(
                             documentId,
-                            document -> action.accept(new CreateRequest(context, document, finish)),
-                            finish::accept);
+                            document -> action.accept(new CreateRequest(context, document, respond)),
+                            respond::accept);
         }
     }
 
@@ -92,6 +75,7 @@ record CreateRequest(ServiceContext context, DocumentLog document, Consumer<Docu
         Entry entry = createEntry(request.user(), request.content());
         record Prepared(Validation validation, byte[] entry) {}
         document.runInBackground(
+                respond.job(),
                 TaskClass.selectForContent(request.content().length),
                 () -> new Prepared(validateDelta(request.content()), entry.toBytes()),
                 prepared -> prepared.validation()
@@ -125,6 +109,7 @@ record CreateRequest(ServiceContext context, DocumentLog document, Consumer<Docu
         var expiry = new Validation(Failures.createExpiredUpload(document.getDocumentId()));
         long readPosition = document.getCommittedPosition();
         document.readCommitted(
+                respond.job(),
                 TaskClass.CONTENT,
                 reader -> {
                     byte[] content = reader.readStagedContent(request.content());
@@ -176,6 +161,7 @@ record CreateRequest(ServiceContext context, DocumentLog document, Consumer<Docu
             return;
         }
         document.readCommitted(
+                respond.job(),
                 TaskClass.CONTENT,
                 reader -> reader.isCreatedBy(entry),
                 isRepetition -> respond.accept(isRepetition ? new DocumentResponse.Committed(1) : createConflict()),

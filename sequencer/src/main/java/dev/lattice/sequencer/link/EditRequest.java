@@ -5,7 +5,6 @@ import dev.lattice.protocol.RestoreClientId;
 import dev.lattice.protocol.link.DocumentRequest;
 import dev.lattice.protocol.link.DocumentResponse;
 import dev.lattice.protocol.link.DocumentResponse.Failure;
-import dev.lattice.sequencer.document.ByteBudget;
 import dev.lattice.sequencer.document.Edits;
 import dev.lattice.sequencer.document.Submission;
 import dev.lattice.sequencer.shard.DocumentLog;
@@ -18,7 +17,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.Consumer;
 
 /**
  * An edit that is answered with its number. Its sender cannot rebase it, so an edit that is too far behind is transformed
@@ -30,7 +28,7 @@ final class EditRequest implements Submission.Listener {
 
     private final ServiceContext context;
     private final DocumentLog document;
-    private final Consumer<DocumentResponse> respond;
+    private final Responder respond;
     private final ClientKey client;
     private final long clientSeq;
     private long baseSeq;
@@ -38,10 +36,7 @@ final class EditRequest implements Submission.Listener {
     private int rebaseRoundCount;
 
     private EditRequest(
-            ServiceContext context,
-            DocumentLog document,
-            DocumentRequest.SubmitEdit request,
-            Consumer<DocumentResponse> respond) {
+            ServiceContext context, DocumentLog document, DocumentRequest.SubmitEdit request, Responder respond) {
         this.context = context;
         this.document = document;
         this.respond = respond;
@@ -56,23 +51,12 @@ final class EditRequest implements Submission.Listener {
             String documentId,
             DocumentRequest.SubmitEdit request,
             GenerationCheck generationCheck,
-            Consumer<DocumentResponse> respond) {
-        // The request holds its delta until it is answered, also while it is in no sequencer's queue.
-        int byteCount = request.delta().length;
-        ByteBudget budget = context.activeDocuments().getWaitingBytes();
-        if (!budget.tryReserve(byteCount)) {
-            respond.accept(Failures.createOverloaded("too many edits are waiting"));
-            return;
-        }
-        Consumer<DocumentResponse> finish = response -> {
-            budget.releaseBytes(byteCount);
-            respond.accept(response);
-        };
+            Responder respond) {
         generationCheck.openDocument(
                 context.shards(),
                 documentId,
-                document -> new EditRequest(context, document, request, finish).submitEdit(),
-                finish::accept);
+                document -> new EditRequest(context, document, request, respond).submitEdit(),
+                respond::accept);
     }
 
     @Override
@@ -84,10 +68,8 @@ final class EditRequest implements Submission.Listener {
     public void onDuplicate(ClientRecord record) {
         document.awaitCommit(
                 () -> document.readCommitted(
-                        // A baseSeq past the original makes findOriginal search from entry 1.
-                        Edits.selectRebaseClass(
-                                baseSeq < record.lastSeq() ? record.lastSeq() - baseSeq : record.lastSeq(),
-                                context.settings()),
+                        respond.job(),
+                        TaskClass.HISTORY,
                         reader -> answerDuplicate(reader, record),
                         respond,
                         respond::accept),
@@ -193,6 +175,7 @@ final class EditRequest implements Submission.Listener {
     private void rebaseRestore() {
         long newBaseSeq = document.getCommittedSeq();
         document.readCommitted(
+                respond.job(),
                 TaskClass.HISTORY,
                 reader -> findFirstRestore(reader, newBaseSeq),
                 firstRestore -> {
@@ -223,7 +206,8 @@ final class EditRequest implements Submission.Listener {
             return;
         }
         document.readCommitted(
-                Edits.selectRebaseClass(newBaseSeq - baseSeq, context.settings()),
+                respond.job(),
+                TaskClass.HISTORY,
                 reader -> Edits.rebaseEdit(reader, delta, baseSeq, newBaseSeq),
                 rebased -> {
                     if (rebased.isEmpty()) {

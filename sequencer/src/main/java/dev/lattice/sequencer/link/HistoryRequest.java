@@ -16,13 +16,12 @@ import dev.lattice.sequencer.shard.DocumentLog;
 import dev.lattice.sequencer.shard.Failures;
 import dev.lattice.sequencer.shard.TaskClass;
 import dev.lattice.sequencer.store.DocumentReader;
-import java.util.function.Consumer;
 
 /**
  * Answers one query about past versions, off the event loop. Each confirms the epoch first: a deposed owner may not know
  * the latest entries and names, or that the document was deleted.
  */
-record HistoryRequest(DocumentLog document, Consumer<DocumentResponse> respond) {
+record HistoryRequest(DocumentLog document, Responder respond) {
     private interface Query {
         DocumentResponse runQuery(DocumentReader reader, long headSeq);
     }
@@ -102,7 +101,8 @@ record HistoryRequest(DocumentLog document, Consumer<DocumentResponse> respond) 
                         respond.accept(Failures.createFutureSeq(requiredSeq, headSeq));
                     } else {
                         document.readCommitted(
-                                TaskClass.VERSIONS,
+                                respond.job(),
+                                TaskClass.HISTORY,
                                 reader -> query.runQuery(reader, headSeq),
                                 respond,
                                 respond::accept);

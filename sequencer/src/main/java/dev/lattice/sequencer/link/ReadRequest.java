@@ -4,6 +4,7 @@ import dev.lattice.ot.Document;
 import dev.lattice.protocol.ErrorCode;
 import dev.lattice.protocol.codec.ByteChunks;
 import dev.lattice.protocol.link.DocumentResponse;
+import dev.lattice.runtime.budget.Job;
 import dev.lattice.sequencer.document.ContentLoader;
 import dev.lattice.sequencer.shard.DocumentLog;
 import dev.lattice.sequencer.shard.Failures;
@@ -18,8 +19,9 @@ import java.util.function.Consumer;
  * Answers one read of an existing document. Each confirms the epoch first: a deposed owner may not know the latest
  * entries, or that the document was deleted.
  */
-record ReadRequest(ServiceContext context, DocumentLog document, Consumer<DocumentResponse> respond) {
+record ReadRequest(ServiceContext context, DocumentLog document, Responder respond) {
     private static final int MAX_PAGE_BYTES = 1 << 20;
+    private static final long MAX_BYTES_PER_CHARACTER = 3;
 
     void readCurrentContent() {
         if (context.activeDocuments().copyContent(document) != null) {
@@ -65,8 +67,16 @@ record ReadRequest(ServiceContext context, DocumentLog document, Consumer<Docume
                 () -> {
                     int schemaVersion = document.getCommittedHead().schemaVersion();
                     document.runInBackground(
+                            respond.job(),
                             TaskClass.selectForContent(content.getLength()),
-                            () -> createContent(generation, seq, schemaVersion, EncodedContent.encodeDocument(content)),
+                            () -> {
+                                respond.job()
+                                        .addBytes(DocumentReader.WORKING_MEMORY_FACTOR
+                                                * MAX_BYTES_PER_CHARACTER
+                                                * content.getLength());
+                                return createContent(
+                                        generation, seq, schemaVersion, EncodedContent.encodeDocument(content));
+                            },
                             respond,
                             respond::accept);
                 },
@@ -79,6 +89,8 @@ record ReadRequest(ServiceContext context, DocumentLog document, Consumer<Docume
         int schemaVersion = document.getCommittedHead().schemaVersion();
         ContentLoader.loadContent(
                 document,
+                respond.job(),
+                TaskClass.CONTENT,
                 reader -> createContent(generation, seq, schemaVersion, reader.readEncodedContent(seq)),
                 onResult,
                 onResult::accept);
@@ -100,17 +112,26 @@ record ReadRequest(ServiceContext context, DocumentLog document, Consumer<Docume
             return;
         }
         document.readCommitted(
-                TaskClass.LOOKUP,
-                reader ->
-                        new DocumentResponse.Entries(generation, afterSeq + 1, readStoredPage(reader, afterSeq, count)),
+                respond.job(),
+                // Entry 1 is a whole document.
+                afterSeq == 0 ? TaskClass.CONTENT : TaskClass.LOOKUP,
+                reader -> readStoredPage(reader, generation, afterSeq, count),
                 respond,
                 respond::accept);
     }
 
-    private static List<byte[]> readStoredPage(DocumentReader reader, long afterSeq, int count) {
+    private DocumentResponse readStoredPage(DocumentReader reader, long generation, long afterSeq, int count) {
+        List<DocumentResponse> largeEntries = new ArrayList<>(0);
         List<byte[]> entries = new ArrayList<>();
         long[] byteCount = {0};
         reader.visitEntries(afterSeq, afterSeq + count, (seq, entry) -> {
+            if (seq == 1
+                    && entry.delta().length > MAX_PAGE_BYTES
+                    && !respond.job().getUser().equals(Job.NO_USER)) {
+                largeEntries.add(new DocumentResponse.LargeEntry(
+                        generation, seq, entry.withDelta(new byte[0]), ByteChunks.wrap(entry.delta())));
+                return false;
+            }
             byte[] encoded = entry.toBytes();
             byteCount[0] += encoded.length;
             if (entries.isEmpty() || byteCount[0] <= MAX_PAGE_BYTES) {
@@ -118,6 +139,8 @@ record ReadRequest(ServiceContext context, DocumentLog document, Consumer<Docume
             }
             return byteCount[0] < MAX_PAGE_BYTES;
         });
-        return entries;
+        return largeEntries.isEmpty()
+                ? new DocumentResponse.Entries(generation, afterSeq + 1, entries)
+                : largeEntries.get(0);
     }
 }

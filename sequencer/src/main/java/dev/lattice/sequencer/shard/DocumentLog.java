@@ -1,6 +1,9 @@
 package dev.lattice.sequencer.shard;
 
 import dev.lattice.protocol.link.DocumentResponse.Failure;
+import dev.lattice.runtime.budget.Job;
+import dev.lattice.runtime.budget.MemoryBudget;
+import dev.lattice.runtime.budget.TaskQueue;
 import dev.lattice.sequencer.store.ClientKey;
 import dev.lattice.sequencer.store.ClientRecord;
 import dev.lattice.sequencer.store.DocumentHead;
@@ -27,6 +30,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class DocumentLog {
     private static final int MAX_WAITER_COUNT = 16_384;
+    private static final int MAX_WAITING_TASK_COUNT = 65_536;
 
     /** Observes a document, and keeps it open. */
     public interface Listener {
@@ -241,14 +245,28 @@ public final class DocumentLog {
         return overlay.getLatestEntries(getCommittedSeq() - afterSeq, maxBytes);
     }
 
-    /** Runs {@code query} off the event loop. It sees at least the records that are committed now. */
+    public MemoryBudget getBudget() {
+        return shard.node.budget;
+    }
+
+    /** Runs a {@code query} that belongs to no user. */
     public <T> void readCommitted(
             TaskClass taskClass,
             Function<DocumentReader, T> query,
             Consumer<T> onSuccess,
             Consumer<Failure> onFailure) {
+        readCommitted(Job.createUnmetered(Job.NO_USER), taskClass, query, onSuccess, onFailure);
+    }
+
+    /** Runs {@code query} off the event loop. It sees at least the records that are committed now. */
+    public <T> void readCommitted(
+            Job job,
+            TaskClass taskClass,
+            Function<DocumentReader, T> query,
+            Consumer<T> onSuccess,
+            Consumer<Failure> onFailure) {
         // A record that leaves the overlay after this copy is in the store's snapshot, which opens later.
-        readStore(taskClass, overlay.copyRecords(), query, onSuccess, onFailure);
+        readStore(job, taskClass, overlay.copyRecords(), query, onSuccess, onFailure);
     }
 
     /** Returns a recent committed version that this node built before it became the owner, if any. */
@@ -258,22 +276,29 @@ public final class DocumentLog {
 
     /** Reads the row of a client that has no unapplied record. */
     public void readStoredClient(ClientKey client, Consumer<ClientRecord> onSuccess, Consumer<Failure> onFailure) {
-        readStore(TaskClass.LOOKUP, List.of(), reader -> reader.readStoredClient(client), onSuccess, onFailure);
+        readStore(
+                Job.createUnmetered(Job.NO_USER),
+                TaskClass.LOOKUP,
+                List.of(),
+                reader -> reader.readStoredClient(client),
+                onSuccess,
+                onFailure);
     }
 
     /** Runs {@code task} off the event loop. Its result is discarded if this node stops serving meanwhile. */
     public <T> void runInBackground(
-            TaskClass taskClass, Supplier<T> task, Consumer<T> onSuccess, Consumer<Failure> onFailure) {
+            Job job, TaskClass taskClass, Supplier<T> task, Consumer<T> onSuccess, Consumer<Failure> onFailure) {
         if (!beginOperation(onFailure)) {
             return;
         }
         TaskQueue queue = shard.node.getTaskQueue(taskClass);
-        if (queue.isFull()) {
+        if (queue.permits().getWaitingCount() >= MAX_WAITING_TASK_COUNT) {
             Failure failure = Failures.createOverloaded("too many reads are waiting");
             shard.node.loop.execute(() -> endOperation(() -> onFailure.accept(failure), onFailure));
             return;
         }
         queue.addTask(
+                job,
                 task,
                 result -> endOperation(() -> onSuccess.accept(result), onFailure),
                 exception -> endOperation(
@@ -378,12 +403,14 @@ public final class DocumentLog {
     }
 
     private <T> void readStore(
+            Job job,
             TaskClass taskClass,
             List<LogRecord> records,
             Function<DocumentReader, T> query,
             Consumer<T> onSuccess,
             Consumer<Failure> onFailure) {
-        runInBackground(taskClass, () -> shard.store.runQuery(documentId, records, query), onSuccess, onFailure);
+        runInBackground(
+                job, taskClass, () -> shard.store.runQuery(job, documentId, records, query), onSuccess, onFailure);
     }
 
     private boolean beginOperation(Consumer<Failure> onFailure) {

@@ -8,6 +8,8 @@ import dev.lattice.protocol.Limits;
 import dev.lattice.protocol.cluster.ClusterConfig;
 import dev.lattice.protocol.link.DocumentResponse.Failure;
 import dev.lattice.runtime.EventLoop;
+import dev.lattice.runtime.budget.MemoryBudget;
+import dev.lattice.runtime.budget.TaskQueue;
 import dev.lattice.runtime.storage.KeyValueStore;
 import dev.lattice.sequencer.SequencerSettings;
 import dev.lattice.sequencer.store.DocumentReader;
@@ -30,6 +32,7 @@ public final class ServedShards {
     final ClusterConfig config;
     final SequencerSettings settings;
     final StandbyDocuments standbyDocuments;
+    final MemoryBudget budget;
     private final Map<TaskClass, TaskQueue> taskQueues = new EnumMap<>(TaskClass.class);
     private final @Nullable ServedShard[] shards;
 
@@ -49,11 +52,17 @@ public final class ServedShards {
         this.settings = settings;
         this.shards = new ServedShard[config.shardCount()];
         for (TaskClass taskClass : TaskClass.values()) {
-            taskQueues.put(taskClass, new TaskQueue(taskClass, environment.readExecutor()));
+            taskQueues.put(taskClass, new TaskQueue(loop, environment.readExecutor(), taskClass.createPermits()));
         }
+        budget = new MemoryBudget(settings.getBudgetBytes());
+        environment.metrics().gauge("lattice.sequencer.budget.bytes", budget, MemoryBudget::getUsedBytes);
         environment.metrics().gauge("lattice.sequencer.open.documents", this, ServedShards::countOpenDocuments);
         standbyDocuments = new StandbyDocuments(this, config.shardCount(), settings);
         standbyDocuments.scheduleRefresh();
+    }
+
+    public MemoryBudget getBudget() {
+        return budget;
     }
 
     /** Sets who receives the ID of each document that has a commit shortly before or after the start of an epoch. */

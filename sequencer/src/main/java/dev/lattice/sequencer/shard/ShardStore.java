@@ -1,6 +1,8 @@
 package dev.lattice.sequencer.shard;
 
 import dev.lattice.protocol.link.DocumentResponse.Failure;
+import dev.lattice.runtime.budget.BudgetException;
+import dev.lattice.runtime.budget.Job;
 import dev.lattice.runtime.storage.KeyValueStore;
 import dev.lattice.runtime.storage.StorageException;
 import dev.lattice.sequencer.store.DocumentReader;
@@ -15,9 +17,9 @@ record ShardStore(ServedShards node, int shard) {
     private static final Logger LOGGER = LoggerFactory.getLogger(ShardStore.class);
 
     /** Runs {@code query} on a snapshot of the store and on {@code overlay}. Blocks. */
-    <T> T runQuery(String documentId, List<LogRecord> overlay, Function<DocumentReader, T> query) {
+    <T> T runQuery(Job job, String documentId, List<LogRecord> overlay, Function<DocumentReader, T> query) {
         try (KeyValueStore.Snapshot snapshot = node.store.openSnapshot()) {
-            var reader = new DocumentReader(snapshot, shard, documentId, overlay);
+            var reader = new DocumentReader(snapshot, shard, documentId, overlay, job);
             T result = query.apply(reader);
             node.metrics.recordReads(reader);
             return result;
@@ -26,6 +28,9 @@ record ShardStore(ServedShards node, int shard) {
 
     /** Returns the answer for a background task that threw {@code exception}. */
     Failure reportException(String documentId, RuntimeException exception) {
+        if (exception instanceof BudgetException refusal) {
+            return refusal.toFailure();
+        }
         LOGGER.error("A background task of document={} in shard={} failed", documentId, shard, exception);
         node.metrics.recordReadFailure();
         // Only damage that the store's checksums detect is local to this replica. A value that does not decode may be

@@ -1,6 +1,7 @@
 package dev.lattice.sequencer.shard;
 
 import dev.lattice.log.LogEntry;
+import dev.lattice.runtime.budget.Job;
 import dev.lattice.runtime.storage.KeyValueStore;
 import dev.lattice.sequencer.SequencerSettings;
 import dev.lattice.sequencer.store.DocumentHead;
@@ -75,26 +76,29 @@ final class StandbyDocuments {
         long nowNanos = node.loop.getNanoTime();
         standbys.values().removeIf(standby -> nowNanos - standby.refreshNanos() > LIFETIME_NANOS);
         List<Backlog> backlogs = collectBusyBacklogs();
-        TaskQueue queue = node.getTaskQueue(TaskClass.VERSIONS);
-        if (backlogs.isEmpty() || queue.isFull()) {
+
+        if (backlogs.isEmpty()) {
             scheduleRefresh();
             return;
         }
         var refreshed = new HashMap<>(standbys);
-        queue.addTask(
-                () -> {
-                    backlogs.forEach(backlog -> refreshShard(backlog, refreshed, nowNanos));
-                    return refreshed;
-                },
-                result -> {
-                    standbys.putAll(result);
-                    scheduleRefresh();
-                },
-                exception -> {
-                    // A copy may be replacing the stored state. An owner reports any damage when it loads the document.
-                    LOGGER.debug("Cannot refresh the standby documents", exception);
-                    scheduleRefresh();
-                });
+        node.getTaskQueue(TaskClass.HISTORY)
+                .addTask(
+                        Job.createUnmetered(Job.NO_USER),
+                        () -> {
+                            backlogs.forEach(backlog -> refreshShard(backlog, refreshed, nowNanos));
+                            return refreshed;
+                        },
+                        result -> {
+                            standbys.putAll(result);
+                            scheduleRefresh();
+                        },
+                        exception -> {
+                            // A copy may be replacing the stored state. An owner reports any damage when it loads the
+                            // document.
+                            LOGGER.debug("Cannot refresh the standby documents", exception);
+                            scheduleRefresh();
+                        });
     }
 
     private List<Backlog> collectBusyBacklogs() {

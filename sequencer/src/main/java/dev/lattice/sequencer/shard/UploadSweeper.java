@@ -1,6 +1,7 @@
 package dev.lattice.sequencer.shard;
 
 import dev.lattice.runtime.EventLoop;
+import dev.lattice.runtime.budget.Job;
 import dev.lattice.sequencer.store.LogRecord;
 import dev.lattice.sequencer.store.UploadIndex;
 import java.util.concurrent.TimeUnit;
@@ -43,6 +44,7 @@ final class UploadSweeper {
         shard.node
                 .getTaskQueue(TaskClass.IDLE_LOOKUP)
                 .addTask(
+                        Job.createUnmetered(Job.NO_USER),
                         () -> uploadIndex.findIdleUpload(shard.node.store, previousDocumentId, maxLogIndex),
                         documentId -> {
                             if (!shard.isClosed()) {

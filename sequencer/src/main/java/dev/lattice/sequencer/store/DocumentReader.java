@@ -10,6 +10,8 @@ import dev.lattice.protocol.codec.ByteReader;
 import dev.lattice.protocol.codec.ByteWriter;
 import dev.lattice.protocol.codec.DeltaCodec;
 import dev.lattice.protocol.codec.MalformedDataException;
+import dev.lattice.runtime.budget.BudgetException;
+import dev.lattice.runtime.budget.Job;
 import dev.lattice.runtime.storage.KeyValueReader;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -40,21 +42,32 @@ public final class DocumentReader {
 
     private static final Logger LOGGER = LoggerFactory.getLogger(DocumentReader.class);
 
+    /** The memory for decoding a stored content and encoding a result, as a multiple of its size. */
+    public static final int WORKING_MEMORY_FACTOR = 4;
+
     private final KeyValueReader store;
     private final int shard;
     private final String documentId;
     private final DocumentKeys keys;
     private final List<LogRecord> overlay;
+    private final Job job;
     private int snapshotReadCount;
     private long storedEntryCount;
+
+    /** Creates a reader for the node's own work. */
+    public DocumentReader(KeyValueReader store, int shard, String documentId, List<LogRecord> overlay) {
+        this(store, shard, documentId, overlay, Job.createUnmetered(Job.NO_USER));
+    }
 
     /**
      * Creates a reader for one thread.
      *
      * @param store must not change during a call
      * @param overlay the document's latest records, starting no later than the first one that {@code store} lacks
+     * @param job reserves memory before each content is decoded. Its cancellation ends a read with a {@link BudgetException}
      */
-    public DocumentReader(KeyValueReader store, int shard, String documentId, List<LogRecord> overlay) {
+    public DocumentReader(KeyValueReader store, int shard, String documentId, List<LogRecord> overlay, Job job) {
+        this.job = job;
         this.store = store;
         this.shard = shard;
         this.documentId = documentId;
@@ -204,8 +217,10 @@ public final class DocumentReader {
 
     /** Returns the joined parts of {@code content}, or null if one is missing. */
     public byte @Nullable [] readStagedContent(StagedContent content) {
+        reserveWorkingMemory(content.byteCount());
         var joined = new ByteWriter(content.byteCount());
         for (int index = 0; joined.size() < content.byteCount(); index++) {
+            job.requireActive();
             ByteReader part = findPart(content.uploadId(), index);
             if (part == null) {
                 return null;
@@ -289,6 +304,10 @@ public final class DocumentReader {
         return Entry.readFrom(new ByteReader(record.entry()));
     }
 
+    private void reserveWorkingMemory(int contentBytes) {
+        job.addBytes((long) WORKING_MEMORY_FACTOR * contentBytes);
+    }
+
     private Entry resolveFirstEntry(Entry entry) {
         StagedContent staged = StagedContent.parseStoredDelta(entry.delta());
         if (staged == null) {
@@ -352,6 +371,7 @@ public final class DocumentReader {
     }
 
     private <T> @Nullable Snapshot<T> decodeSnapshot(long seq, byte[] value, Function<byte[], T> decode) {
+        reserveWorkingMemory(value.length);
         try {
             return new Snapshot<>(seq, decode.apply(value));
         } catch (MalformedDataException | InvalidDeltaException exception) {
@@ -370,7 +390,7 @@ public final class DocumentReader {
     }
 
     /** Passes on consecutive entries only, so a gap ends the visit short of its last entry. */
-    private static final class EntryCursor {
+    private final class EntryCursor {
         final EntryVisitor visitor;
         long visitedSeq;
         boolean stopped;
@@ -385,6 +405,7 @@ public final class DocumentReader {
         }
 
         void visitEntry(Entry entry) {
+            job.requireActive();
             stopped = !visitor.visitEntry(++visitedSeq, entry);
         }
     }

@@ -1,0 +1,140 @@
+package dev.lattice.sequencer;
+
+import static dev.lattice.sequencer.FakeGateway.createEdit;
+import static dev.lattice.sequencer.FakeGateway.getErrorCode;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.lattice.ot.Delta;
+import dev.lattice.protocol.ErrorCode;
+import dev.lattice.protocol.codec.ByteChunks;
+import dev.lattice.protocol.codec.DeltaCodec;
+import dev.lattice.protocol.link.DocumentRequest;
+import dev.lattice.protocol.link.DocumentResponse;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class FairShareTest {
+    private static final Delta KEYSTROKE = Delta.insertAt(0, "x");
+    private static final String LARGE_TEXT = "x".repeat(2_000_000) + "\n";
+
+    private final SequencerFixture fixture = new SequencerFixture();
+    private final FakeGateway gateway = fixture.gateway;
+
+    @BeforeEach
+    void createDocuments() {
+        gateway.acceptsParts = true;
+        gateway.createDocument("large", LARGE_TEXT);
+        gateway.createDocument("other", "x".repeat(200_000) + "\n");
+        fixture.runForMillis(5_000);
+        // A subscription keeps the head in memory, so that each request below is one task.
+        gateway.subscribe("large");
+        gateway.subscribe("other");
+    }
+
+    @Test
+    void servesOtherUserBeforeBacklogAndRefusesWhatWaitsTooLong() {
+        fixture.disk.setMaxDelay(Duration.ofMillis(200));
+        List<Long> backlog = sendRequests("heavy", 100, new DocumentRequest.ReadRedline(1, 1));
+
+        gateway.user = "other";
+        assertThat(gateway.call("other", new DocumentRequest.ReadRedline(1, 1)))
+                .isInstanceOf(DocumentResponse.Redline.class);
+        assertThat(backlog.stream().filter(gateway::hasResponse)).hasSizeLessThan(5);
+
+        fixture.runForMillis(2_500);
+        assertThat(backlog).allMatch(gateway::hasResponse);
+        assertThat(gateway.awaitResponse(backlog.get(0))).isInstanceOf(DocumentResponse.Redline.class);
+        assertThat(getErrorCode(gateway.awaitResponse(backlog.get(99)))).isEqualTo(ErrorCode.RATE_LIMITED);
+        assertThat(fixture.getMetric("budget.bytes")).isZero();
+    }
+
+    @Test
+    void loadsDocumentForKeystrokeWhileEveryOtherClassHasBacklog() {
+        fixture.disk.setMaxDelay(Duration.ofMillis(50));
+        List<Long> backlog = IntStream.range(0, 200)
+                .boxed()
+                .flatMap(index -> sendRequests(
+                        "heavy-" + index,
+                        1,
+                        index % 2 == 0 ? new DocumentRequest.ReadEntries(0, 1) : new DocumentRequest.ReadContent(1))
+                        .stream())
+                .toList();
+
+        gateway.user = "typist";
+        assertThat(gateway.call("other", createEdit("typist", 1, 1, KEYSTROKE)))
+                .isEqualTo(new DocumentResponse.Committed(2));
+        assertThat(backlog.stream().filter(gateway::hasResponse)).hasSizeLessThan(100);
+    }
+
+    @Test
+    void doesNoWorkForCancelledRequests() {
+        fixture.disk.setStalled(true);
+        long snapshotReadCount = fixture.getMetric("snapshot.reads");
+        List<Long> requestIds = sendRequests("heavy", 10, new DocumentRequest.ReadContent(1));
+        fixture.runForMillis(100);
+
+        requestIds.forEach(gateway::cancelRequest);
+        fixture.runForMillis(100);
+        fixture.disk.setStalled(false);
+        fixture.runForMillis(1_000);
+
+        assertThat(requestIds).noneMatch(gateway::hasResponse);
+        assertThat(fixture.getMetric("snapshot.reads")).isEqualTo(snapshotReadCount);
+        assertThat(fixture.getMetric("budget.bytes")).isZero();
+    }
+
+    @Test
+    void doesNoWorkForGatewayThatHasGone() {
+        fixture.disk.setStalled(true);
+        long snapshotReadCount = fixture.getMetric("snapshot.reads");
+        sendRequests("heavy", 10, new DocumentRequest.ReadContent(1));
+        fixture.runForMillis(100);
+
+        gateway.process.kill();
+        fixture.runForMillis(100);
+        fixture.disk.setStalled(false);
+        fixture.runForMillis(1_000);
+
+        assertThat(fixture.getMetric("snapshot.reads")).isEqualTo(snapshotReadCount);
+        assertThat(fixture.getMetric("budget.bytes")).isZero();
+    }
+
+    @Test
+    void refusesUploadsBeyondShareAndAdmitsOtherUser() {
+        fixture.disk.setStalled(true);
+        List<Long> requestIds =
+                sendRequests("heavy", 40, createEdit("paste", 1, 1, Delta.insertAt(0, "p".repeat(4_000_000))));
+        gateway.user = "other";
+        long otherId = gateway.sendRequest("new", FakeGateway.createCreation(LARGE_TEXT));
+        fixture.runForMillis(500);
+
+        assertThat(getErrorCode(gateway.awaitResponse(requestIds.get(39))).isRetryable())
+                .isTrue();
+        fixture.disk.setStalled(false);
+        assertThat(gateway.awaitResponse(otherId)).isEqualTo(new DocumentResponse.Committed(1));
+    }
+
+    @Test
+    void sendsLargeFirstEntryInPartsOnlyToGatewayThatNamesUser() {
+        assertThat(gateway.call("large", new DocumentRequest.ReadEntries(0, 10)))
+                .isInstanceOf(DocumentResponse.Entries.class);
+
+        gateway.user = "reader";
+        var last = (DocumentResponse.LargeEntry) gateway.call("large", new DocumentRequest.ReadEntries(0, 10));
+
+        gateway.contentParts.add(last.chunks().joinChunks());
+        assertThat(gateway.contentParts).hasSize(8);
+        assertThat(DeltaCodec.decode(new ByteChunks(gateway.contentParts).joinChunks()))
+                .isEqualTo(Delta.insertAt(0, LARGE_TEXT));
+    }
+
+    private List<Long> sendRequests(String user, int count, DocumentRequest request) {
+        gateway.user = user;
+        return IntStream.range(0, count)
+                .mapToObj(index -> gateway.sendRequest("large", request))
+                .toList();
+    }
+}
