@@ -44,13 +44,15 @@ from 5 s after the fault starts.
 | Gateway starved | 48 | 46, 194 |
 | Gateway delayed by 150 ms | 166 | 157, 156 |
 
-Nodes were degraded 2.9 to 3.3 s after their fault began. The last two rows include HTTP edits, which the test's clients send to each gateway in turn, ready or not.
+Nodes were degraded 2.9 to 3.3 s after their fault began. The last two rows include HTTP edits, which the test's clients send to each gateway in turn, ready or not. In a further
+delayed run (p99 159 ms), all 270 deliveries over 140 ms were such edits: 1.3% of the total. No server can speed them up, so the check now counts only typists while a gateway is slow.
 
 | Benchmark | p99 of the hot room without the first 5 s of the fault, ms | Longest pause |
 |---|---|---|
 | `slow-owner` | 26, 33 | 1.7 s, 2.6 s |
 | The same, with the leading coordinator starved too | 36 | 1.7 s |
 | `slow-gateway` | 32 | 1.6 s |
+| One of two gateways starved behind `deploy/nginx.conf`, 200 clients | 50; a few keystrokes took up to 1.8 s after the 5 s | 6.4 s |
 | `slow-replica`, nothing left out | 24 | 186 ms |
 
 Both `slow-owner` runs failed on the figure that includes the warm-up (993 and 358 ms), before the fault began; the second had cold JVMs and 55 ms of generator lag in its first 2 s.

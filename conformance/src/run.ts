@@ -118,7 +118,7 @@ export class Run {
     const interval = {
       name,
       isOutage: fault.isOutage ?? false,
-      isSlowdown: fault.isSlowdown ?? false,
+      slowRole: fault.slowRole,
       startedAt: getNowMillis(),
       removedAt: Infinity,
       endedAt: Infinity,

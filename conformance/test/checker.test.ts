@@ -175,7 +175,7 @@ await test("reports slow deliveries from 5 s after a node became slow, and not b
     lateRecord.sentEdits.forEach((edit) => (edit.typedAt = START_MILLIS + 1000));
     lateRecord.streams[0]!.batches[0]!.at = START_MILLIS + 1010;
     const [startedAt, removedAt] = [START_MILLIS - faultAgeMillis, START_MILLIS + 2000];
-    const fault = { name: "starve", isOutage: false, isSlowdown: true, startedAt, removedAt, endedAt: removedAt };
+    const fault = { name: "starve", isOutage: false, slowRole: "gateway", startedAt, removedAt, endedAt: removedAt };
     return checkTiming([record, lateRecord], [fault], 0).violations.map(({ rule }) => rule);
   };
   assert.deepEqual(listRules(199, 5000), []);

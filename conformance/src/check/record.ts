@@ -12,6 +12,8 @@ export interface SentEdit extends EditId {
   isForbidden?: boolean;
   /** The sender delays its own traffic on purpose, so no time bound applies. */
   isDelayed?: boolean;
+  /** The sender does not choose its gateway by health, and cannot be moved to another. */
+  isPinned?: boolean;
 }
 
 export interface Acknowledgement extends EditId {
@@ -93,8 +95,8 @@ export interface FaultInterval {
   name: string;
   /** More than a minority is down, so edits may wait until `endedAt`. */
   isOutage: boolean;
-  /** One node is slow until `removedAt`. */
-  isSlowdown?: boolean;
+  /** The role of the one node that is slow until `removedAt`. */
+  slowRole?: string | undefined;
   startedAt: number;
   /** When the injection ended: processes were started or resumed, and links were restored. */
   removedAt: number;

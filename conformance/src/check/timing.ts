@@ -168,7 +168,9 @@ function findLongestWaits(records: DocumentRecord[], faults: FaultInterval[]): M
 function collectLatencies(records: DocumentRecord[], faults: FaultInterval[]) {
   const steady: number[] = [];
   const excluded: number[] = [];
-  const slowdowns = new Map(faults.filter(({ isSlowdown }) => isSlowdown).map((fault) => [fault, [] as number[]]));
+  const slowdowns = new Map(
+    faults.filter(({ slowRole }) => slowRole !== undefined).map((fault) => [fault, [] as number[]]),
+  );
   const deliveries = new LongestDelays(faults);
   const startedAt = Math.min(...records.flatMap(({ creations }) => creations[0]?.at ?? []));
   const unsteadyIntervals = [{ startedAt, endedAt: startedAt }, ...faults];
@@ -188,7 +190,12 @@ function collectLatencies(records: DocumentRecord[], faults: FaultInterval[]) {
             );
             (isExcluded ? excluded : steady).push(at - edit.typedAt);
             for (const [fault, latencies] of slowdowns) {
-              if (edit.typedAt >= fault.startedAt + SLOWDOWN_BOUND_MILLIS && edit.typedAt <= fault.removedAt) {
+              const isExempt = edit.isPinned === true && fault.slowRole === "gateway";
+              if (
+                !isExempt &&
+                edit.typedAt >= fault.startedAt + SLOWDOWN_BOUND_MILLIS &&
+                edit.typedAt <= fault.removedAt
+              ) {
                 latencies.push(at - edit.typedAt);
               }
             }

@@ -20,8 +20,8 @@ export interface FaultContext {
 export interface Fault {
   /** More than a minority is down at some point, so edits may wait until the nodes are back. */
   isOutage?: boolean;
-  /** One node is slow throughout, which must not show in latencies for long. */
-  isSlowdown?: boolean;
+  /** The role of a node that is slow throughout, which must not show in latencies for long. */
+  slowRole?: string;
   needsNamespaces?: boolean;
   needsFourthSequencer?: boolean;
   inject(context: FaultContext): Promise<void>;
@@ -134,7 +134,7 @@ async function overlapFaults(context: FaultContext, nodes: ClusterNode[]): Promi
 
 function createSlowdownFault(slowDown: Slowdown, target: "owner" | "follower" | "gateway" | "coordinator"): Fault {
   return {
-    isSlowdown: true,
+    slowRole: target,
     needsNamespaces: slowDown !== starveNode,
     async inject({ cluster, random, owner, followers }) {
       const findTarget = {

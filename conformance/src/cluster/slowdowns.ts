@@ -13,10 +13,11 @@ const DELAY_SCRIPT = fileURLToPath(new URL("../../../delay-packets.py", import.m
 
 /** Lets the node run for 30 ms of every 930. */
 export const starveNode: Slowdown = async (node, durationMillis) => {
-  for (const deadline = getNowMillis() + durationMillis; getNowMillis() < deadline; await sleep(30)) {
+  for (const deadline = getNowMillis() + durationMillis; getNowMillis() < deadline;) {
     node.sendSignal("SIGSTOP");
     await sleep(900);
     node.sendSignal("SIGCONT");
+    await sleep(30);
   }
 };
 

@@ -28,7 +28,14 @@ export function recordSentEdit(
   { record, clientId }: Scenario,
   edit: Pick<SentEdit, "clientSeq" | "baseSeq" | "delta"> & Partial<SentEdit>,
 ): SentEdit {
-  const sentEdit = { user: SCENARIO_USER, clientId, typedAt: getNowMillis(), sentAt: getNowMillis(), ...edit };
+  const sentEdit = {
+    user: SCENARIO_USER,
+    clientId,
+    typedAt: getNowMillis(),
+    sentAt: getNowMillis(),
+    isPinned: true,
+    ...edit,
+  };
   record.sentEdits.push(sentEdit);
   return sentEdit;
 }
