@@ -73,7 +73,7 @@ final class ThrottledRelay implements Closeable {
 
     /** Closes the open connections, and loses their bytes in transit. */
     void resetConnections() throws IOException {
-        for (Socket socket : sockets) {
+        for (Socket socket : Set.copyOf(sockets)) {
             sockets.remove(socket);
             socket.close();
         }
