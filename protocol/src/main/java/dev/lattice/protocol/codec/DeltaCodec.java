@@ -147,8 +147,16 @@ public final class DeltaCodec {
         return Delta.fromCanonical(components);
     }
 
+    /** Returns how many bytes of text follow the {@code header} of a valid component. */
+    static int getTextBytes(long header) {
+        return (header & KIND_MASK) == KIND_INSERT ? (int) (header >>> LENGTH_SHIFT) : 0;
+    }
+
     private static Component readComponent(ByteReader reader) {
-        long header = reader.readVarint();
+        return readComponent(reader, reader.readVarint());
+    }
+
+    static Component readComponent(ByteReader reader, long header) {
         if (header >>> LENGTH_SHIFT > Integer.MAX_VALUE) {
             throw new MalformedDataException("Component length=" + (header >>> LENGTH_SHIFT) + " exceeds 31 bits");
         }
@@ -164,8 +172,7 @@ public final class DeltaCodec {
             text = readText(reader, length);
             length = text.length();
         }
-        Attributes attributes = (header & HAS_ATTRIBUTES) == 0 ? Attributes.NONE : readAttributes(reader);
-        return new Component(kind, length, text, attributes);
+        return new Component(kind, length, text, readAttributes(reader, header));
     }
 
     private static String readText(ByteReader reader, int byteCount) {
@@ -175,7 +182,10 @@ public final class DeltaCodec {
         return reader.readUtf8(byteCount);
     }
 
-    private static Attributes readAttributes(ByteReader reader) {
+    static Attributes readAttributes(ByteReader reader, long header) {
+        if ((header & HAS_ATTRIBUTES) == 0) {
+            return Attributes.NONE;
+        }
         int count = reader.readVarint32();
         if (count == 0) {
             throw new MalformedDataException("An attribute list must not be empty");

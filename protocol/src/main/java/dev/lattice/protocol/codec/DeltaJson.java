@@ -6,6 +6,7 @@ import static dev.lattice.ot.InvalidDeltaException.createSchemaViolation;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.core.io.JsonStringEncoder;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
@@ -56,6 +57,17 @@ public final class DeltaJson {
         for (Component component : delta.getComponents()) {
             generator.writeTree(toJson(component));
         }
+        generator.writeEndArray();
+        generator.writeEndObject();
+    }
+
+    /** Like {@link #writeDelta(JsonGenerator, Delta)}, and never holds a whole component. */
+    public static void writeDelta(JsonGenerator generator, ChunkedDelta delta) throws IOException {
+        generator.writeStartObject();
+        generator.writeArrayFieldStart("ops");
+        var writer = new PieceWriter(generator);
+        delta.visitPieces(writer::writePiece);
+        writer.finishInsert();
         generator.writeEndArray();
         generator.writeEndObject();
     }
@@ -202,9 +214,14 @@ public final class DeltaJson {
             case DELETE -> json.put("delete", component.length());
         }
         if (!component.attributes().isEmpty()) {
-            ObjectNode attributes = json.putObject("attributes");
-            component.attributes().toMap().forEach((key, value) -> attributes.set(key, toJsonValue(value)));
+            json.set("attributes", toJson(component.attributes()));
         }
+        return json;
+    }
+
+    private static ObjectNode toJson(Attributes attributes) {
+        ObjectNode json = NODES.objectNode();
+        attributes.toMap().forEach((key, value) -> json.set(key, toJsonValue(value)));
         return json;
     }
 
@@ -216,5 +233,53 @@ public final class DeltaJson {
             return NODES.numberNode(number);
         }
         return value == null ? NODES.nullNode() : NODES.booleanNode(true);
+    }
+
+    /** Joins the pieces of an insert in one JSON string. */
+    private static final class PieceWriter {
+        private final JsonGenerator generator;
+        private @Nullable Component openInsert;
+
+        PieceWriter(JsonGenerator generator) {
+            this.generator = generator;
+        }
+
+        void writePiece(Component piece) {
+            try {
+                if (openInsert == null || !ChunkedDelta.continuesComponent(openInsert, piece)) {
+                    finishInsert();
+                    startComponent(piece);
+                }
+                if (piece.isInsert()) {
+                    char[] escaped = JsonStringEncoder.getInstance().quoteAsString(piece.text());
+                    generator.writeRaw(escaped, 0, escaped.length);
+                }
+            } catch (IOException exception) {
+                throw new UncheckedIOException(exception);
+            }
+        }
+
+        void finishInsert() throws IOException {
+            if (openInsert != null) {
+                generator.writeRaw('"');
+                if (!openInsert.attributes().isEmpty()) {
+                    generator.writeFieldName("attributes");
+                    generator.writeTree(toJson(openInsert.attributes()));
+                }
+                generator.writeEndObject();
+                openInsert = null;
+            }
+        }
+
+        private void startComponent(Component piece) throws IOException {
+            if (piece.isInsert()) {
+                generator.writeStartObject();
+                generator.writeFieldName("insert");
+                generator.writeRawValue("\"");
+                openInsert = piece;
+            } else {
+                generator.writeTree(toJson(piece));
+            }
+        }
     }
 }

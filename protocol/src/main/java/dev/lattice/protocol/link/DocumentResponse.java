@@ -307,6 +307,13 @@ public sealed interface DocumentResponse extends TypedMessage {
     record LargeEntry(long generation, long seq, Entry header, ByteChunks chunks) implements Divisible {
         public static final int TYPE = 56;
 
+        public Entries toEntries() {
+            return new Entries(
+                    generation,
+                    seq,
+                    List.of(header.withDelta(chunks.joinChunks()).toBytes()));
+        }
+
         @Override
         public LargeEntry withChunks(ByteChunks newChunks) {
             return new LargeEntry(generation, seq, header, newChunks);
