@@ -96,7 +96,7 @@ for port in "${coordinator_ports[@]}" "${sequencer_ports[@]}" "${gateway_ports[@
   wait_for_response "$port" /readyz '^ready'
 done
 
-sed -e "s/:8080 /:${gateway_ports[0]} /" -e "s/:8081 /:${gateway_ports[1]} /" -e "s/:8000;/:$PROXY_PORT;/" \
+sed -e "s/:8080/:${gateway_ports[0]}/" -e "s/:8081/:${gateway_ports[1]}/" -e "s/:8000;/:$PROXY_PORT;/" \
   release/deploy/nginx.conf >lattice.conf
 cat >nginx.conf <<END
 daemon off;

@@ -37,8 +37,11 @@ run_suite() {
     firefox) TEST_BROWSER=firefox npm --prefix web run test:cluster --workspace editor ;;
     sdk) npm --prefix web run test:cluster --workspace client ;;
     conformance)
+      require_commands nginx haproxy
       npm --prefix conformance test
       conformance/run.sh
+      conformance/run.sh --load-balancer nginx
+      conformance/run.sh --load-balancer haproxy
       ;;
     faults) ./lattice bench faults-short --ignore-timing --temporary-dir "$TMPDIR" ;;
     release)

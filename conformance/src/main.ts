@@ -6,10 +6,12 @@ import { parseArgs } from "node:util";
 import type { DocumentRecord, Violation } from "./check/record.js";
 import { Cluster } from "./cluster/cluster.js";
 import { FAULTS } from "./cluster/faults.js";
+import { LOAD_BALANCER_KINDS } from "./cluster/load-balancer.js";
 import { Random } from "./random.js";
 import { printProgress, Run } from "./run.js";
 
 const SHORT_FORM_FAULTS = ["pause-owner", "empty-owner-disk", "kill-everything"];
+const GATEWAY_FAULTS = ["pause-gateway", "kill-gateway", "restart-gateway", "starve-gateway"];
 const MAX_PRINTED_VIOLATIONS_PER_RULE = 5;
 
 const USAGE = `Usage: conformance/run.sh [OPTION]...
@@ -21,6 +23,8 @@ Starts a cluster, injects faults under load, and checks what clients saw. Exits 
   --namespaces         Gives each node a network namespace, which adds partitions, reboots, slow links and disks, and mutual TLS.
                        Needs Linux, root, iproute2, nftables, strace and Python 3
   --faults NAME,...    Default: all in the long form, otherwise ${SHORT_FORM_FAULTS.join(",")}
+  --load-balancer NAME Puts the configuration of deploy/ for ${LOAD_BALANCER_KINDS.join(" or ")} in front of the gateways. The short form then
+                       injects ${GATEWAY_FAULTS.join(",")}, and enforces the 10 s bound on edits
   --typists COUNT      Typists in the hot document. Default: 20 in the long form, otherwise 5
   --sequencers COUNT   Default: 3. A fourth adds replica moves
 
@@ -40,6 +44,7 @@ function parseOptions() {
       duration: { type: "string" },
       namespaces: { type: "boolean", default: false },
       faults: { type: "string" },
+      "load-balancer": { type: "string" },
       typists: { type: "string" },
       sequencers: { type: "string", default: "3" },
       help: { type: "boolean", default: false },
@@ -53,7 +58,14 @@ function parseOptions() {
         (values.namespaces || !fault.needsNamespaces) && (sequencerCount > 3 || !fault.needsFourthSequencer),
     )
     .map(([name]) => name);
-  const faultNames = values.faults?.split(",") ?? (isLongForm ? availableNames : SHORT_FORM_FAULTS);
+  const loadBalancerKind = LOAD_BALANCER_KINDS.find((kind) => kind === values["load-balancer"]);
+  if (loadBalancerKind !== values["load-balancer"]) {
+    throw new Error(
+      `--load-balancer must be ${LOAD_BALANCER_KINDS.join(" or ")}, but is "${values["load-balancer"]!}"`,
+    );
+  }
+  const shortFormNames = loadBalancerKind === undefined ? SHORT_FORM_FAULTS : GATEWAY_FAULTS;
+  const faultNames = values.faults?.split(",") ?? (isLongForm ? availableNames : shortFormNames);
   const unavailableName = faultNames.find((name) => !availableNames.includes(name));
   if (unavailableName !== undefined) {
     throw new Error(`The fault "${unavailableName}" is unknown, or needs --namespaces or --sequencers 4`);
@@ -62,6 +74,7 @@ function parseOptions() {
     seed: values.seed,
     isHelpRequested: values.help,
     hasNamespaces: values.namespaces,
+    loadBalancerKind,
     faultNames,
     durationMillis: values.duration === undefined ? undefined : 1000 * parseCount("duration", values.duration, 0),
     hotTypistCount: parseCount("typists", values.typists ?? (isLongForm ? "20" : "5"), 1),

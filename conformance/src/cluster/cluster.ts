@@ -2,11 +2,14 @@ import type { PromiseWithChild } from "node:child_process";
 import { randomBytes } from "node:crypto";
 import { writeFile } from "node:fs/promises";
 import { join } from "node:path";
+import { fileURLToPath } from "node:url";
 import type { Service } from "../client/service.js";
 import { waitUntil } from "../time.js";
 import { ClusterNode, LATTICE_COMMAND, READY_TIMEOUT_MILLIS, type Role } from "./cluster-node.js";
 import { createLoopbackHosts, createNamespaceHosts, type Host, runProgram } from "./hosts.js";
+import { LoadBalancer, type LoadBalancerKind } from "./load-balancer.js";
 
+export const DEPLOY_DIRECTORY = fileURLToPath(new URL("../../../../deploy", import.meta.url));
 const COORDINATOR_COUNT = 3;
 const GATEWAY_COUNT = 2;
 const MAX_PROBATION_MILLIS = 640_000;
@@ -16,6 +19,8 @@ export interface ClusterOptions {
   sequencerCount: number;
   shardCount: number;
   hasNamespaces: boolean;
+  /** If set, clients know only this load balancer. */
+  loadBalancerKind: LoadBalancerKind | undefined;
 }
 
 /** A cluster that is created and operated as docs/runbook.md describes. */
@@ -63,6 +68,17 @@ export class Cluster {
     this.nodes.forEach((node) => node.start());
     await this.runAdminCommand("init", "--sequencers", String(sequencerCount), "--shards", String(shardCount));
     await this.waitUntilReady();
+    const kind = this.options.loadBalancerKind;
+    if (kind !== undefined) {
+      const gatewayAddresses = this.gateways.map((node) => node.getAddress());
+      const { url } = await LoadBalancer.start({
+        kind,
+        deployDirectory: DEPLOY_DIRECTORY,
+        directory,
+        gatewayAddresses,
+      });
+      this.service.gatewayUrls = [url];
+    }
   }
 
   async waitUntilReady(): Promise<void> {
