@@ -1,15 +1,23 @@
 import { defineConfig } from "vitest/config";
 
-const FAILOVER_TEST = "test/cluster/failover.test.ts";
+const FAILOVER_TESTS = "test/cluster/*failover.test.ts";
 const TIMEOUTS = { testTimeout: 120_000, hookTimeout: 60_000 };
 
 export default defineConfig({
   test: {
     globalSetup: "test/support/global-setup.ts",
     projects: [
-      { test: { ...TIMEOUTS, name: "editing", include: ["test/cluster/*.test.ts"], exclude: [FAILOVER_TEST] } },
-      // All files share one cluster, so the one that kills its nodes runs after the others.
-      { test: { ...TIMEOUTS, name: "failover", include: [FAILOVER_TEST], sequence: { groupOrder: 1 } } },
+      { test: { ...TIMEOUTS, name: "editing", include: ["test/cluster/*.test.ts"], exclude: [FAILOVER_TESTS] } },
+      // All files share one cluster, so those that kill its nodes run in turn, after the others.
+      {
+        test: {
+          ...TIMEOUTS,
+          name: "failover",
+          include: [FAILOVER_TESTS],
+          fileParallelism: false,
+          sequence: { groupOrder: 1 },
+        },
+      },
       { test: { ...TIMEOUTS, name: "bench", include: ["bench/*.test.ts"], sequence: { groupOrder: 2 } } },
     ],
   },

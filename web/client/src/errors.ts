@@ -14,3 +14,8 @@ export class LatticeError extends Error {
 export function wrapError(cause: unknown, code: string, context: string): LatticeError {
   return new LatticeError(code, `${context}: ${cause instanceof Error ? cause.message : String(cause)}`, { cause });
 }
+
+/** Node.js reports every network failure as "fetch failed" or "terminated", with the reason in `cause`. */
+export function describeFetchFailure(error: unknown): string {
+  return (((error as Error).cause ?? error) as Error).message;
+}

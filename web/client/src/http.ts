@@ -1,4 +1,4 @@
-import { LatticeError } from "./errors.js";
+import { describeFetchFailure, LatticeError } from "./errors.js";
 import { requireArgument, type Settings } from "./settings.js";
 import type { RequestOptions } from "./types.js";
 import { getBackoffMillis, shuffleItems } from "./util/random.js";
@@ -89,8 +89,7 @@ async function fetchResponse(
     return { result, transferMillis, isFromApi: isApiResponse(response) };
   } catch (cause) {
     signal.throwIfAborted();
-    // Node.js reports every network failure as "fetch failed" or "terminated", with the reason in `cause`.
-    const { message } = ((cause as Error).cause ?? cause) as Error;
+    const message = describeFetchFailure(cause);
     const result = new LatticeError("unavailable", `The request to ${url} failed: ${message}`, { cause });
     return { result, transferMillis };
   } finally {

@@ -1,20 +1,24 @@
 import WebSocket from "ws";
 import { SUBPROTOCOL } from "../protocol/client-messages.js";
-import type { Platform } from "./platform.js";
+import { FallbackSocket } from "./fallback-socket.js";
+import type { Platform, Socket, SocketListener } from "./platform.js";
+
+function openWebSocket(url: string, listener: SocketListener): Socket {
+  const socket = new WebSocket(url, SUBPROTOCOL, { perMessageDeflate: false });
+  socket.on("open", () => listener.handleOpen());
+  socket.on("message", (frame) => listener.handleFrame(frame as Buffer));
+  socket.on("error", (error) => listener.handleClose(error.message));
+  socket.on("close", (code) => listener.handleClose(`closed with code ${code}`));
+  return {
+    send: (message) => socket.send(message),
+    // A closing handshake with a silent gateway would keep the process alive for 30 s.
+    close: () => socket.terminate(),
+  };
+}
 
 export const nodePlatform: Platform = {
-  openSocket(url, listener) {
-    const socket = new WebSocket(url, SUBPROTOCOL, { perMessageDeflate: false });
-    socket.on("open", () => listener.handleOpen());
-    socket.on("message", (frame) => listener.handleFrame(frame as Buffer));
-    socket.on("error", (error) => listener.handleClose(error.message));
-    socket.on("close", (code) => listener.handleClose(`closed with code ${code}`));
-    return {
-      send: (message) => socket.send(message),
-      // A closing handshake with a silent gateway would keep the process alive for 30 s.
-      close: () => socket.terminate(),
-    };
-  },
+  openSocket: (url, listener, allowsFallback) =>
+    allowsFallback ? new FallbackSocket(openWebSocket, url, listener) : openWebSocket(url, listener),
   scheduleTask: (task) => setImmediate(task),
   createDefaultStore: () => null,
 };

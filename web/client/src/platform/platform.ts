@@ -8,6 +8,8 @@ export interface SocketListener {
 }
 
 export interface Socket {
+  /** Whether the socket has opened as an HTTP stream instead of a WebSocket. */
+  readonly isFallback?: boolean;
   send(message: EncodedMessage): void;
   close(): void;
 }
@@ -15,7 +17,7 @@ export interface Socket {
 /** What differs between browsers and Node.js. */
 export interface Platform {
   /** Calls `listener` only asynchronously. */
-  openSocket(url: string, listener: SocketListener): Socket;
+  openSocket(url: string, listener: SocketListener, allowsFallback: boolean): Socket;
   /** Runs `task` after pending input and output, without the minimum delay of a timer. */
   scheduleTask(task: () => void): void;
   createDefaultStore(): EditStore | null;

@@ -26,7 +26,7 @@ export interface ConnectionListener {
   handleLoss(connection: Connection, error: LatticeError, isLinkFailure: boolean): void;
 }
 
-/** One WebSocket to one gateway. It keeps the socket alive and detects silence. */
+/** One WebSocket or HTTP stream to one gateway. It keeps the socket alive and detects silence. */
 export class Connection implements SocketListener, InboxHandler {
   readonly url: string;
   /** Whether an entry or heartbeat has arrived, which shows that the gateway is serving the document. */
@@ -53,18 +53,23 @@ export class Connection implements SocketListener, InboxHandler {
     upgradeTimeoutMillis: number,
     listener: ConnectionListener,
     receiver: Omit<InboxHandler, "handleMessage">,
+    allowsFallback = true,
   ) {
     this.url = url;
     this.listener = listener;
     this.#receiver = receiver;
     this.#inbox = new Inbox(platform, this);
-    this.#socket = platform.openSocket(url, this);
+    this.#socket = platform.openSocket(url, this, allowsFallback);
     this.#silenceTimer.setDelay(upgradeTimeoutMillis);
   }
 
   /** Whether an answer would wait behind messages that have not arrived in full, or are not processed yet. */
   get isBehind(): boolean {
     return this.isReceivingParts || this.#inbox.hasBacklog;
+  }
+
+  get isFallback(): boolean {
+    return this.#socket?.isFallback === true;
   }
 
   send(message: EncodedMessage): void {

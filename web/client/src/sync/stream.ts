@@ -159,7 +159,7 @@ export class Stream implements ConnectionListener, ProbeHandler {
     connection.close();
     if (connection === this.#candidate && this.#isReturning) {
       this.#closeCandidate();
-      this.#selector.handleReturnFailure(this.#current!.url);
+      if (connection.url !== this.#current!.url) this.#selector.handleReturnFailure(this.#current!.url);
       this.#scheduleReturn();
       return;
     }
@@ -177,11 +177,11 @@ export class Stream implements ConnectionListener, ProbeHandler {
     this.#listener.handleConnectionLoss(error);
   }
 
-  #openCandidate(url: string): void {
+  #openCandidate(url: string, allowsFallback = true): void {
     // With a fixed timeout, a gateway with a backlog of handshakes would serve only clients that have left.
     const roundCount = Math.floor(this.#upgradeTimeoutCount / this.#selector.attemptsPerRound);
     const timeoutMillis = Math.min(MIN_UPGRADE_TIMEOUT_MILLIS * 2 ** roundCount, MAX_UPGRADE_TIMEOUT_MILLIS);
-    this.#candidate = new Connection(this.#platform, url, timeoutMillis, this, this.#listener);
+    this.#candidate = new Connection(this.#platform, url, timeoutMillis, this, this.#listener, allowsFallback);
   }
 
   #stopProbe(): void {
@@ -195,9 +195,14 @@ export class Stream implements ConnectionListener, ProbeHandler {
     this.#isReturning = false;
   }
 
+  /** An HTTP stream returns to a WebSocket in the same way, because it may have won only during a fault. */
+  #needsReturn(): boolean {
+    return this.#current?.url !== this.#selector.preferredUrl || this.#current.isFallback;
+  }
+
   #scheduleReturn(): void {
     if (this.#current?.url === this.#selector.preferredUrl) this.#selector.preferUrl(this.#current.url);
-    else this.#returnTimer.setDelay(MIN_RETURN_DELAY_MILLIS * (1 + Math.random()));
+    if (this.#needsReturn()) this.#returnTimer.setDelay(MIN_RETURN_DELAY_MILLIS * (1 + Math.random()));
   }
 
   #handleRoute(connection: Connection, { urls, redirects }: MessageOf<"route">): void {
@@ -208,12 +213,12 @@ export class Stream implements ConnectionListener, ProbeHandler {
   }
 
   #connectPreferredGateway(): void {
-    if (this.#candidate !== null || this.#current?.url === this.#selector.preferredUrl) return;
+    if (this.#candidate !== null || !this.#needsReturn()) return;
     if (this.#listener.getUnfinishedUpload() !== null || this.#current?.isReceivingParts) {
       this.#scheduleReturn();
       return;
     }
-    this.#openCandidate(this.#selector.preferredUrl);
+    this.#openCandidate(this.#selector.preferredUrl, this.#current?.url !== this.#selector.preferredUrl);
     this.#isReturning = true;
   }
 

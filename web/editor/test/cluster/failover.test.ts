@@ -2,25 +2,7 @@ import { expect } from "vitest";
 import { type EditorWindow, POLL_OPTIONS } from "../support/editor-window.js";
 import { expectRuns, openWindows } from "../support/same-position.js";
 import { test } from "../support/scenario.js";
-
-const KEY_DELAY_MILLIS = 20;
-
-/** Types numbered words until stopped, so that a lost, duplicated or reordered key changes the text. */
-function startTyping({ page }: EditorWindow, prefix: string) {
-  const stopController = new AbortController();
-  let typedText = "";
-  const completion = (async () => {
-    for (let wordIndex = 0; !stopController.signal.aborted; wordIndex++) {
-      const word = `${prefix}${wordIndex} `;
-      await page.keyboard.type(word, { delay: KEY_DELAY_MILLIS });
-      typedText += word;
-    }
-  })();
-  return {
-    getText: () => typedText,
-    stop: () => (stopController.abort(), completion),
-  };
-}
+import { startTyping } from "../support/typist.js";
 
 test("killing a gateway and the owner while two windows type loses nothing", async ({ scenario, onTestFinished }) => {
   const { cluster, documentId } = scenario;

@@ -16,6 +16,8 @@ export class FaultyNetwork {
   }
 
   async attach(context: BrowserContext): Promise<void> {
+    // An HTTP stream, which a page opens if its WebSocket is late, would avoid the faults.
+    await context.route(/\/stream$/, (route) => route.abort());
     await context.routeWebSocket(/\/stream$/, (page) => {
       const server = page.connectToServer();
       this.#forwardMessages(page, server, "toServer");

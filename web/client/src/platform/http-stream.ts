@@ -1,0 +1,102 @@
+import { describeFetchFailure } from "../errors.js";
+import { ByteReader } from "../protocol/byte-reader.js";
+import { ByteWriter } from "../protocol/byte-writer.js";
+import type { EncodedMessage } from "../protocol/client-messages.js";
+import { FrameSplitter } from "./frame-splitter.js";
+import type { Socket, SocketListener } from "./platform.js";
+
+/** The gateway confirms the parts of an upload only once their request is complete. */
+const MAX_BATCH_BYTES = 64 << 10;
+const MAX_BATCH_MESSAGE_COUNT = 256;
+/** Enough to find one of a few gateways behind a load balancer that ignores the route. */
+const MAX_MISDIRECTED_COUNT = 32;
+const MISDIRECTED_STATUS = 421;
+
+/** A `Socket` on plain HTTP: one endless response from the gateway, and one request at a time to it. */
+export class HttpStream implements Socket {
+  readonly #listener: SocketListener;
+  readonly #closure = new AbortController();
+  readonly #queue: EncodedMessage[] = [];
+  #target: { url: URL; key: string } | null = null;
+  /** Each request has its own signal, on which Node.js leaves a listener. */
+  #currentRequest: AbortController | null = null;
+  #requestIndex = 0;
+  #isSending = false;
+
+  constructor(socketUrl: string, listener: SocketListener) {
+    this.#listener = listener;
+    this.#receiveFrames(socketUrl.replace(/^ws/, "http")).catch((error: unknown) => this.#fail(error));
+  }
+
+  send(message: EncodedMessage): void {
+    if (this.#closure.signal.aborted) return;
+    this.#queue.push(message);
+    if (this.#isSending) return;
+    this.#isSending = true;
+    // The messages of one task share a request.
+    queueMicrotask(() => void this.#sendQueue().catch((error: unknown) => this.#fail(error)));
+  }
+
+  close(): void {
+    this.#closure.abort();
+    this.#currentRequest?.abort();
+  }
+
+  async #receiveFrames(url: string): Promise<void> {
+    const response = await fetch(url, { method: "POST", signal: this.#closure.signal });
+    if (!response.ok || response.body === null) throw new Error(`status ${response.status}`);
+    const reader = response.body.getReader();
+    const splitter = new FrameSplitter();
+    for (let result = await reader.read(); !result.done; result = await reader.read()) {
+      for (const payload of splitter.readPayloads(result.value)) {
+        this.#closure.signal.throwIfAborted();
+        if (this.#target === null) this.#handleGreeting(url, new ByteReader(payload));
+        else this.#listener.handleFrame(payload);
+      }
+    }
+    throw new Error("the response has ended");
+  }
+
+  #handleGreeting(streamUrl: string, greeting: ByteReader): void {
+    const key = greeting.readString();
+    const url = new URL(`../../stream-messages?route=${encodeURIComponent(greeting.readString())}`, streamUrl);
+    this.#target = { url, key };
+    this.#listener.handleOpen();
+  }
+
+  async #sendQueue(): Promise<void> {
+    while (this.#queue.length > 0) await this.#postBatch(this.#takeBatch());
+    this.#isSending = false;
+  }
+
+  #takeBatch(): EncodedMessage {
+    const body = new ByteWriter().writeVarint(this.#requestIndex++);
+    for (let count = 0, byteCount = 0; count < MAX_BATCH_MESSAGE_COUNT && this.#queue.length > 0; count++) {
+      byteCount += this.#queue[0]!.length;
+      if (count > 0 && byteCount > MAX_BATCH_BYTES) break;
+      body.writeRaw(this.#queue.shift()!);
+    }
+    return body.toBytes();
+  }
+
+  async #postBatch(body: EncodedMessage): Promise<void> {
+    const { url, key } = this.#target!;
+    const headers = { authorization: `Bearer ${key}`, "content-type": "application/octet-stream" };
+    for (let attemptCount = 1; ; attemptCount++) {
+      this.#closure.signal.throwIfAborted();
+      const { signal } = (this.#currentRequest = new AbortController());
+      const response = await fetch(url, { method: "POST", headers, body, signal });
+      const text = await response.text();
+      if (response.status === 204) return;
+      if (response.status !== MISDIRECTED_STATUS || attemptCount === MAX_MISDIRECTED_COUNT) {
+        throw new Error(`status ${response.status} from ${url.pathname}: ${text.slice(0, 200).trim()}`);
+      }
+    }
+  }
+
+  #fail(error: unknown): void {
+    if (this.#closure.signal.aborted) return;
+    this.close();
+    this.#listener.handleClose(describeFetchFailure(error));
+  }
+}
