@@ -1,6 +1,6 @@
 import type { FaultInterval, Violation } from "./check/record.js";
 import { checkSafety } from "./check/safety.js";
-import { checkTiming, RECOVERY_BOUND_MILLIS } from "./check/timing.js";
+import { checkTiming, EDIT_WAIT_RULE, RECOVERY_BOUND_MILLIS } from "./check/timing.js";
 import type { ClusterNode } from "./cluster/cluster-node.js";
 import type { Cluster } from "./cluster/cluster.js";
 import { FAULTS } from "./cluster/faults.js";
@@ -63,10 +63,13 @@ export class Run {
 
     const timing = checkTiming(workload.records, this.faults, convergenceMillis);
     timing.summaryLines.forEach((line) => console.log(`  ${line}`));
+    // A load balancer that keeps choosing a paused gateway breaks nothing but this bound.
+    const isEnforced = ({ rule }: Violation) =>
+      isLongForm || (rule === EDIT_WAIT_RULE && this.cluster.options.loadBalancerKind !== undefined);
     return [
       ...workload.records.flatMap(checkSafety),
       ...this.#listClusterViolations(),
-      ...(isLongForm ? timing.violations : []),
+      ...timing.violations.filter(isEnforced),
     ];
   }
 

@@ -3,6 +3,7 @@ import { formatSeconds } from "../time.js";
 import { type DocumentRecord, type FaultInterval, formatEditId, type SentEdit, type Violation } from "./record.js";
 
 export const RECOVERY_BOUND_MILLIS = 10_000;
+export const EDIT_WAIT_RULE = "edits wait at most 10 s";
 const CONVERGENCE_BOUND_MILLIS = 2000;
 const LATENCY_BOUND_MILLIS = 200;
 const SLOWDOWN_BOUND_MILLIS = 5000;
@@ -29,7 +30,7 @@ export function checkTiming(
     const name = fault ? `${fault.name} at ${formatSeconds(fault.startedAt)}` : "before any fault";
     const qualifier = fault?.isOutage ? " after the nodes were ready" : "";
     const detail = `${name}: longest wait for an acknowledgement ${formatSeconds(waitMillis)}${qualifier}`;
-    addFigure("edits wait at most 10 s", waitMillis <= RECOVERY_BOUND_MILLIS, detail);
+    addFigure(EDIT_WAIT_RULE, waitMillis <= RECOVERY_BOUND_MILLIS, detail);
   }
   const convergence = `copies matched ${convergenceMillis.toFixed()} ms after typing stopped`;
   addFigure("copies match within 2 s", convergenceMillis <= CONVERGENCE_BOUND_MILLIS, convergence);

@@ -17,7 +17,12 @@ export class FaultyNetwork {
 
   async attach(context: BrowserContext): Promise<void> {
     // An HTTP stream, which a page opens if its WebSocket is late, would avoid the faults.
-    await context.route(/\/stream$/, (route) => route.abort());
+    await context.addInitScript(() => {
+      window.fetch = new Proxy(fetch, {
+        apply: (fetchResource, _, [url, options]: [string | URL, RequestInit?]) =>
+          String(url).endsWith("/stream") ? Promise.reject(new TypeError("blocked")) : fetchResource(url, options),
+      });
+    });
     await context.routeWebSocket(/\/stream$/, (page) => {
       const server = page.connectToServer();
       this.#forwardMessages(page, server, "toServer");
