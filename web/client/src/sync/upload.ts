@@ -4,8 +4,9 @@ import type { Connection } from "./connection.js";
 
 /** An edit whose encoding is larger travels in parts of this size. */
 export const PART_BYTES = 16 << 10;
-/** Other messages wait behind this much at most, and a closed socket holds no more. */
-const WINDOW_BYTES = 256 << 10;
+/** The window holds this much of the transfer. A longer queue would starve the TCP acknowledgements of the downlink. */
+const WINDOW_MILLIS = 1000;
+const MAX_WINDOW_BYTES = 256 << 10;
 const GATEWAY_RETENTION_MILLIS = 60_000;
 
 /** The transfer of one large edit. Its bytes and its base never change, so resends and reconnects continue it. */
@@ -14,7 +15,10 @@ export class Upload {
   readonly #edit: Submission;
   #sentBytes = 0;
   #confirmedBytes = 0;
-  #sendLimitBytes = WINDOW_BYTES;
+  #sendLimitBytes = PART_BYTES;
+  #startedAtMillis = performance.now();
+  /** What the gateway held before this connection. */
+  #startBytes = 0;
   #submittedAttempt: number | null = null;
   #confirmedAtMillis = -Infinity;
 
@@ -41,6 +45,7 @@ export class Upload {
 
   /** Starts over on a new connection with one part, whose answer says how much that gateway holds. */
   restart(): void {
+    this.#startedAtMillis = performance.now();
     this.#sentBytes = this.#confirmedBytes = 0;
     this.#sendLimitBytes = PART_BYTES;
   }
@@ -48,10 +53,13 @@ export class Upload {
   /** Returns whether the message confirms new bytes. */
   confirmBytes({ uploadId, byteCount }: MessageOf<"uploaded">): boolean {
     if (uploadId !== this.#id || byteCount <= this.#confirmedBytes) return false;
+    if (this.#confirmedBytes === 0) this.#startBytes = Math.max(0, byteCount - PART_BYTES);
     this.#confirmedBytes = Math.min(byteCount, this.#edit.delta.length);
     this.#sentBytes = Math.max(this.#sentBytes, this.#confirmedBytes);
-    this.#sendLimitBytes = this.#confirmedBytes + WINDOW_BYTES;
     this.#confirmedAtMillis = performance.now();
+    const windowCount = Math.max(1, (this.#confirmedAtMillis - this.#startedAtMillis) / WINDOW_MILLIS);
+    const rateBytes = (this.#confirmedBytes - this.#startBytes) / windowCount;
+    this.#sendLimitBytes = this.#confirmedBytes + Math.min(MAX_WINDOW_BYTES, PART_BYTES + rateBytes);
     return true;
   }
 

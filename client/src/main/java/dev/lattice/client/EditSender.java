@@ -66,7 +66,7 @@ final class EditSender {
         minRoundTripNanos = 0;
         boolean isOldestEdit = !pendingEdits.isEmpty() && pendingEdits.get(0) == largeEdit;
         if (upload != null && isOldestEdit && upload.mayBeHeld(loop.getNanoTime())) {
-            upload.restart();
+            upload.restart(loop.getNanoTime());
         } else {
             upload = null;
         }
@@ -212,7 +212,7 @@ final class EditSender {
                 target.send(submit);
             } else {
                 largeEdit = edit;
-                upload = sentCount == 0 ? new Upload(loop.getRandom(), submit) : null;
+                upload = sentCount == 0 ? new Upload(loop.getRandom(), submit, nowNanos) : null;
             }
         }
         if (upload != null) {

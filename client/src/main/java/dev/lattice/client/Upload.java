@@ -9,8 +9,10 @@ import java.util.random.RandomGenerator;
 
 /** The transfer of one large edit. Its bytes and its base never change, so resends and reconnects continue it. */
 final class Upload {
-    /** Other messages wait behind this much at most, and a closed socket holds no more. */
-    private static final int WINDOW_BYTES = 256 << 10;
+    /** The window holds this much of the transfer. A longer queue would starve the TCP acknowledgements of the downlink. */
+    private static final long WINDOW_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+    private static final int MAX_WINDOW_BYTES = 256 << 10;
 
     private static final long GATEWAY_RETENTION_NANOS = TimeUnit.SECONDS.toNanos(60);
     private static final long NEVER = Long.MIN_VALUE / 2;
@@ -21,11 +23,17 @@ final class Upload {
     private final int totalBytes;
     private int sentBytes;
     private int confirmedBytes;
-    private int sendLimitBytes = WINDOW_BYTES;
+    private int sendLimitBytes = Limits.PART_BYTES;
+    private long startNanos;
+
+    /** What the gateway held before this connection. */
+    private int startBytes;
+
     private long submittedAttempt = NO_ATTEMPT;
     private long lastConfirmedNanos = NEVER;
 
-    Upload(RandomGenerator random, ClientMessage.Submit edit) {
+    Upload(RandomGenerator random, ClientMessage.Submit edit, long nowNanos) {
+        this.startNanos = nowNanos;
         this.id = random.nextLong(1L << 53);
         this.edit = edit;
         this.totalBytes = edit.delta().length;
@@ -49,7 +57,8 @@ final class Upload {
     }
 
     /** Starts over on a new connection with one part, whose answer says how much that gateway holds. */
-    void restart() {
+    void restart(long nowNanos) {
+        startNanos = nowNanos;
         sentBytes = 0;
         confirmedBytes = 0;
         sendLimitBytes = Limits.PART_BYTES;
@@ -60,9 +69,13 @@ final class Upload {
         if (uploaded.uploadId() != id || uploaded.byteCount() <= confirmedBytes) {
             return false;
         }
+        if (confirmedBytes == 0) {
+            startBytes = Math.max(0, uploaded.byteCount() - Limits.PART_BYTES);
+        }
         confirmedBytes = Math.min(uploaded.byteCount(), totalBytes);
         sentBytes = Math.max(sentBytes, confirmedBytes);
-        sendLimitBytes = confirmedBytes + WINDOW_BYTES;
+        long rateBytes = (confirmedBytes - startBytes) * WINDOW_NANOS / Math.max(WINDOW_NANOS, nowNanos - startNanos);
+        sendLimitBytes = confirmedBytes + (int) Math.min(MAX_WINDOW_BYTES, Limits.PART_BYTES + rateBytes);
         lastConfirmedNanos = nowNanos;
         return true;
     }
