@@ -15,22 +15,30 @@ final class Checksums {
     /** Returns {@code checksum} extended by the units from {@code start} to before {@code end}, which have {@code attributes}. */
     static int appendRun(int checksum, char[] units, int start, int end, Attributes attributes) {
         int attributeTerm = attributes.getChecksum();
-        int fourAttributeTerms = attributeTerm * (MULTIPLIER_3 + MULTIPLIER_2 + MULTIPLIER + 1);
         int result = checksum;
         int index = start;
-        // Four units per step leave one multiplication, not four, in the chain of dependent operations.
         for (; index < end - 3; index += 4) {
-            result = result * MULTIPLIER_4
-                    + (units[index] * MULTIPLIER_3
-                            + units[index + 1] * MULTIPLIER_2
-                            + units[index + 2] * MULTIPLIER
-                            + units[index + 3]
-                            + fourAttributeTerms);
+            result = appendFourUnits(
+                    result, units[index], units[index + 1], units[index + 2], units[index + 3], attributeTerm);
         }
         for (; index < end; index++) {
-            result = result * MULTIPLIER + units[index] + attributeTerm;
+            result = appendUnit(result, units[index], attributeTerm);
         }
         return result;
+    }
+
+    static int appendUnit(int checksum, int unit, int attributeTerm) {
+        return checksum * MULTIPLIER + unit + attributeTerm;
+    }
+
+    /** Leaves one multiplication, not four, in the chain of operations that depend on {@code checksum}. */
+    static int appendFourUnits(int checksum, int first, int second, int third, int fourth, int attributeTerm) {
+        return checksum * MULTIPLIER_4
+                + (first * MULTIPLIER_3
+                        + second * MULTIPLIER_2
+                        + third * MULTIPLIER
+                        + fourth
+                        + attributeTerm * (MULTIPLIER_3 + MULTIPLIER_2 + MULTIPLIER + 1));
     }
 
     static int computeFnv1a(byte[] bytes) {

@@ -12,7 +12,7 @@ import java.util.Objects;
 public final class Document {
     private RopeNode root;
 
-    private Document(RopeNode root) {
+    Document(RopeNode root) {
         this.root = root;
     }
 
@@ -130,6 +130,13 @@ public final class Document {
 
     public Delta toDelta() {
         return getSlice(0, root.length);
+    }
+
+    /** Passes the components of {@link #toDelta} to {@code visitor}, without decoding the text that was never edited. */
+    public void visitUtf8Runs(Utf8RunVisitor visitor) {
+        var merger = new Utf8RunMerger(visitor);
+        root.appendTo(merger);
+        merger.finishRun();
     }
 
     /** Returns the range as inserts. */

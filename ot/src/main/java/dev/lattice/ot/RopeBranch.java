@@ -88,6 +88,12 @@ final class RopeBranch extends RopeNode {
     }
 
     @Override
+    void appendTo(Utf8RunMerger merger) {
+        left.appendTo(merger);
+        right.appendTo(merger);
+    }
+
+    @Override
     RopeNode replaceRange(int start, int end, RopeNode replacement) {
         if (start == 0 && end == length) {
             return replacement;
@@ -105,7 +111,8 @@ final class RopeBranch extends RopeNode {
 
     @Override
     RopeNode formatRange(int start, int end, Attributes change) {
-        return new RopeBranch(
+        // Unpacking a leaf changes its height.
+        return joinBalanced(
                 start < left.length ? left.formatRange(start, Math.min(end, left.length), change) : left,
                 end > left.length
                         ? right.formatRange(Math.max(start - left.length, 0), end - left.length, change)

@@ -60,6 +60,11 @@ final class RopeLeaf extends RopeNode {
     }
 
     @Override
+    void appendTo(Utf8RunMerger merger) {
+        visitRuns(0, length, merger);
+    }
+
+    @Override
     RopeNode replaceRange(int start, int end, RopeNode replacement) {
         if (!(replacement instanceof RopeLeaf inserted)) {
             return RopeBranch.concatenate(

@@ -1,7 +1,7 @@
 package dev.lattice.ot;
 
 /** A node of an immutable AVL tree of formatted text. Edits copy the path to the root and share the rest. */
-abstract sealed class RopeNode permits RopeLeaf, RopeBranch {
+abstract sealed class RopeNode permits RopeLeaf, PackedLeaf, RopeBranch {
     /** Receives a range of {@code text} that has one set of attributes. */
     interface RunVisitor {
         void visitRun(String text, int start, int end, Attributes attributes);
@@ -36,12 +36,18 @@ abstract sealed class RopeNode permits RopeLeaf, RopeBranch {
         return result;
     }
 
+    final void setChecksum(int knownChecksum) {
+        checksum = knownChecksum;
+    }
+
     abstract int computeChecksum();
 
     abstract char getCharAt(int index);
 
     /** Visits the non-empty range in order. A run that spans leaves is visited once for each leaf. */
     abstract void visitRuns(int start, int end, RunVisitor visitor);
+
+    abstract void appendTo(Utf8RunMerger merger);
 
     abstract RopeNode replaceRange(int start, int end, RopeNode replacement);
 

@@ -89,10 +89,8 @@ public final class Schema {
         requireContentLimits(content.getInsertedLength(), content.getFormatBytes());
         List<Component> components = content.getComponents();
         components.forEach(Schema::validateInsert);
-        requireFinalNewline(
-                components.isEmpty()
-                        ? ""
-                        : components.get(components.size() - 1).text());
+        requireFinalNewline(!components.isEmpty()
+                && components.get(components.size() - 1).text().endsWith("\n"));
     }
 
     static void requireContentLimits(long length, long formatBytes) {
@@ -100,8 +98,8 @@ public final class Schema {
         requireAtMost(Reason.DOCUMENT_TOO_LARGE, "formatBytes", formatBytes, MAX_FORMAT_BYTES);
     }
 
-    static void requireFinalNewline(String lastText) {
-        if (!lastText.endsWith("\n")) {
+    static void requireFinalNewline(boolean endsInNewline) {
+        if (!endsInNewline) {
             throw createSchemaViolation("Content must end in a newline");
         }
     }
@@ -114,20 +112,26 @@ public final class Schema {
 
     /** Checks that {@code attributes} may be set on the range of {@code text}. Removing a key is valid anywhere. */
     static void validateScope(String text, int start, int end, Attributes attributes) {
+        boolean hasNewline = false;
         if (attributes.setsInlineAttribute()) {
             int newlineIndex = text.indexOf('\n', start);
-            if (newlineIndex >= 0 && newlineIndex < end) {
-                throw createSchemaViolation("An inline attribute of keys=%s applies to a newline"
-                        .formatted(attributes.toMap().keySet()));
-            }
+            hasNewline = newlineIndex >= 0 && newlineIndex < end;
         }
-        if (attributes.setsLineAttribute()) {
-            for (int index = start; index < end; index++) {
-                if (text.charAt(index) != '\n') {
-                    throw createSchemaViolation("A line attribute of keys=%s applies to text other than a newline"
-                            .formatted(attributes.toMap().keySet()));
-                }
-            }
+        boolean hasOtherText = false;
+        for (int index = start; attributes.setsLineAttribute() && !hasOtherText && index < end; index++) {
+            hasOtherText = text.charAt(index) != '\n';
+        }
+        validateScope(hasNewline, hasOtherText, attributes);
+    }
+
+    static void validateScope(boolean hasNewline, boolean hasOtherText, Attributes attributes) {
+        if (hasNewline && attributes.setsInlineAttribute()) {
+            throw createSchemaViolation("An inline attribute of keys=%s applies to a newline"
+                    .formatted(attributes.toMap().keySet()));
+        }
+        if (hasOtherText && attributes.setsLineAttribute()) {
+            throw createSchemaViolation("A line attribute of keys=%s applies to text other than a newline"
+                    .formatted(attributes.toMap().keySet()));
         }
     }
 
@@ -184,17 +188,24 @@ public final class Schema {
             }
         } else if (rejectsControlCharacters && unit != '\n' && unit != '\t') {
             requireWellFormed(text);
-            throw createSchemaViolation(
-                    "Text has the control character U+%04X at offset=%d".formatted((int) unit, index));
+            throw createControlCharacterViolation(unit, index);
+        }
+    }
+
+    static InvalidDeltaException createControlCharacterViolation(int unit, long offset) {
+        return createSchemaViolation("Text has the control character U+%04X at offset=%d".formatted(unit, offset));
+    }
+
+    static void validateInsertAttributes(Attributes attributes) {
+        if (attributes.hasNullValue()) {
+            throw createSchemaViolation("A null attribute value is valid only on a retain, not on an insert");
         }
     }
 
     static void validateInsert(Component insert) {
         String text = insert.text();
         validateText(text, true);
-        if (insert.attributes().hasNullValue()) {
-            throw createSchemaViolation("A null attribute value is valid only on a retain, not on an insert");
-        }
+        validateInsertAttributes(insert.attributes());
         validateScope(text, 0, text.length(), insert.attributes());
     }
 }

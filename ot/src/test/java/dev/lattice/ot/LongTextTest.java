@@ -34,8 +34,8 @@ class LongTextTest {
         }
 
         var scanner = new ContentScanner();
-        content.getComponents().forEach(scanner::addComponent);
-        assertThat(scanner.finishContent()).isEqualTo(expectedChecksum);
+        Document.fromContent(content).visitUtf8Runs(scanner);
+        assertThat(scanner.finishContent().checksum()).isEqualTo(expectedChecksum);
         assertThat(Document.fromContent(content).getChecksum()).isEqualTo(expectedChecksum);
     }
 }

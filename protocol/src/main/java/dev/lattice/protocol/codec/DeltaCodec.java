@@ -2,7 +2,6 @@ package dev.lattice.protocol.codec;
 
 import dev.lattice.ot.Attributes;
 import dev.lattice.ot.Component;
-import dev.lattice.ot.ContentScanner;
 import dev.lattice.ot.Delta;
 import dev.lattice.ot.InvalidDeltaException;
 import dev.lattice.ot.InvalidDeltaException.Reason;
@@ -57,39 +56,34 @@ public final class DeltaCodec {
         return delta;
     }
 
-    /** Checks that {@code bytes} are a whole document, and returns its checksum. */
-    public static ContentScanner.Summary scanContent(byte[] bytes) {
-        var reader = new ByteReader(bytes);
-        var scanner = new ContentScanner();
-        try {
-            for (int remainingCount = readComponentCount(reader); remainingCount > 0; remainingCount--) {
-                scanner.addComponent(readComponent(reader));
-            }
-        } catch (MalformedDataException exception) {
-            throw createMalformedDelta(exception);
-        }
-        requireEnd(reader);
-        return scanner.finishContent();
-    }
-
     /** The text of {@code delta} must be well-formed UTF-16, as that of every validated delta is. */
     public static void writeDelta(ByteWriter writer, Delta delta) {
         writer.writeVarint(delta.getComponentCount());
         for (int index = 0; index < delta.getComponentCount(); index++) {
             Component component = delta.getComponent(index);
-            int flags = component.attributes().isEmpty() ? 0 : HAS_ATTRIBUTES;
             if (component.isInsert()) {
                 byte[] text = component.text().getBytes(StandardCharsets.UTF_8);
-                writer.writeVarint(((long) text.length << LENGTH_SHIFT) | flags | KIND_INSERT)
-                        .writeRaw(text);
+                writeInsertHeader(writer, text.length, component.attributes()).writeRaw(text);
             } else {
                 int kind = component.isRetain() ? KIND_RETAIN : KIND_DELETE;
-                writer.writeVarint(((long) component.length() << LENGTH_SHIFT) | flags | kind);
+                writeHeader(writer, kind, component.length(), component.attributes());
             }
-            if (flags != 0) {
-                writer.writeList(component.attributes().toMap().entrySet(), DeltaCodec::writeAttribute);
-            }
+            writeAttributes(writer, component.attributes());
         }
+    }
+
+    static ByteWriter writeInsertHeader(ByteWriter writer, int textBytes, Attributes attributes) {
+        return writeHeader(writer, KIND_INSERT, textBytes, attributes);
+    }
+
+    static ByteWriter writeAttributes(ByteWriter writer, Attributes attributes) {
+        return attributes.isEmpty()
+                ? writer
+                : writer.writeList(attributes.toMap().entrySet(), DeltaCodec::writeAttribute);
+    }
+
+    private static ByteWriter writeHeader(ByteWriter writer, int kind, int length, Attributes attributes) {
+        return writer.writeVarint(((long) length << LENGTH_SHIFT) | (attributes.isEmpty() ? 0 : HAS_ATTRIBUTES) | kind);
     }
 
     public static Delta readDelta(ByteReader reader) {
@@ -100,20 +94,20 @@ public final class DeltaCodec {
         }
     }
 
-    private static int readComponentCount(ByteReader reader) {
+    static int readComponentCount(ByteReader reader) {
         long componentCount = reader.readVarint();
         requireComponentCount(componentCount);
         return (int) componentCount;
     }
 
-    private static void requireEnd(ByteReader reader) {
+    static void requireEnd(ByteReader reader) {
         if (reader.hasRemaining()) {
             throw InvalidDeltaException.createInvalidDelta(
                     "The delta is followed by remainingBytes=" + reader.getRemainingBytes());
         }
     }
 
-    private static InvalidDeltaException createMalformedDelta(MalformedDataException cause) {
+    static InvalidDeltaException createMalformedDelta(MalformedDataException cause) {
         return InvalidDeltaException.createInvalidDelta("Malformed delta: " + cause.getMessage());
     }
 
@@ -149,7 +143,18 @@ public final class DeltaCodec {
 
     /** Returns how many bytes of text follow the {@code header} of a valid component. */
     static int getTextBytes(long header) {
-        return (header & KIND_MASK) == KIND_INSERT ? (int) (header >>> LENGTH_SHIFT) : 0;
+        return (header & KIND_MASK) == KIND_INSERT ? getLength(header) : 0;
+    }
+
+    static boolean hasAttributes(long header) {
+        return (header & HAS_ATTRIBUTES) != 0;
+    }
+
+    private static int getLength(long header) {
+        if (header >>> LENGTH_SHIFT > Integer.MAX_VALUE) {
+            throw new MalformedDataException("Component length=" + (header >>> LENGTH_SHIFT) + " exceeds 31 bits");
+        }
+        return (int) (header >>> LENGTH_SHIFT);
     }
 
     private static Component readComponent(ByteReader reader) {
@@ -157,10 +162,7 @@ public final class DeltaCodec {
     }
 
     static Component readComponent(ByteReader reader, long header) {
-        if (header >>> LENGTH_SHIFT > Integer.MAX_VALUE) {
-            throw new MalformedDataException("Component length=" + (header >>> LENGTH_SHIFT) + " exceeds 31 bits");
-        }
-        int length = (int) (header >>> LENGTH_SHIFT);
+        int length = getLength(header);
         Component.Kind kind = switch ((int) (header & KIND_MASK)) {
             case KIND_RETAIN -> Component.Kind.RETAIN;
             case KIND_INSERT -> Component.Kind.INSERT;
@@ -183,7 +185,7 @@ public final class DeltaCodec {
     }
 
     static Attributes readAttributes(ByteReader reader, long header) {
-        if ((header & HAS_ATTRIBUTES) == 0) {
+        if (!hasAttributes(header)) {
             return Attributes.NONE;
         }
         int count = reader.readVarint32();

@@ -6,7 +6,7 @@ import dev.lattice.protocol.Entry;
 import dev.lattice.protocol.ErrorCode;
 import dev.lattice.protocol.Limits;
 import dev.lattice.protocol.StagedContent;
-import dev.lattice.protocol.codec.DeltaCodec;
+import dev.lattice.protocol.codec.ContentCodec;
 import dev.lattice.protocol.link.DocumentRequest;
 import dev.lattice.protocol.link.DocumentResponse;
 import dev.lattice.protocol.link.DocumentResponse.Failure;
@@ -135,7 +135,7 @@ record CreateRequest(ServiceContext context, DocumentLog document, Responder res
     private static Validation validateDelta(byte[] content) {
         try {
             return new Validation(
-                    Optional.empty(), DeltaCodec.scanContent(content).schemaVersion());
+                    Optional.empty(), ContentCodec.scanContent(content).schemaVersion());
         } catch (InvalidDeltaException exception) {
             ClientRecord.Rejection rejection = Edits.createRejection(exception);
             return new Validation(Failures.createPermanent(rejection.code(), rejection.message()));

@@ -1,6 +1,5 @@
 package dev.lattice.sequencer.store;
 
-import dev.lattice.ot.Delta;
 import dev.lattice.ot.Document;
 import dev.lattice.ot.InvalidDeltaException;
 import dev.lattice.protocol.Conflict;
@@ -8,6 +7,7 @@ import dev.lattice.protocol.Entry;
 import dev.lattice.protocol.StagedContent;
 import dev.lattice.protocol.codec.ByteReader;
 import dev.lattice.protocol.codec.ByteWriter;
+import dev.lattice.protocol.codec.ContentCodec;
 import dev.lattice.protocol.codec.DeltaCodec;
 import dev.lattice.protocol.codec.MalformedDataException;
 import dev.lattice.runtime.budget.BudgetException;
@@ -140,11 +140,10 @@ public final class DocumentReader {
             BufferedDocument content = snapshot == null ? null : new BufferedDocument(snapshot.content());
         };
         visitEntries(snapshot == null ? 0 : snapshot.seq(), seq, (entrySeq, entry) -> {
-            Delta delta = DeltaCodec.decode(entry.delta());
             if (replay.content == null) {
-                replay.content = new BufferedDocument(Document.fromContent(delta));
+                replay.content = new BufferedDocument(ContentCodec.decode(new ByteReader(entry.delta())));
             } else {
-                replay.content.applyAccepted(delta);
+                replay.content.applyAccepted(DeltaCodec.decode(entry.delta()));
             }
             return true;
         });

@@ -1,16 +1,16 @@
 package dev.lattice.sequencer.store;
 
 import dev.lattice.ot.Document;
-import dev.lattice.protocol.codec.DeltaCodec;
+import dev.lattice.protocol.codec.ContentCodec;
 
 /** A version of a document as snapshots and clients get it. */
 public record EncodedContent(int checksum, byte[] delta) {
     public static EncodedContent encodeDocument(Document content) {
-        return new EncodedContent(content.getChecksum(), DeltaCodec.encode(content.toDelta()));
+        return new EncodedContent(content.getChecksum(), ContentCodec.encode(content));
     }
 
     /** Checks an encoded content and computes its checksum, without building a rope. */
     static EncodedContent fromDelta(byte[] delta) {
-        return new EncodedContent(DeltaCodec.scanContent(delta).checksum(), delta);
+        return new EncodedContent(ContentCodec.scanContent(delta).checksum(), delta);
     }
 }

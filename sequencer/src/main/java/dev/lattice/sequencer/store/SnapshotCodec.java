@@ -2,7 +2,7 @@ package dev.lattice.sequencer.store;
 
 import dev.lattice.ot.Document;
 import dev.lattice.protocol.codec.ByteReader;
-import dev.lattice.protocol.codec.DeltaCodec;
+import dev.lattice.protocol.codec.ContentCodec;
 import dev.lattice.protocol.codec.MalformedDataException;
 
 /** Encodes a stored snapshot: the content's checksum, then the content as a delta. */
@@ -10,7 +10,7 @@ final class SnapshotCodec {
     private SnapshotCodec() {}
 
     static byte[] encode(Document content) {
-        byte[] delta = DeltaCodec.encode(content.toDelta());
+        byte[] delta = ContentCodec.encode(content);
         return StoredFormat.startValue(16 + delta.length)
                 .writeInt32(content.getChecksum())
                 .writeBytes(delta)
@@ -20,7 +20,7 @@ final class SnapshotCodec {
     static Document decode(byte[] value) {
         ByteReader reader = StoredFormat.openValue(value);
         int expectedChecksum = reader.readInt32();
-        Document content = Document.fromContent(DeltaCodec.decode(reader.readDelimited()));
+        Document content = ContentCodec.decode(reader.readDelimited());
         requireChecksum(content.getChecksum(), expectedChecksum);
         return content;
     }
