@@ -438,6 +438,25 @@ paths:
       responses:
         "101": { description: The connection is now a WebSocket. }
         default: { $ref: "#/components/responses/Problem" }
+    post:
+      operationId: openHttpStream
+      summary: Opens an HTTP stream, which replaces a WebSocket; see protocol.md.
+      security: []
+      responses:
+        "200": { description: The frames of the stream., content: { application/octet-stream: {} } }
+        default: { $ref: "#/components/responses/Problem" }
+  /v1/stream-messages:
+    post:
+      operationId: sendStreamMessages
+      summary: Sends messages on an HTTP stream, whose key is the bearer token; see protocol.md.
+      security: []
+      parameters:
+        - { name: route, in: query, description: The ID of the stream's gateway., schema: { type: string } }
+      requestBody: { required: true, content: { application/octet-stream: {} } }
+      responses:
+        "204": { description: The messages were received. }
+        "421": { description: The request reached another gateway. }
+        default: { $ref: "#/components/responses/Problem" }
   /healthz:
     get:
       operationId: checkLiveness
