@@ -1,5 +1,6 @@
 // Measures keystroke-to-paint latency in Chromium while `lattice bench hot-room` edits the same document.
-// docs/editor.md describes the method. BENCH_CHARACTERS and BENCH_SECONDS override the defaults.
+// docs/editor.md describes the method.
+import { readFile } from "node:fs/promises";
 import { availableParallelism, loadavg } from "node:os";
 import { setTimeout as sleep } from "node:timers/promises";
 import { Delta, type LatticeDocument } from "@lattice-docs/client";
@@ -9,8 +10,10 @@ import { runLattice } from "../../test-support/local-cluster.js";
 import { type Scenario, test } from "../test/support/scenario.js";
 import { FIRST_PROBE_CODE, MAX_PROBE_KEY_COUNT, startPaintRecorder } from "./paint-recorder.js";
 
-const CHARACTER_COUNTS = (process.env.BENCH_CHARACTERS ?? "30000,300000,1000000").split(",").map(Number);
+/** Each is the length of a generated contract, or the path of a JSON delta. */
+const DOCUMENTS = (process.env.BENCH_DOCUMENTS ?? "30000,300000,1000000").split(",");
 const MEASURED_SECONDS = Number(process.env.BENCH_SECONDS ?? 30);
+const TYPIST_COUNT = 300;
 const WARMUP_MILLIS = 5000;
 /** The load must also cover loading the page and the warm-up. */
 const LOAD_SECONDS = MEASURED_SECONDS + 20;
@@ -84,6 +87,8 @@ async function measureEditor(scenario: Scenario): Promise<string> {
   await sleep(2000);
   const { remotePaintTimes, localLatencies } = await recorder.jsonValue();
   expect(localLatencies).toHaveLength(localTimes.length);
+  // Without the typists' cursors, the page would have less work than in a real room.
+  expect(await editor.page.locator(".participants").textContent()).toContain(`${TYPIST_COUNT + 1} here`);
 
   // A keystroke that was never painted has infinite latency.
   const getLatencies = (endTimes: number[]) =>
@@ -99,22 +104,25 @@ async function measureEditor(scenario: Scenario): Promise<string> {
   ].join("\n");
 }
 
-test.for(CHARACTER_COUNTS)(
-  "300 typists in %i characters",
+test.for(DOCUMENTS)(
+  `${TYPIST_COUNT} typists in the document %s`,
   { timeout: 600_000 },
-  async (characterCount, { scenario }) => {
+  async (lengthOrPath, { scenario }) => {
     expect(MEASURED_SECONDS * PROBE_KEYS_PER_SECOND).toBeLessThanOrEqual(MAX_PROBE_KEY_COUNT);
+    const isGenerated = /^\d+$/.test(lengthOrPath);
+    if (!isGenerated)
+      await scenario.createDocument(new Delta(JSON.parse(await readFile(lengthOrPath, "utf8")) as Delta));
     const load = runLattice(
       "bench",
       "hot-room",
       `--data-dir=${scenario.cluster.dataDirectory}`,
       `--document-id=${scenario.documentId}`,
-      `--characters=${characterCount}`,
+      ...(isGenerated ? [`--characters=${lengthOrPath}`] : []),
+      `--set=groups.0.typists=${TYPIST_COUNT}`,
+      "--set=groups.0.sendsPresence=true",
       `--duration=${LOAD_SECONDS}s`,
     );
-    const measurement = measureEditor(scenario).then((report) =>
-      console.log(`${characterCount} characters\n${report}`),
-    );
+    const measurement = measureEditor(scenario).then((report) => console.log(`Document ${lengthOrPath}\n${report}`));
     // Both are awaited, so that a failed measurement leaves no load running.
     await Promise.allSettled([load, measurement]);
     await Promise.all([load, measurement]);

@@ -18,6 +18,7 @@ final class Typist extends SimulatedClient {
     private final TypingModel model;
     private final KeystrokeSchedule schedule;
     private final long endNanos;
+    private int announcedJumpCount = -1;
 
     Typist(
             GeneratorLoop loop,
@@ -87,6 +88,11 @@ final class Typist extends SimulatedClient {
         loop.measurements.addCount(Counter.KEYSTROKES, loop.isMeasured(scheduledNanos) ? 1 : 0);
         try {
             model.typeKey(scheduledNanos);
+            // Other clients derive a cursor from its edits, so an editor announces only the first position and jumps.
+            if (group.sendsPresence() && announcedJumpCount != model.getJumpCount()) {
+                announcedJumpCount = model.getJumpCount();
+                client.getPresence().setSelection(model.getCaret(), model.getCaret());
+            }
         } catch (InvalidDeltaException | IllegalStateException exception) {
             addError("could not type: " + exception.getMessage());
             client.close();

@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param slowReaders clients per document of which half read 5% of the time, and half not until typing stops
  * @param pasteShare the share of keystrokes that paste
  * @param pasteCharacters the longest paste
+ * @param sendsPresence whether typists announce their cursors, as editors do
  * @param gateways indexes of the gateways that the clients use, starting with the first; empty for all, at random
  * @param overloadStartSecond with {@code overloadEndSecond}, the only part of the measured period in which this group
  *     types, which the report declares as overload
@@ -36,6 +37,7 @@ public record DocumentGroup(
         double keysPerSecond,
         double pasteShare,
         int pasteCharacters,
+        boolean sendsPresence,
         List<Integer> gateways,
         int overloadStartSecond,
         int overloadEndSecond,
