@@ -1,8 +1,8 @@
-// The SDK's own cost. Run `npm run bench --workspace client` in web/.
+// The SDK's own cost. Run `npm run bench --workspace client` in web/. An argument selects the cases by name.
 import { monitorEventLoopDelay } from "node:perf_hooks";
 import { setImmediate as yieldToEventLoop, setTimeout as sleep } from "node:timers/promises";
 import { Delta } from "../src/delta/delta.js";
-import { createContent, openCopy, recordTyping, type Copy } from "./recorded-stream.js";
+import { createContent, openCopy, recordTyping, saveEdit, type Copy } from "./recorded-stream.js";
 
 const LARGE_LENGTH = 1_000_000;
 
@@ -27,14 +27,15 @@ async function finishCopies(copies: readonly Copy[], entryCount: number): Promis
 }
 
 /** Many copies in one process, as in a load generator. */
-async function measureEntryCost(): Promise<string> {
+async function measureEntryCost(isTyping: boolean): Promise<string> {
   const [length, copyCount, entryCount] = [50_000, 100, 75_000];
   const frames = recordTyping(length, 1500, entryCount, 50);
   const content = createContent(length, false);
   const copies: Copy[] = [];
   for (let index = 0; index < copyCount; index++) {
-    const copy = await openCopy(content, { undoDepth: 0, presence: false });
+    const copy = await openCopy(content, { undoDepth: 0, presence: false }, entryCount + 1);
     let cursor = index * 400;
+    if (isTyping) void copy.document.submit(new Delta().retain(cursor).insert("x"));
     copy.document.on("change", (change) => (cursor = change.transformPosition(cursor)));
     copies.push(copy);
   }
@@ -47,14 +48,16 @@ async function measureEntryCost(): Promise<string> {
   return `${((getCpuMicros() - startMicros) / entryCount / copyCount).toFixed(2)} µs of CPU per entry`;
 }
 
-/** What an editor does: reads every delta, and every cursor 10 times a second, with 100 undo steps. */
+/** What an editor does: reads every delta, and every cursor 10 times a second, with a full undo history. */
 async function measureEditorLoad(presence: boolean): Promise<string> {
-  const [entryCount, frameIntervalMillis] = [50_000, 5];
-  const frames = recordTyping(LARGE_LENGTH, 300, entryCount, 25);
+  const [entryCount, frameIntervalMillis, stepCount] = [50_000, 5, 1000];
+  const frames = recordTyping(LARGE_LENGTH, 300, entryCount, 25, 2 + stepCount);
   const copy = await openCopy(createContent(LARGE_LENGTH, true), { presence });
   const { document } = copy;
-  for (let index = 0; index < 100; index++)
-    void document.submit(new Delta().retain(index * 9000).insert("x"), { undo: "step" });
+  for (let index = 0; index < stepCount; index++) {
+    saveEdit(copy, new Delta().retain(index * 900).insert("x"), index + 1);
+    while (document.seq < index + 2) await yieldToEventLoop();
+  }
   let opCount = 0;
   document.on("change", ({ delta }) => (opCount += delta.ops.length));
   const cursorTimer = setInterval(() => document.getParticipants(), 100);
@@ -65,7 +68,7 @@ async function measureEditorLoad(presence: boolean): Promise<string> {
     copy.receiveFrame(frame);
   }
   clearInterval(cursorTimer);
-  await finishCopies([copy], entryCount);
+  await finishCopies([copy], stepCount + entryCount);
   const coreCount = (getCpuMicros() - startMicros) / 1000 / (performance.now() - startMillis);
   return `${coreCount.toFixed(3)} cores (${opCount} components read)`;
 }
@@ -73,7 +76,7 @@ async function measureEditorLoad(presence: boolean): Promise<string> {
 async function measureCatchUp(pendingEditCount: number, insertsPerEdit: number): Promise<string> {
   const entryCount = 100_000;
   const frames = recordTyping(LARGE_LENGTH, 300, entryCount, 1000);
-  const copy = await openCopy(createContent(LARGE_LENGTH, true), {});
+  const copy = await openCopy(createContent(LARGE_LENGTH, true), {}, entryCount + 1);
   for (let editIndex = 0; editIndex < pendingEditCount; editIndex++) {
     const delta = new Delta().retain(editIndex * 100_000);
     for (let index = 0; index < insertsPerEdit; index++) delta.retain(4900).insert("x");
@@ -90,8 +93,14 @@ async function measureCatchUp(pendingEditCount: number, insertsPerEdit: number):
   return `${elapsedMillis.toFixed(0)} ms, event loop blocked for at most ${(eventLoopDelay.max / 1e6).toFixed(0)} ms`;
 }
 
-console.log(`100 copies of a room of 1,500 typists: ${await measureEntryCost()}`);
-console.log(`5,000 edits/s on 1,000,000 characters: ${await measureEditorLoad(true)}`);
-console.log(`The same without the 300 cursors: ${await measureEditorLoad(false)}`);
-console.log(`100,000 entries behind with 9 small pending edits: ${await measureCatchUp(9, 1)}`);
-console.log(`100,000 entries behind with one pending edit of 200 inserts: ${await measureCatchUp(1, 200)}`);
+const CASES: Record<string, () => Promise<string>> = {
+  "100 copies of a room of 1,500 typists": () => measureEntryCost(false),
+  "100 copies of that room, each with a pending edit": () => measureEntryCost(true),
+  "5,000 edits/s on 1,000,000 characters with 300 cursors": () => measureEditorLoad(true),
+  "5,000 edits/s on 1,000,000 characters without cursors": () => measureEditorLoad(false),
+  "100,000 entries behind with 9 small pending edits": () => measureCatchUp(9, 1),
+  "100,000 entries behind with one pending edit of 200 inserts": () => measureCatchUp(1, 200),
+};
+for (const [name, measure] of Object.entries(CASES)) {
+  if (name.includes(process.argv[2] ?? "")) console.log(`${name}: ${await measure()}`);
+}

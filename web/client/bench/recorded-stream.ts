@@ -31,12 +31,13 @@ export function createContent(length: number, isFormatted: boolean): Delta {
   return new Delta(Array.from({ length: Math.ceil(length / PARAGRAPH_LENGTH) }, () => paragraph).flat());
 }
 
-/** Returns the entries from seq 2 on: 89% characters, 1% newlines and 10% backspaces, by evenly spaced typists. */
+/** Returns the entries from `firstSeq` on: 89% characters, 1% newlines and 10% backspaces, by evenly spaced typists. */
 export function recordTyping(
   length: number,
   typistCount: number,
   entryCount: number,
   entriesPerFrame: number,
+  firstSeq = 2,
 ): Uint8Array[] {
   const random = new RandomEdits(1);
   const typists = Array.from({ length: typistCount }, (_, index) => ({
@@ -58,12 +59,19 @@ export function recordTyping(
           : [{ retain: cursor }, { insert: percentile === 10 ? "\n" : "x" }];
       return { user, clientId, clientSeq: ++typist.clientSeq, delta: new Delta(ops) };
     });
-    return Buffer.from(encodeEdits(2 + frameIndex * entriesPerFrame, entries));
+    return Buffer.from(encodeEdits(firstSeq + frameIndex * entriesPerFrame, entries));
   });
 }
 
-/** Opens a copy of `content` at seq 1. The copy's own edits are never acknowledged. */
-export async function openCopy(content: Delta, options: OpenOptions): Promise<Copy> {
+/** Submits `delta` as an undo step, and acknowledges it. Unacknowledged edits would make the copy leave its gateway. */
+export function saveEdit({ document, receiveFrame }: Copy, delta: Delta, clientSeq: number): void {
+  void document.submit(delta, { undo: "step", startsEntry: true });
+  const { user, clientId, seq } = document;
+  receiveFrame(Buffer.from(encodeEdits(seq + 1, [{ user, clientId, clientSeq, delta }])));
+}
+
+/** Opens a copy of `content` at seq 1. It sends no edit before it has caught up with `headSeq`. */
+export async function openCopy(content: Delta, options: OpenOptions, headSeq = 1): Promise<Copy> {
   const listeners: SocketListener[] = [];
   const openSocket = (_: string, listener: SocketListener) => {
     listeners.push(listener);
@@ -74,7 +82,7 @@ export async function openCopy(content: Delta, options: OpenOptions): Promise<Co
   const receiveFrame = (frame: Uint8Array) => listeners[0]!.handleFrame(frame);
 
   const opened = new ByteWriter().writeString("reader").writeString("editor").writeVarint(3_600_000).writeVarint(1);
-  receiveFrame(Buffer.from(encodeMessage(16, opened.writeVarint(1).writeString("").writeBoolean(true))));
+  receiveFrame(Buffer.from(encodeMessage(16, opened.writeVarint(headSeq).writeString("").writeBoolean(true))));
   const bytes = encodeEdit(Edit.fromOps(content.ops));
   const snapshot = writeUint32(new ByteWriter().writeVarint(1), computeChecksum(content)).writeVarint(bytes.length);
   receiveFrame(Buffer.from(encodeMessage(17, snapshot.writeBytes(bytes))));
