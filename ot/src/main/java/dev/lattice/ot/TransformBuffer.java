@@ -1,11 +1,12 @@
 package dev.lattice.ot;
 
 import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Log entries in ascending {@code seq}, packed for transforming a later edit through them one by one. A step between
- * simple deltas reads one long and allocates nothing. It serves as a document's log tail and as a client's bridge.
+ * Log entries in ascending {@code seq}, packed for transforming a later edit through them one by one. A step past a
+ * simple entry reads one long and allocates nothing, unless the two touch.
  *
  * <p>Transformation does not depend on what an entry inserts, so a simple entry is stored without its text. The caller
  * bounds the size. Not thread-safe.
@@ -18,6 +19,9 @@ public final class TransformBuffer {
 
     /** A character can have a retain and an insert, and a {@link ComponentBuffer} copies each besides transforming it. */
     private static final int WINDOW_COST_PER_CHARACTER = 4;
+
+    /** An {@link EditPipeline} shifts this many components in the time of transforming one. */
+    private static final int SHIFTED_COMPONENTS_PER_COST = 4;
 
     private long[] seqs = new long[0];
     private long[] shapes = new long[0];
@@ -35,28 +39,9 @@ public final class TransformBuffer {
     /** Appends an entry. {@code seq} must exceed that of the last entry; gaps are allowed. */
     public void add(long seq, Delta entry) {
         requireAscending(seq);
-        reserveCapacity(1);
+        reserveEntry();
         seqs[end] = seq;
         setEntry(end++, entry);
-    }
-
-    /** Appends the entries of {@code source} after {@code afterSeq}. */
-    public void addEntriesAfter(TransformBuffer source, long afterSeq) {
-        addEntriesInRange(source, afterSeq, Long.MAX_VALUE);
-    }
-
-    /** Appends the entries of {@code source} in {@code (afterSeq, lastSeq]}. */
-    public void addEntriesInRange(TransformBuffer source, long afterSeq, long lastSeq) {
-        int sourceIndex = source.findIndexAfter(afterSeq);
-        int count = source.findIndexAfter(lastSeq) - sourceIndex;
-        if (count > 0) {
-            requireAscending(source.seqs[sourceIndex]);
-            reserveCapacity(count);
-            System.arraycopy(source.seqs, sourceIndex, seqs, end, count);
-            System.arraycopy(source.shapes, sourceIndex, shapes, end, count);
-            System.arraycopy(source.generalEntries, sourceIndex, generalEntries, end, count);
-            end += count;
-        }
     }
 
     /** Removes the entries up to and including {@code seq}. */
@@ -72,17 +57,53 @@ public final class TransformBuffer {
 
     /** Returns {@code edit} transformed through the entries after {@code baseSeq}, as by {@link Delta#transformSubmitted}. */
     public Delta transformAfter(long baseSeq, Delta edit, boolean continuation) {
-        int firstIndex = findIndexAfter(baseSeq);
-        return edit.getComponentCount() < MIN_LARGE_COMPONENT_COUNT
-                ? transformFrom(firstIndex, edit, continuation, false)
-                : transformLargeEdit(firstIndex, edit, continuation);
+        var pendingEdit = new PendingEdit(Long.MAX_VALUE, edit, continuation);
+        return transformEdits(List.of(pendingEdit), baseSeq, Long.MAX_VALUE)
+                .get(0)
+                .delta();
+    }
+
+    /**
+     * Returns one client's {@code edits}, which apply in order to version {@code baseSeq}, as that client holds them at
+     * version {@code lastSeq}. The entry with an edit's own {@code seq} removes that edit.
+     */
+    public List<PendingEdit> transformEdits(List<PendingEdit> edits, long baseSeq, long lastSeq) {
+        int index = findIndexAfter(baseSeq);
+        int endIndex = findIndexAfter(lastSeq);
+        if (index >= endIndex) {
+            return edits;
+        }
+        PendingEdit first = edits.get(0);
+        if (edits.size() == 1
+                && first.seq() > seqs[endIndex - 1]
+                && first.delta().getComponentCount() >= MIN_LARGE_COMPONENT_COUNT) {
+            return List.of(first.withDelta(transformLargeEdit(index, endIndex, first.delta(), first.continuation())));
+        }
+        var pipeline = new EditPipeline(edits);
+        while (true) {
+            int ownIndex = Math.min(findIndexAfter(pipeline.getOldestSeq() - 1), endIndex);
+            while ((index = pipeline.shiftPastShapes(shapes, index, ownIndex)) < ownIndex) {
+                pipeline.transformPast(getEntry(index++));
+            }
+            if (index++ == endIndex) {
+                return pipeline.finishEdits();
+            }
+            pipeline.removeOldestEdit();
+        }
+    }
+
+    /** Returns the work of {@link #transformEdits} on pipelined edits for each entry, in transformed components. */
+    public static int estimateStepCost(int componentCount) {
+        return componentCount <= EditPipeline.MAX_COMPONENT_COUNT
+                ? Math.max(1, componentCount / SHIFTED_COMPONENTS_PER_COST)
+                : componentCount;
     }
 
     /** Returns the work of {@link #transformAfter} on the edit's components, in transformed components. */
     public long estimateEditCost(long baseSeq, int editComponentCount) {
         int firstIndex = findIndexAfter(baseSeq);
         if (editComponentCount < MIN_LARGE_COMPONENT_COUNT) {
-            return (long) (end - firstIndex) * editComponentCount;
+            return (long) (end - firstIndex) * estimateStepCost(editComponentCount);
         }
         long cost = 0;
         for (int index = firstIndex; index < end; index++) {
@@ -92,21 +113,16 @@ public final class TransformBuffer {
         return cost;
     }
 
-    /** Like {@link #transformAfter}, and also transforms those entries in place, so that they follow {@code edit}. */
-    public Delta transformBothAfter(long baseSeq, Delta edit, boolean continuation) {
-        return transformFrom(findIndexAfter(baseSeq), edit, continuation, true);
-    }
-
-    private Delta transformLargeEdit(int firstIndex, Delta edit, boolean continuation) {
+    private Delta transformLargeEdit(int firstIndex, int endIndex, Delta edit, boolean continuation) {
         Delta currentEdit = edit;
         int index = firstIndex;
-        while (index < end) {
+        while (index < endIndex) {
             if (estimateWindowCost(index) >= edit.getComponentCount()) {
                 currentEdit = getEntry(index++).transformSubmitted(currentEdit, continuation);
                 continue;
             }
             var buffer = new ComponentBuffer(currentEdit, continuation);
-            while (index < end && estimateWindowCost(index) < edit.getComponentCount()) {
+            while (index < endIndex && estimateWindowCost(index) < edit.getComponentCount()) {
                 buffer.transformPast(getEntry(index++));
             }
             currentEdit = buffer.toDelta();
@@ -118,35 +134,6 @@ public final class TransformBuffer {
     private long estimateWindowCost(int index) {
         Delta entry = generalEntries[index];
         return entry == null ? 0 : (long) WINDOW_COST_PER_CHARACTER * (entry.getBaseLength() - entry.getStartIndex());
-    }
-
-    private Delta transformFrom(int firstIndex, Delta edit, boolean continuation, boolean updatesEntries) {
-        // While editShape is simple, it supersedes the position and length in currentEdit.
-        Delta currentEdit = edit;
-        long editShape = edit.getShape();
-        for (int index = firstIndex; index < end; index++) {
-            long entryShape = shapes[index];
-            if (editShape != SimpleShapes.NOT_SIMPLE) {
-                if (entryShape != SimpleShapes.NOT_SIMPLE) {
-                    long newEditShape = SimpleShapes.transform(entryShape, editShape, !continuation);
-                    long newEntryShape =
-                            updatesEntries ? SimpleShapes.transform(editShape, entryShape, continuation) : entryShape;
-                    if (newEditShape != SimpleShapes.NOT_SIMPLE && newEntryShape != SimpleShapes.NOT_SIMPLE) {
-                        editShape = newEditShape;
-                        shapes[index] = newEntryShape;
-                        continue;
-                    }
-                }
-                currentEdit = currentEdit.withShape(editShape);
-            }
-            Delta entry = getEntry(index);
-            if (updatesEntries) {
-                setEntry(index, currentEdit.transformLogged(entry, continuation));
-            }
-            currentEdit = entry.transformSubmitted(currentEdit, continuation);
-            editShape = currentEdit.getShape();
-        }
-        return editShape == SimpleShapes.NOT_SIMPLE ? currentEdit : currentEdit.withShape(editShape);
     }
 
     /** Returns a delta that transforms other deltas as the entry does. */
@@ -178,9 +165,9 @@ public final class TransformBuffer {
         }
     }
 
-    private void reserveCapacity(int count) {
-        if (end + count > seqs.length) {
-            int newEnd = start + Math.max(MIN_CAPACITY, 2 * (size() + count));
+    private void reserveEntry() {
+        if (end == seqs.length) {
+            int newEnd = start + Math.max(MIN_CAPACITY, 2 * (size() + 1));
             seqs = Arrays.copyOfRange(seqs, start, newEnd);
             shapes = Arrays.copyOfRange(shapes, start, newEnd);
             generalEntries = Arrays.copyOfRange(generalEntries, start, newEnd);

@@ -1,6 +1,7 @@
 package dev.lattice.ot;
 
 import java.util.Arrays;
+import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
 import org.openjdk.jmh.annotations.Benchmark;
@@ -62,7 +63,6 @@ public class DeltaBenchmark {
         final SplittableRandom random = new SplittableRandom(1);
         final Delta[] entries = new Delta[LOG_LENGTH];
         final TransformBuffer[] runs = new TransformBuffer[LOG_LENGTH / RUN_LENGTH];
-        final TransformBuffer bridge = new TransformBuffer();
 
         @Setup
         public void createLog() {
@@ -136,12 +136,13 @@ public class DeltaBenchmark {
         return state.pickRun().transformAfter(0, state.createKeystroke(), false);
     }
 
-    /** What an owner does for a pipelining client: copy the entries into its bridge, and transform both sides. */
+    /** What an owner does for a client with two edits in flight. */
     @Benchmark
     @OperationsPerInvocation(RUN_LENGTH)
-    public Delta transformBridge(LogState state) {
-        state.bridge.removeThrough(LOG_LENGTH);
-        state.bridge.addEntriesAfter(state.pickRun(), 0);
-        return state.bridge.transformBothAfter(0, state.createKeystroke(), false);
+    public List<PendingEdit> transformPipeline(LogState state) {
+        var edits = List.of(
+                new PendingEdit(LOG_LENGTH + 1, state.createKeystroke(), false),
+                new PendingEdit(LOG_LENGTH + 2, state.createKeystroke(), false));
+        return state.pickRun().transformEdits(edits, 0, LOG_LENGTH);
     }
 }

@@ -6,6 +6,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiConsumer;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class DeltaPropertiesTest {
     private static final int CASE_COUNT = 20_000;
@@ -83,32 +85,38 @@ class DeltaPropertiesTest {
         }
     }
 
-    /** The second edit follows the first, as in a bridge, so it sees whether the entries were updated correctly. */
-    @Test
-    void transformBufferEqualsTransformingEntryByEntry() {
-        checkCases((random, document) -> {
-            var buffer = new TransformBuffer();
-            var entries = new ArrayList<Delta>();
+    /** In a long document most hunks only move, and in a short one most touch. */
+    @ParameterizedTest
+    @ValueSource(ints = {12, 150})
+    void transformBufferEqualsTransformingEntryByEntry(int maxLength) {
+        checkCases((random, unused) -> {
+            Document document = random.createDocument(maxLength);
             Document stored = document.createSnapshot();
-            buffer.add(1, Delta.insertAt(0, "before the base"));
-            for (int count = random.nextInt(8); count > 0; count--) {
-                Delta entry = random.createEdit(stored, 2);
-                stored.apply(entry);
-                entries.add(entry);
-                buffer.add(2L * entries.size(), entry);
-            }
-            for (int editIndex = 0; editIndex < 3; editIndex++) {
+            var edits = new ArrayList<PendingEdit>();
+            long ownSeq = 1;
+            for (int count = 1 + random.nextInt(4); count > 0; count--) {
                 Delta edit = random.createEdit(document, 3);
                 document.apply(edit);
-                boolean continuation = (editIndex + entries.size()) % 2 == 0;
-                Delta expected = edit;
-                for (int index = 0; index < entries.size(); index++) {
-                    Delta entry = entries.get(index);
-                    entries.set(index, ComponentOperations.transform(expected, entry, continuation, false));
-                    expected = ComponentOperations.transform(entry, expected, !continuation, true);
+                ownSeq += 1 + random.nextInt(6);
+                edits.add(new PendingEdit(ownSeq, edit, random.nextInt(2) == 0));
+            }
+            var buffer = new TransformBuffer();
+            buffer.add(1, Delta.insertAt(0, "before the base"));
+            var expected = new ArrayList<>(edits);
+            for (long seq = 2; seq <= ownSeq; seq++) {
+                boolean isOwn = expected.get(0).seq() == seq;
+                Delta entry = isOwn ? expected.remove(0).delta() : random.createEdit(stored, 2);
+                stored.apply(entry);
+                buffer.add(seq, entry);
+                for (int index = 0; !isOwn && index < expected.size(); index++) {
+                    PendingEdit edit = expected.get(index);
+                    expected.set(
+                            index,
+                            edit.withDelta(
+                                    ComponentOperations.transform(entry, edit.delta(), !edit.continuation(), true)));
+                    entry = ComponentOperations.transform(edit.delta(), entry, edit.continuation(), false);
                 }
-                assertThat(buffer.transformAfter(1, edit, continuation)).isEqualTo(expected);
-                assertThat(buffer.transformBothAfter(1, edit, continuation)).isEqualTo(expected);
+                assertThat(buffer.transformEdits(edits, 1, seq)).isEqualTo(expected);
             }
         });
     }

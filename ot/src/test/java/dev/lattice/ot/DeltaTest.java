@@ -88,12 +88,12 @@ class DeltaTest {
     @Test
     void composingSentEditsChangesTheResult() {
         Delta entry = insertAt(1, "C");
-        var bridge = new TransformBuffer();
-        bridge.add(2, entry);
         Document document = Document.fromText("aC\n");
+        var log = new TransformBuffer();
+        log.add(2, entry);
+        var edits = List.of(new PendingEdit(3, deleteAt(0, 1), false), new PendingEdit(4, insertAt(0, "Y"), false));
 
-        document.apply(bridge.transformBothAfter(1, deleteAt(0, 1), false));
-        document.apply(bridge.transformBothAfter(1, insertAt(0, "Y"), false));
+        log.transformEdits(edits, 1, 2).forEach(edit -> document.apply(edit.delta()));
 
         assertThat(document.getText()).isEqualTo("CY\n");
         assertThat(mergeEdits("a\n", deleteAt(0, 1).compose(insertAt(0, "Y")), entry)

@@ -42,7 +42,7 @@ public record SequencerSettings(
 
     /** Suits a heap of 1 GiB or more. */
     public static final SequencerSettings DEFAULT =
-            new SequencerSettings(384L << 20, 60_000, 4096, 50_000, 8192, 128L << 20, 256 << 10);
+            new SequencerSettings(384L << 20, 60_000, 16_384, 50_000, 8192, 128L << 20, 256 << 10);
 
     public SequencerSettings {
         if (commitTickNanos < 0 || commitTickNanos > MAX_COMMIT_TICK_NANOS) {

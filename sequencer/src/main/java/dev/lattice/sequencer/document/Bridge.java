@@ -1,59 +1,61 @@
 package dev.lattice.sequencer.document;
 
 import dev.lattice.ot.Delta;
-import dev.lattice.ot.TransformBuffer;
-import org.jspecify.annotations.Nullable;
+import dev.lattice.ot.PendingEdit;
+import java.util.ArrayList;
+import java.util.List;
 
 /**
- * Other clients' entries between a client's {@code baseSeq} and its last edit, transformed past that client's edits: what
- * its next pipelined edit has not seen.
+ * A client's unacknowledged edits as that client held them when it sent the last one. Replaying the log over them, as
+ * the client does, gives what its next pipelined edit follows. The size does not depend on how far the client is behind.
+ * See journal/hot-room-collapse.md.
  *
- * <p>Most edits are acknowledged before their client sends another, and then nobody reads the bridge. So its newest part,
- * the entries in {@code (deferredAfterSeq, lastSeq)}, is transformed past {@code lastEdit} only on demand. See
- * journal/lazy-bridges.md.
- *
- * @param startSeq the {@code baseSeq} of the client's last edit
- * @param entries the part that is already transformed, all before {@code deferredAfterSeq}; null if there is none
- * @param lastEdit the client's last edit, as it applies to version {@code deferredAfterSeq}
- * @param lastEditContinuation the flag of {@code lastEdit}, which a later edit must not replace
+ * @param edits they apply in order to version {@code baseSeq}
  */
-record Bridge(
-        long startSeq,
-        @Nullable TransformBuffer entries,
-        long deferredAfterSeq,
-        Delta lastEdit,
-        boolean lastEditContinuation,
-        long lastSeq) {
-    /** Returns the bridge after an edit that followed no unacknowledged edit and that will be logged as {@code seq}. */
-    static Bridge createFirst(long baseSeq, Delta edit, boolean continuation, long seq) {
-        return new Bridge(baseSeq, null, baseSeq, edit, continuation, seq);
-    }
+record Bridge(long baseSeq, List<PendingEdit> edits) {
+    /** Eight times the protocol's window. A client that exceeds it is asked for a resend. */
+    private static final int MAX_EDIT_COUNT = 64;
 
-    int getEntryCount() {
-        return entries == null ? 0 : entries.size();
-    }
+    private static final int HEAP_BYTES_PER_COMPONENT = 48;
 
-    boolean coversEntriesAfter(long baseSeq, RecentEntries recentEntries) {
-        return baseSeq >= startSeq && recentEntries.containsEntriesAfter(deferredAfterSeq);
+    /** Returns whether the client's next edit, which has {@code nextBaseSeq}, can be added. */
+    boolean coversEntriesAfter(long nextBaseSeq, RecentEntries recentEntries) {
+        return nextBaseSeq >= baseSeq
+                && recentEntries.containsEntriesAfter(baseSeq)
+                && (edits.size() < MAX_EDIT_COUNT || edits.get(0).seq() <= nextBaseSeq);
     }
 
     /** Returns the work of {@link #addEdit} and of transforming its result to the head. */
-    long estimateCost(long baseSeq, int editComponentCount, RecentEntries recentEntries) {
-        return 2
-                * recentEntries.estimateCost(
-                        Math.min(baseSeq, deferredAfterSeq), editComponentCount + lastEdit.getComponentCount());
+    long estimateCost(int editComponentCount, RecentEntries recentEntries) {
+        int componentCount = editComponentCount;
+        for (PendingEdit edit : edits) {
+            componentCount += edit.delta().getComponentCount();
+        }
+        return componentCount + recentEntries.estimatePipelineCost(baseSeq, edits.size() + 1, componentCount);
     }
 
-    /** Returns the bridge after the client's next edit, which will be logged as {@code seq}. This one is unchanged. */
-    Bridge addEdit(long baseSeq, Delta edit, boolean continuation, long seq, RecentEntries recentEntries) {
-        var unseenEntries = new TransformBuffer();
-        if (entries != null) {
-            unseenEntries.addEntriesAfter(entries, baseSeq);
+    /** Returns the memory of all edits but the last, which the recent entries account for. */
+    long estimateHeapBytes() {
+        long heapBytes = 0;
+        for (int index = 0; index < edits.size() - 1; index++) {
+            Delta delta = edits.get(index).delta();
+            heapBytes += (delta.getComponentCount() + 1L) * HEAP_BYTES_PER_COMPONENT + 2L * delta.getInsertedLength();
         }
-        recentEntries.copyEntries(deferredAfterSeq, lastSeq - 1, unseenEntries);
-        unseenEntries.transformBothAfter(deferredAfterSeq, lastEdit, lastEditContinuation);
-        unseenEntries.removeThrough(baseSeq);
-        Delta transformedEdit = unseenEntries.transformBothAfter(baseSeq, edit, continuation);
-        return new Bridge(baseSeq, unseenEntries, lastSeq, transformedEdit, continuation, seq);
+        return heapBytes;
+    }
+
+    /** Returns the bridge after the client's next edit. This one is unchanged. */
+    Bridge addEdit(long nextBaseSeq, PendingEdit edit, RecentEntries recentEntries) {
+        var nextEdits = new ArrayList<>(recentEntries.transformEdits(edits, baseSeq, nextBaseSeq));
+        nextEdits.add(edit);
+        return new Bridge(nextBaseSeq, nextEdits);
+    }
+
+    /** Returns the last edit as it applies to the head, at which all earlier ones must be logged. */
+    Delta transformToHead(RecentEntries recentEntries) {
+        return recentEntries
+                .transformEdits(edits, baseSeq, recentEntries.getHeadSeq())
+                .get(0)
+                .delta();
     }
 }

@@ -12,13 +12,13 @@ import org.jspecify.annotations.Nullable;
  */
 final class ClientTable {
     private static final int HEAP_BYTES_PER_CLIENT = 400;
-    private static final long MAX_BRIDGE_ENTRY_COUNT = 1 << 20;
+    private static final long MAX_BRIDGE_BYTES = 64 << 20;
 
     /** Under this size, rows stay for as long as the document, so that a typist's pause does not cost a read. */
     private static final int RETAINED_CLIENT_COUNT = 64;
 
     private final Map<ClientKey, ClientState> clients = new HashMap<>();
-    private long bridgeEntryCount;
+    private long bridgeBytes;
 
     @Nullable
     ClientState getClient(ClientKey key) {
@@ -37,9 +37,9 @@ final class ClientTable {
 
     /** Replaces the bridge of {@code client}. Over the memory limit it keeps none, which costs that client a resend. */
     void setBridge(ClientState client, @Nullable Bridge bridge) {
-        bridgeEntryCount -= countEntries(client.bridge);
-        client.bridge = bridgeEntryCount + countEntries(bridge) > MAX_BRIDGE_ENTRY_COUNT ? null : bridge;
-        bridgeEntryCount += countEntries(client.bridge);
+        bridgeBytes -= estimateBridgeBytes(client.bridge);
+        client.bridge = bridgeBytes + estimateBridgeBytes(bridge) > MAX_BRIDGE_BYTES ? null : bridge;
+        bridgeBytes += estimateBridgeBytes(client.bridge);
     }
 
     int getClientCount() {
@@ -47,14 +47,14 @@ final class ClientTable {
     }
 
     long estimateHeapBytes() {
-        return (long) clients.size() * HEAP_BYTES_PER_CLIENT + bridgeEntryCount * 64;
+        return (long) clients.size() * HEAP_BYTES_PER_CLIENT + bridgeBytes;
     }
 
     /** Drops the bridges that can no longer be used, and stored rows that were last used before {@code cutoffNanos}. */
     void removeUnusedState(DocumentLog log, RecentEntries recentEntries, long cutoffNanos) {
         for (var iterator = clients.values().iterator(); iterator.hasNext(); ) {
             ClientState client = iterator.next();
-            if (client.bridge != null && !recentEntries.containsEntriesAfter(client.bridge.deferredAfterSeq())) {
+            if (client.bridge != null && !recentEntries.containsEntriesAfter(client.bridge.baseSeq())) {
                 setBridge(client, null);
             }
             if (clients.size() > RETAINED_CLIENT_COUNT
@@ -67,7 +67,7 @@ final class ClientTable {
         }
     }
 
-    private static int countEntries(@Nullable Bridge bridge) {
-        return bridge == null ? 0 : bridge.getEntryCount();
+    private static long estimateBridgeBytes(@Nullable Bridge bridge) {
+        return bridge == null ? 0 : bridge.estimateHeapBytes();
     }
 }

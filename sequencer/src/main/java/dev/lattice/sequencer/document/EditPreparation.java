@@ -2,11 +2,13 @@ package dev.lattice.sequencer.document;
 
 import dev.lattice.ot.Delta;
 import dev.lattice.ot.InvalidDeltaException;
+import dev.lattice.ot.PendingEdit;
 import dev.lattice.protocol.Entry;
 import dev.lattice.protocol.codec.DeltaCodec;
 import dev.lattice.sequencer.store.BufferedDocument;
 import dev.lattice.sequencer.store.ClientKey;
 import dev.lattice.sequencer.store.ClientRecord;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -54,12 +56,11 @@ record EditPreparation(
     }
 
     private Accepted transformAndApply(Delta edit, long cost) {
-        long seq = recentEntries.getHeadSeq() + 1;
-        boolean continuation = submission.continuation();
+        var pendingEdit = new PendingEdit(recentEntries.getHeadSeq() + 1, edit, submission.continuation());
         Bridge newBridge = bridge == null
-                ? Bridge.createFirst(submission.baseSeq(), edit, continuation, seq)
-                : bridge.addEdit(submission.baseSeq(), edit, continuation, seq, recentEntries);
-        Delta delta = recentEntries.transformToHead(newBridge.lastEdit(), continuation, newBridge.deferredAfterSeq());
+                ? new Bridge(submission.baseSeq(), List.of(pendingEdit))
+                : bridge.addEdit(submission.baseSeq(), pendingEdit, recentEntries);
+        Delta delta = newBridge.transformToHead(recentEntries);
         content.apply(delta);
         ClientKey client = submission.client();
         var entry = new Entry(
@@ -70,8 +71,8 @@ record EditPreparation(
     private long estimateCost(Delta edit) {
         int componentCount = edit.getComponentCount();
         long transformCost = bridge == null
-                ? recentEntries.estimateCostToHead(submission.baseSeq(), componentCount)
-                : bridge.estimateCost(submission.baseSeq(), componentCount, recentEntries);
+                ? recentEntries.estimateEditCost(submission.baseSeq(), componentCount)
+                : bridge.estimateCost(componentCount, recentEntries);
         return submission.delta().length
                 + transformCost
                 + (long) componentCount * ROPE_COST_PER_COMPONENT

@@ -1,8 +1,10 @@
 package dev.lattice.sequencer.document;
 
 import dev.lattice.ot.Delta;
+import dev.lattice.ot.PendingEdit;
 import dev.lattice.ot.TransformBuffer;
 import java.util.ArrayDeque;
+import java.util.List;
 
 /** A document's latest entries, uncommitted ones included, in the form that transformation needs. */
 final class RecentEntries {
@@ -35,31 +37,21 @@ final class RecentEntries {
         return seq >= startSeq;
     }
 
-    /** Transforms {@code edit}, which applies to version {@code seq}, past each later entry in turn. */
-    Delta transformToHead(Delta edit, boolean continuation, long seq) {
-        return seq == headSeq ? edit : entries.transformAfter(seq, edit, continuation);
+    /** See {@link TransformBuffer#transformEdits}. */
+    List<PendingEdit> transformEdits(List<PendingEdit> edits, long baseSeq, long lastSeq) {
+        return baseSeq == lastSeq ? edits : entries.transformEdits(edits, baseSeq, lastSeq);
     }
 
-    /** Appends the entries in {@code (afterSeq, lastSeq]} to {@code target}. */
-    void copyEntries(long afterSeq, long lastSeq, TransformBuffer target) {
-        target.addEntriesInRange(entries, afterSeq, lastSeq);
+    /** Returns the work of transforming one edit of {@code componentCount} components from {@code seq} to the head. */
+    long estimateEditCost(long seq, int componentCount) {
+        return seq == headSeq ? 0 : entries.estimateEditCost(seq, componentCount) + sumLargeEntryCosts(seq);
     }
 
-    /** Returns the work of {@link #transformToHead} for a delta of {@code editComponentCount} components. */
-    long estimateCostToHead(long seq, int editComponentCount) {
-        return editComponentCount <= MAX_SMALL_COMPONENT_COUNT
-                ? estimateCost(seq, editComponentCount)
-                : entries.estimateEditCost(seq, editComponentCount) + sumLargeEntryCosts(seq);
-    }
-
-    /** Returns the work of transforming all {@code editComponentCount} components past each entry after {@code seq}. */
-    long estimateCost(long seq, int editComponentCount) {
-        if (seq == headSeq) {
-            return 0;
-        }
-        // A step between two keystrokes reads one long, and is several times cheaper than one between components.
-        long cost = (headSeq - seq) * (editComponentCount <= MAX_SMALL_COMPONENT_COUNT ? 1 : editComponentCount);
-        return cost + sumLargeEntryCosts(seq);
+    /** Returns the same for {@code editCount} pipelined edits, which have {@code componentCount} components in all. */
+    long estimatePipelineCost(long seq, int editCount, int componentCount) {
+        // Both sides are transformed.
+        return 2 * editCount * sumLargeEntryCosts(seq)
+                + (headSeq - seq) * TransformBuffer.estimateStepCost(componentCount);
     }
 
     private long sumLargeEntryCosts(long seq) {

@@ -30,7 +30,7 @@ final class StandbyDocuments {
     private static final long LIFETIME_NANOS = TimeUnit.SECONDS.toNanos(10);
 
     /** A document is busy if it fills its transformation window within this many intervals: by default, 256 edits/s. */
-    private static final int BUSY_INTERVAL_COUNT = 32;
+    private static final int BUSY_INTERVAL_COUNT = 128;
 
     private static final int CACHE_SHARE_DIVISOR = 8;
 
