@@ -95,5 +95,12 @@ class LateEditTest {
 
         assertThat(gateway.listMessages(Resend.class)).hasSize(16);
         assertThat(gateway.readText(DOCUMENT_ID)).isEqualTo("kkkka" + OTHER_TEXT + "b" + "p".repeat(20_000) + "\n");
+
+        gateway.submitEdit("late-19", 1, 1, Delta.insertAt(0, "k"));
+        fixture.runForMillis(1000);
+        assertThat(gateway.listMessages(Resend.class)).hasSize(17);
+        gateway.submitEdit("late-19", 1, 1, Delta.insertAt(0, "k"));
+        fixture.runForMillis(100);
+        assertThat(gateway.readText(DOCUMENT_ID)).startsWith("kkkkka");
     }
 }

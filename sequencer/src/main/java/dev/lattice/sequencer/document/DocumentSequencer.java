@@ -310,7 +310,7 @@ final class DocumentSequencer {
         if (submission.baseSeq() < Objects.requireNonNull(client.record).lastSeq()) {
             // History cannot rebuild a bridge. The resend will follow the client's last edit, and so need none.
             refuseEdit(submission, Submission.Refusal.MISSING_BRIDGE);
-        } else if (!rebaser.canRebase(submission)) {
+        } else if (!rebaser.tryAdmit(submission, loop.getNanoTime())) {
             refuseEdit(submission, Submission.Refusal.BASE_TOO_OLD);
         } else {
             client.isRebasing = true;

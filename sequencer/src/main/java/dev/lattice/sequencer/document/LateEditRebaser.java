@@ -6,6 +6,7 @@ import dev.lattice.sequencer.SequencerSettings;
 import dev.lattice.sequencer.shard.DocumentLog;
 import dev.lattice.sequencer.shard.Failures;
 import dev.lattice.sequencer.shard.TaskClass;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -17,6 +18,9 @@ final class LateEditRebaser {
     /** In an overloaded document every keystroke is late, and a resend is then far cheaper than a rebase. */
     private static final int MAX_CONCURRENT_SMALL_REBASES = 4;
 
+    /** After that limit was exceeded, small edits are resent for this long, or their rebases would fill a thread. */
+    private static final long OVERLOAD_NANOS = TimeUnit.SECONDS.toNanos(1);
+
     /** A small edit that is this few entries behind, as after a failover, does not wait for long rebases. */
     private static final int MAX_LOOKUP_ENTRY_COUNT = 256;
 
@@ -24,6 +28,7 @@ final class LateEditRebaser {
     private final SubmissionQueue queue;
     private final SequencerSettings settings;
     private int runningCount;
+    private long overloadedUntilNanos = Long.MIN_VALUE;
 
     LateEditRebaser(DocumentLog log, SubmissionQueue queue, SequencerSettings settings) {
         this.log = log;
@@ -32,11 +37,11 @@ final class LateEditRebaser {
     }
 
     /** An edit that is not pipelined came as a request, whose handler rebases it. */
-    boolean canRebase(Submission submission) {
+    boolean tryAdmit(Submission submission, long nowNanos) {
         return submission.pipelined()
                 && submission.baseSeq() < log.getCommittedSeq()
                 && submission.rebaseCount() < Edits.MAX_REBASE_ROUNDS
-                && (runningCount < MAX_CONCURRENT_SMALL_REBASES || !isSmall(submission));
+                && (!isSmall(submission) || tryAdmitSmallEdit(nowNanos));
     }
 
     /** Passes {@code onDone} the admitted replacement of {@code submission}, or null once its listener has been told why not. */
@@ -70,6 +75,13 @@ final class LateEditRebaser {
                     queue.releaseSubmission(submission).onFailure(failure);
                     onDone.accept(null);
                 });
+    }
+
+    private boolean tryAdmitSmallEdit(long nowNanos) {
+        if (runningCount >= MAX_CONCURRENT_SMALL_REBASES) {
+            overloadedUntilNanos = nowNanos + OVERLOAD_NANOS;
+        }
+        return nowNanos >= overloadedUntilNanos;
     }
 
     private static boolean isSmall(Submission submission) {
