@@ -3,6 +3,8 @@ package dev.lattice.cli.node;
 import dev.lattice.cli.security.CredentialsCommand;
 import dev.lattice.cli.security.SecretFiles;
 import dev.lattice.cli.security.TokenOptions;
+import dev.lattice.cli.warmup.JitWarmup;
+import dev.lattice.cli.warmup.OutageDetector;
 import dev.lattice.gateway.auth.JwtVerifier;
 import dev.lattice.gateway.auth.TokenVerifier;
 import dev.lattice.gateway.auth.UserLimits;

@@ -1,11 +1,12 @@
 package dev.lattice.cli.node;
 
+import dev.lattice.cli.warmup.JitWarmup;
+import dev.lattice.cli.warmup.OutageDetector;
 import dev.lattice.coordination.zookeeper.Ensemble;
 import dev.lattice.coordination.zookeeper.ZooKeeperMetadataStore;
 import dev.lattice.log.LogEnvironment;
 import dev.lattice.log.LogNode;
 import dev.lattice.log.LogSettings;
-import dev.lattice.runtime.EventLoop;
 import dev.lattice.runtime.netty.ClusterCredentials;
 import dev.lattice.runtime.netty.NettyEventLoop;
 import dev.lattice.runtime.netty.NettyNetwork;
@@ -19,10 +20,8 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.concurrent.Callable;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -122,20 +121,18 @@ public final class SequencerCommand implements Callable<Integer> {
                 loop.createExecutor("apply", 1),
                 loop.createExecutor("read", TaskClass.READ_THREAD_COUNT),
                 process.getMetrics());
-        SequencerNode node = callOnLoop(
-                loop,
-                () -> new SequencerNode(
+        SequencerNode node = loop.callAndWait(() -> new SequencerNode(
+                environment,
+                new LogNode(
                         environment,
-                        new LogNode(
-                                environment,
-                                LogSettings.DEFAULT.withFlushInterval(flushInterval.toNanos()),
-                                new DocumentApplier()),
-                        SequencerSettings.DEFAULT
-                                .withCacheBytes(Runtime.getRuntime().maxMemory() * 3 / 8)
-                                .withCommitTick(commitTick)));
+                        LogSettings.DEFAULT.withFlushInterval(flushInterval.toNanos()),
+                        new DocumentApplier()),
+                SequencerSettings.DEFAULT
+                        .withCacheBytes(Runtime.getRuntime().maxMemory() * 3 / 8)
+                        .withCommitTick(commitTick)));
         network.bind(options.bindHost, port);
         loop.execute(node::start);
-        process.runUntilSignal(() -> callOnLoop(loop, node::isReady), () -> {
+        process.runUntilSignal(() -> loop.callAndWait(node::isReady), () -> {
             var stopped = new CountDownLatch(1);
             loop.execute(() -> node.stop(stopped::countDown));
             if (!stopped.await(STOP_TIMEOUT_SECONDS, TimeUnit.SECONDS)) {
@@ -145,9 +142,5 @@ public final class SequencerCommand implements Callable<Integer> {
             }
         });
         return 0;
-    }
-
-    static <T> T callOnLoop(EventLoop loop, Supplier<T> task) {
-        return CompletableFuture.supplyAsync(task, loop::execute).join();
     }
 }

@@ -7,6 +7,7 @@ import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -98,6 +99,11 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
                 throw exception;
             }
         }
+    }
+
+    /** Runs {@code task} on this loop and returns its result. Call it from another thread. */
+    public <T> T callAndWait(Supplier<T> task) {
+        return CompletableFuture.supplyAsync(task, this::execute).join();
     }
 
     @Override

@@ -1,4 +1,4 @@
-package dev.lattice.cli.node;
+package dev.lattice.cli.warmup;
 
 import dev.lattice.coordination.ClusterCreator;
 import dev.lattice.gateway.auth.JwtVerifier;
@@ -42,6 +42,9 @@ final class WarmupCluster implements AutoCloseable {
     private static final int SHARD_COUNT = 64;
     private static final Duration START_TIMEOUT = Duration.ofSeconds(20);
 
+    /** One of several sequencers has room for only some of its documents, so that loading is compiled too. */
+    private static final SequencerSettings EVICTING_SETTINGS = SequencerSettings.DEFAULT.withCacheBytes(512 << 10);
+
     private final @Nullable ClusterCredentials credentials;
     private final MemoryMetadataStore.Tables tables = new MemoryMetadataStore.Tables();
     private final List<String> sequencerAddresses = new ArrayList<>();
@@ -57,7 +60,10 @@ final class WarmupCluster implements AutoCloseable {
     /** Starts a cluster of {@code sequencerCount} sequencers, with their files under {@code directory}. */
     void startSequencers(int sequencerCount, Path directory) throws IOException {
         for (int index = 0; index < sequencerCount; index++) {
-            startSequencer("warmup-" + index, directory.resolve(Integer.toString(index)));
+            startSequencer(
+                    "warmup-" + index,
+                    directory.resolve(Integer.toString(index)),
+                    index == 1 ? EVICTING_SETTINGS : SequencerSettings.DEFAULT);
         }
         try (var loop = new NettyEventLoop("warmup-creator")) {
             var result = new CompletableFuture<ClusterCreator.Result>();
@@ -105,7 +111,7 @@ final class WarmupCluster implements AutoCloseable {
         closeTasks.forEach(Runnable::run);
     }
 
-    private void startSequencer(String nodeId, Path directory) throws IOException {
+    private void startSequencer(String nodeId, Path directory, SequencerSettings settings) throws IOException {
         var store = RocksDbStore.open(directory.resolve("store"));
         closeTasks.push(store::close);
         var journal = new SegmentJournal(directory.resolve("journal"));
@@ -137,14 +143,10 @@ final class WarmupCluster implements AutoCloseable {
                 defaults.checkpointIntervalNanos() / 6,
                 defaults.retentionNanos(),
                 defaults.batchBytes());
-        SequencerNode node = SequencerCommand.callOnLoop(
-                loop,
-                () -> new SequencerNode(
-                        environment,
-                        new LogNode(environment, logSettings, new DocumentApplier()),
-                        SequencerSettings.DEFAULT));
+        SequencerNode node = loop.callAndWait(() ->
+                new SequencerNode(environment, new LogNode(environment, logSettings, new DocumentApplier()), settings));
         loop.execute(node::start);
-        readinessChecks.add(() -> SequencerCommand.callOnLoop(loop, node::isReady));
+        readinessChecks.add(() -> loop.callAndWait(node::isReady));
     }
 
     private static MeterRegistry createRegistry() {

@@ -1,4 +1,4 @@
-package dev.lattice.cli.node;
+package dev.lattice.cli.warmup;
 
 import dev.lattice.runtime.disk.FileOperations;
 import java.io.IOException;

@@ -1,4 +1,4 @@
-package dev.lattice.cli.node;
+package dev.lattice.cli.warmup;
 
 import dev.lattice.protocol.cluster.MetadataTable;
 import dev.lattice.runtime.EventLoop;

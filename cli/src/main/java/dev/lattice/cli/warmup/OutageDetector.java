@@ -1,4 +1,4 @@
-package dev.lattice.cli.node;
+package dev.lattice.cli.warmup;
 
 import dev.lattice.coordination.ClusterView;
 import dev.lattice.coordination.zookeeper.AdminException;
@@ -24,7 +24,7 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** Finds out whether users are waiting for a node that has not joined its cluster yet. Its methods block. */
-abstract class OutageDetector implements AutoCloseable {
+public abstract class OutageDetector implements AutoCloseable {
     private static final long RESPONSE_TIMEOUT_SECONDS = 3;
 
     private final NettyEventLoop loop = new NettyEventLoop("outage-detector");
@@ -35,7 +35,8 @@ abstract class OutageDetector implements AutoCloseable {
     }
 
     /** A gateway is awaited if the sequencers are up and no other gateway is. */
-    static OutageDetector createForGateway(List<String> sequencerAddresses, @Nullable ClusterCredentials credentials) {
+    public static OutageDetector createForGateway(
+            List<String> sequencerAddresses, @Nullable ClusterCredentials credentials) {
         return new OutageDetector(credentials) {
             @Override
             boolean isNodeAwaited() {
@@ -52,7 +53,7 @@ abstract class OutageDetector implements AutoCloseable {
      *
      * @param hasReplicas whether it has run before; if not, coordinators that are down belong to a new cluster
      */
-    static OutageDetector createForSequencer(String nodeId, boolean hasReplicas, Ensemble ensemble) {
+    public static OutageDetector createForSequencer(String nodeId, boolean hasReplicas, Ensemble ensemble) {
         return new OutageDetector(ensemble.credentials()) {
             private final ClusterAdmin admin = new ClusterAdmin(ensemble);
 

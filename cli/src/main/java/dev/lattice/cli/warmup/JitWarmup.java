@@ -1,4 +1,4 @@
-package dev.lattice.cli.node;
+package dev.lattice.cli.warmup;
 
 import ch.qos.logback.classic.Level;
 import ch.qos.logback.classic.LoggerContext;
@@ -32,7 +32,7 @@ import picocli.CommandLine.Option;
  * Types into a {@link WarmupCluster} before a node joins the real one, so that the JVM compiles the edit path while no
  * user waits for it. See journal/jit-warmup.md.
  */
-final class JitWarmup {
+public final class JitWarmup {
     private static final Logger LOGGER = LoggerFactory.getLogger(JitWarmup.class);
     private static final int SECRET_BYTES = 32;
     private static final int PRELOAD_CONCURRENCY = 4;
@@ -59,7 +59,7 @@ final class JitWarmup {
      * @param createDetector used only for the default duration
      * @return whether a warm-up ran to its end
      */
-    boolean runWarmup(
+    public boolean runWarmup(
             int sequencerCount,
             Path parentDirectory,
             @Nullable ClusterCredentials credentials,

@@ -1,4 +1,4 @@
-package dev.lattice.cli.node;
+package dev.lattice.cli.warmup;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
