@@ -81,7 +81,7 @@ for port in "${coordinator_ports[@]}"; do
 done
 printf '127.0.0.1 localhost %s\n' "$HOSTNAME" >hosts
 printf '127.0.0.1 sequencer-%d\n' "${sequencer_ports[@]}" >>hosts
-export LATTICE_JAVA_OPTS=-Djdk.net.hosts.file=$work_directory/hosts
+export LATTICE_JAVA_OPTS="-XX:MaxRAM=3g -Djdk.net.hosts.file=$work_directory/hosts"
 for port in "${sequencer_ports[@]}"; do
   start_sequencer "$port"
 done

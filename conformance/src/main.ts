@@ -116,6 +116,8 @@ async function runConformanceTest(): Promise<boolean> {
     // The optimizing compilers of eight short-lived JVMs would take much of a small CI machine.
     process.env.LATTICE_JAVA_OPTS ??= "-XX:TieredStopAtLevel=1";
   }
+  // The nodes share one machine, and each would otherwise size its heap as if it had all of it.
+  process.env.LATTICE_JAVA_OPTS = `-XX:MaxRAM=3g ${process.env.LATTICE_JAVA_OPTS ?? ""}`;
   const directory = await mkdtemp(join(tmpdir(), "lattice-conformance-"));
   const cluster = await Cluster.allocateHosts({ ...options, directory });
   process.on("exit", () => cluster.nodes.forEach((node) => node.sendSignal("SIGKILL")));
