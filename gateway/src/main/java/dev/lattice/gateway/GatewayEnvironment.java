@@ -5,6 +5,7 @@ import dev.lattice.gateway.stream.UploadStore;
 import dev.lattice.runtime.BackgroundExecutor;
 import dev.lattice.runtime.EventLoop;
 import dev.lattice.runtime.Network;
+import dev.lattice.runtime.budget.MemoryBudget;
 
 /**
  * What a {@link GatewayCore} runs on.
@@ -16,4 +17,5 @@ public record GatewayEnvironment(
         Network network,
         BackgroundExecutor tokenExecutor,
         GatewayMetrics metrics,
+        MemoryBudget budget,
         UploadStore uploads) {}

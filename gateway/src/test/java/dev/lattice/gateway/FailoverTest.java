@@ -12,6 +12,7 @@ import dev.lattice.protocol.link.DocumentRequest;
 import dev.lattice.protocol.link.DocumentResponse;
 import dev.lattice.protocol.link.GatewayMessage;
 import dev.lattice.protocol.link.OwnerMessage;
+import dev.lattice.runtime.budget.Job;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -162,7 +163,7 @@ class FailoverTest {
         fixture.first.forcedResponses.add(new DocumentResponse.Failure(ErrorCode.UNAVAILABLE, "Deposed", 0));
         fixture.first.forcedResponses.add(new DocumentResponse.Failure(ErrorCode.OVERLOADED, "Busy", 0));
         var creation = new DocumentRequest.Create("alice", DeltaCodec.encode(Delta.insertAt(0, "\n")), 1);
-        fixture.core.getRequests().sendWhileNeeded("new", creation, () -> true, responses::add);
+        fixture.core.getRequests().send(Job.createUnmetered(Job.NO_USER), "new", creation, () -> true, responses::add);
         fixture.runMillis(1_000);
 
         assertThat(getFailureCodes()).containsExactly(ErrorCode.UNAVAILABLE);

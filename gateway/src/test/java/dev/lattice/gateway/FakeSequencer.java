@@ -256,6 +256,9 @@ public final class FakeSequencer {
             String documentId = frame.readString();
             DocumentRequest request = DocumentRequest.readFrom(frame);
             requests.add(request);
+            if (request instanceof DocumentRequest.Cancel) {
+                return;
+            }
             DocumentResponse realResponse = answerRequest(documentId, request);
             DocumentResponse response = forcedResponses.isEmpty() ? realResponse : forcedResponses.remove();
             if (splitsContents && response instanceof DocumentResponse.Content content) {

@@ -13,6 +13,7 @@ import dev.lattice.protocol.client.ClientMessage;
 import dev.lattice.protocol.client.ServerMessage;
 import dev.lattice.protocol.link.GatewayIdentity;
 import dev.lattice.protocol.link.NodeAddress;
+import dev.lattice.runtime.budget.MemoryBudget;
 import dev.lattice.testkit.SimulatedNetwork;
 import dev.lattice.testkit.SimulatedProcess;
 import dev.lattice.testkit.Simulation;
@@ -37,6 +38,10 @@ final class GatewayFixture {
     final FakeSequencer first;
     final FakeSequencer second;
     final GatewayCore core;
+
+    /** As with a heap of 256 MiB. */
+    final MemoryBudget budget = new MemoryBudget(96 << 20);
+
     private final MeterRegistry registry = new SimpleMeterRegistry();
     private final Map<String, Grant> grants = new HashMap<>();
     private int clientCount;
@@ -71,7 +76,8 @@ final class GatewayFixture {
                         network.attachProcess(gatewayProcess),
                         gatewayProcess.createExecutor(),
                         new GatewayMetrics(registry),
-                        new UploadStore(0)),
+                        budget,
+                        new UploadStore(budget)),
                 // The owner is not a seed: the gateway must learn its address.
                 new GatewaySettings(identity, List.of("s2"), verifier, new byte[32], limits));
         core.start();

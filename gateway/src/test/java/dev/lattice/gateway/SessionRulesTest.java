@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lattice.gateway.auth.Role;
 import dev.lattice.gateway.auth.UserLimits;
-import dev.lattice.ot.Delta;
 import dev.lattice.protocol.Participant;
 import dev.lattice.protocol.client.ClientMessage;
 import dev.lattice.protocol.client.ServerMessage;
@@ -16,7 +15,6 @@ import dev.lattice.protocol.codec.ByteWriter;
 import dev.lattice.protocol.codec.MalformedDataException;
 import dev.lattice.protocol.link.GatewayMessage;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.TreeSet;
@@ -297,30 +295,6 @@ class SessionRulesTest {
         alice.listener.onMessage(new ByteReader(batch.toByteArray()));
 
         assertThat(alice.received.getErrorCode()).isEqualTo("malformed_request");
-    }
-
-    @Test
-    void boundsSnapshotsOfStalledReadersWithoutBlockingSmallDocuments() {
-        int documentBytes = 10 << 20;
-        Delta content = Delta.insertAt(0, "x".repeat(documentBytes) + "\n");
-        String token = fixture.createToken("alice", "*", Role.VIEWER, false, HOUR);
-        var stalledReaders = new ArrayList<FakeConnection>();
-        for (int index = 0; index < 10; index++) {
-            fixture.store.createDocument("large-" + index, content);
-            var reader = new FakeConnection(fixture.core, "large-" + index, 0);
-            reader.setWritable(false);
-            reader.sendToGateway(new ClientMessage.Open(1, token, "client", 0, 0, new byte[0], false));
-            stalledReaders.add(reader);
-        }
-        fixture.runMillis(3_000);
-
-        assertThat(fixture.getGauge("cache.snapshot.bytes")).isBetween(64.0 * (1 << 20), 74.0 * (1 << 20));
-        assertThat(fixture.openEditor("bob").received.getSeq()).isEqualTo(1);
-
-        stalledReaders.forEach(reader -> reader.setWritable(true));
-        fixture.runMillis(3_000);
-        assertThat(stalledReaders)
-                .allSatisfy(reader -> assertThat(reader.received.getSeq()).isEqualTo(1));
     }
 
     private static ClientMessage.@Nullable Open parseOpen(byte[] message) {

@@ -68,13 +68,15 @@ class TransferPartsTest {
     @Test
     void uploadsAreBoundedForEachUserAndInAllUntilOneStalls() {
         assertThat(startLargestUpload("alice", "a").closed).isFalse();
-        assertThat(startLargestUpload("alice", "b").received.getErrorCode()).isEqualTo("rate_limited");
+        assertThat(startLargestUpload("alice", "b").closed).isFalse();
+        assertThat(startLargestUpload("alice", "c").received.getErrorCode()).isEqualTo("rate_limited");
         assertThat(startLargestUpload("bob", "a").closed).isFalse();
-        assertThat(startLargestUpload("carol", "a").received.getErrorCode()).isEqualTo("overloaded");
+        assertThat(startLargestUpload("carol", "a").closed).isFalse();
+        assertThat(startLargestUpload("dave", "a").received.getErrorCode()).isEqualTo("overloaded");
 
         fixture.runMillis(10_000);
 
-        assertThat(startLargestUpload("carol", "a").closed).isFalse();
+        assertThat(startLargestUpload("dave", "a").closed).isFalse();
     }
 
     @Test

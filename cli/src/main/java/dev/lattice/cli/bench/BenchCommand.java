@@ -56,6 +56,7 @@ import picocli.CommandLine.Option;
             ProbeCommand.class,
             DocumentCostCommand.class,
             SlowLinksCommand.class,
+            NoisyNeighborCommand.class,
             SamePositionCommand.class
         })
 public final class BenchCommand implements Callable<Integer> {

@@ -3,6 +3,7 @@ package dev.lattice.gateway.common;
 import dev.lattice.ot.InvalidDeltaException;
 import dev.lattice.protocol.ErrorCode;
 import dev.lattice.protocol.link.DocumentResponse;
+import dev.lattice.runtime.budget.BudgetException;
 import java.util.Objects;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -35,6 +36,9 @@ public final class RefusalException extends RuntimeException {
     public static RefusalException fromException(Throwable exception) {
         if (exception instanceof RefusalException refusal) {
             return refusal;
+        }
+        if (exception instanceof BudgetException refusal) {
+            return new RefusalException(refusal.toFailure());
         }
         LOGGER.error("Request failed unexpectedly", exception);
         return new RefusalException(ErrorCode.INTERNAL_ERROR, "The gateway failed to process the request");

@@ -1,18 +1,16 @@
 package dev.lattice.gateway.export;
 
-import dev.lattice.gateway.common.RefusalException;
 import dev.lattice.ot.Component;
-import dev.lattice.ot.Delta;
-import dev.lattice.protocol.ErrorCode;
+import dev.lattice.protocol.codec.ChunkedDelta;
+import java.io.OutputStream;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Renders a document as plain text or as a standalone HTML page, with clause numbers. */
-public final class DocumentExport {
+final class DocumentExport {
     /** Markup can be many times larger than the content, as for millions of empty clauses. */
     private static final int MAX_EXPORT_LENGTH = 32_000_000;
 
-    private static final int ESCAPE_CHUNK_LENGTH = 1 << 16;
     private static final String TEXT_INDENT = "    ";
     private static final String PAGE_HEAD = """
             <!doctype html>
@@ -31,26 +29,26 @@ public final class DocumentExport {
 
     private DocumentExport() {}
 
-    public static String renderText(Delta content) {
-        var text = new StringBuilder();
+    static void writeText(ChunkedDelta content, OutputStream output) {
+        var text = new ExportWriter(output, MAX_EXPORT_LENGTH);
         Line.visitLines(content, line -> {
             text.append(TEXT_INDENT.repeat(line.indent()));
             if (!line.marker().isEmpty()) {
                 text.append(line.marker()).append(' ');
             }
             TextNotation.appendRuns(text, line.runs());
-            finishLine(text);
+            text.append('\n');
         });
-        return text.toString();
+        text.flush();
     }
 
-    public static String renderHtml(String title, Delta content) {
-        var html = new StringBuilder(PAGE_HEAD.formatted(escapeHtml(title)));
+    static void writeHtml(String title, ChunkedDelta content, OutputStream output) {
+        ExportWriter html = new ExportWriter(output, MAX_EXPORT_LENGTH).append(PAGE_HEAD.formatted(escapeHtml(title)));
         Line.visitLines(content, line -> appendHtmlLine(html, line));
-        return html.append("</body>\n</html>\n").toString();
+        html.append("</body>\n</html>\n").flush();
     }
 
-    private static void appendHtmlLine(StringBuilder html, Line line) {
+    private static void appendHtmlLine(ExportWriter html, Line line) {
         // The schema allows only fixed values for block, indent and align, so these need no escaping.
         String tag = switch (line.block()) {
             case "h1", "h2", "h3", "h4", "h5", "h6" -> line.block();
@@ -75,12 +73,22 @@ public final class DocumentExport {
                     .append(line.marker())
                     .append(" </span>");
         }
-        line.runs().forEach(run -> appendRun(html, run));
+        String endTags = "";
+        Component previous = null;
+        for (Component piece : line.runs()) {
+            if (previous == null || !ChunkedDelta.continuesComponent(previous, piece)) {
+                endTags = appendStartTags(html.append(endTags), piece);
+            }
+            html.append(escapeHtml(piece.text()));
+            previous = piece;
+        }
+        html.append(endTags);
         html.append(line.runs().isEmpty() ? "<br></" : "</").append(tag).append('>');
-        finishLine(html);
+        html.append('\n');
     }
 
-    private static void appendRun(StringBuilder html, Component run) {
+    /** Returns the matching end tags. */
+    private static String appendStartTags(ExportWriter html, Component run) {
         String startTags = "";
         var endTags = new StringBuilder();
         for (Map.Entry<String, @Nullable Object> attribute :
@@ -101,13 +109,7 @@ public final class DocumentExport {
             endTags.append("</").append(tag).append('>');
         }
         html.append(startTags);
-        // In chunks, because one run may escape to three times the limit.
-        String text = run.text();
-        for (int start = 0; start < text.length(); start += ESCAPE_CHUNK_LENGTH) {
-            html.append(escapeHtml(text.substring(start, Math.min(text.length(), start + ESCAPE_CHUNK_LENGTH))));
-            requireWithinLimit(html);
-        }
-        html.append(endTags);
+        return endTags.toString();
     }
 
     private static String escapeHtml(String text) {
@@ -115,16 +117,5 @@ public final class DocumentExport {
                 .replace("<", "&lt;")
                 .replace(">", "&gt;")
                 .replace("\"", "&quot;");
-    }
-
-    private static void finishLine(StringBuilder output) {
-        requireWithinLimit(output.append('\n'));
-    }
-
-    private static void requireWithinLimit(StringBuilder output) {
-        if (output.length() > MAX_EXPORT_LENGTH) {
-            throw new RefusalException(
-                    ErrorCode.DOCUMENT_TOO_LARGE, "The export exceeds " + MAX_EXPORT_LENGTH + " characters");
-        }
     }
 }

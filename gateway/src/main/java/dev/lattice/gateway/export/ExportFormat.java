@@ -1,6 +1,7 @@
 package dev.lattice.gateway.export;
 
-import dev.lattice.ot.Delta;
+import dev.lattice.protocol.codec.ChunkedDelta;
+import java.io.OutputStream;
 import java.util.Arrays;
 import java.util.Locale;
 import java.util.Optional;
@@ -34,11 +35,11 @@ public enum ExportFormat {
         return extension;
     }
 
-    public String renderFile(String title, Delta content) {
-        return switch (this) {
-            case TEXT -> DocumentExport.renderText(content);
-            case HTML -> DocumentExport.renderHtml(title, content);
-            case JSON -> ContentDigest.createCanonicalForm(content);
-        };
+    public void writeFile(String title, ChunkedDelta content, OutputStream output) {
+        switch (this) {
+            case TEXT -> DocumentExport.writeText(content, output);
+            case HTML -> DocumentExport.writeHtml(title, content, output);
+            case JSON -> ContentDigest.writeCanonicalForm(content, output);
+        }
     }
 }

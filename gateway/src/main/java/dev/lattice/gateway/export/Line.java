@@ -2,7 +2,7 @@ package dev.lattice.gateway.export;
 
 import dev.lattice.ot.Attributes;
 import dev.lattice.ot.Component;
-import dev.lattice.ot.Delta;
+import dev.lattice.protocol.codec.ChunkedDelta;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -13,14 +13,15 @@ import org.jspecify.annotations.Nullable;
 /**
  * One line of a document, without its newline.
  *
+ * @param runs the pieces of its inserts
  * @param block the value of that attribute, or empty; likewise {@code align}
  * @param marker the clause number or the bullet, or empty
  */
 record Line(List<Component> runs, String block, int indent, String align, String marker) {
-    static void visitLines(Delta content, Consumer<Line> visitor) {
+    static void visitLines(ChunkedDelta content, Consumer<Line> visitor) {
         var counter = new ClauseCounter();
         List<Component> runs = new ArrayList<>();
-        for (Component component : content.getComponents()) {
+        content.forEach(component -> {
             String text = component.text();
             int start = 0;
             while (start < text.length()) {
@@ -35,7 +36,7 @@ record Line(List<Component> runs, String block, int indent, String align, String
                 }
                 start = end + 1;
             }
-        }
+        });
     }
 
     /** Returns whether most letters are of a right-to-left script. The first letter may belong to a foreign name. */

@@ -13,7 +13,7 @@ final class TextNotation {
 
     private TextNotation() {}
 
-    static void appendRuns(StringBuilder output, List<Component> runs) {
+    static void appendRuns(ExportWriter output, List<Component> runs) {
         visitGroups(runs, "strike", (strike, strikeGroup) -> {
             output.append(strike.isEmpty() ? "" : "[struck: ");
             visitGroups(strikeGroup, "script", (script, scriptGroup) -> appendScript(output, script, scriptGroup));
@@ -21,7 +21,7 @@ final class TextNotation {
         });
     }
 
-    private static void appendScript(StringBuilder output, String script, List<Component> runs) {
+    private static void appendScript(ExportWriter output, String script, List<Component> runs) {
         boolean isSuperscript = script.equals("super");
         if (script.isEmpty() || runs.stream().allMatch(run -> run.text().isBlank())) {
             runs.forEach(run -> output.append(run.text()));

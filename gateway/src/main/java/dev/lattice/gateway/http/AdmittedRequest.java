@@ -2,21 +2,26 @@ package dev.lattice.gateway.http;
 
 import dev.lattice.gateway.common.RefusalException;
 import dev.lattice.protocol.codec.ByteChunks;
+import dev.lattice.runtime.budget.BudgetException;
+import dev.lattice.runtime.budget.Job;
 import java.util.function.Consumer;
-import java.util.function.LongConsumer;
+import java.util.function.Supplier;
 
 /** A request whose head was accepted, and whose body may now be read. */
 public interface AdmittedRequest {
+    /** Returns whose share holds the body, or {@link Job#NO_USER}. */
+    String getUser();
+
     int getMaxBodyBytes();
 
     /**
      * Calls {@code onResponse} or {@code onRefused}, possibly before returning.
      *
-     * @param reserveMemory sets the bytes that the call holds, or throws a {@link RefusalException}
+     * @param getJob supplies the job that holds the body, and may throw a {@link BudgetException}
      */
     void execute(
             ByteChunks body,
-            LongConsumer reserveMemory,
+            Supplier<Job> getJob,
             Consumer<ApiResponse> onResponse,
             Consumer<RefusalException> onRefused);
 }

@@ -4,21 +4,24 @@ import dev.lattice.gateway.GatewayCore;
 import dev.lattice.gateway.auth.Grant;
 import dev.lattice.gateway.common.RefusalException;
 import dev.lattice.gateway.routing.RequestClient;
-import dev.lattice.gateway.routing.SharedContentReads;
 import dev.lattice.protocol.Feature;
 import dev.lattice.protocol.codec.ByteChunks;
 import dev.lattice.protocol.link.DocumentRequest;
 import dev.lattice.protocol.link.DocumentResponse;
-import dev.lattice.runtime.BackgroundExecutor;
 import dev.lattice.runtime.ClusterLevel;
+import dev.lattice.runtime.budget.Job;
+import dev.lattice.runtime.budget.TaskQueue;
+import java.io.OutputStream;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.LongConsumer;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 
@@ -27,40 +30,42 @@ public final class ApiCall {
     /** Converting this much takes about as long as a handoff to another thread. */
     private static final int MAX_INLINE_BYTES = 4 << 10;
 
-    private static final int MAX_REFUSAL_COUNT = 50;
+    /** Decoding this much takes some tens of megabytes at worst. */
+    private static final int MAX_GENERAL_BYTES = 1 << 20;
+
+    private static final long BUSY_TIMEOUT_MILLIS = 5_000;
 
     private final RequestClient requests;
     private final ClusterLevel clusterLevel;
     private final RandomGenerator random;
-    private final SharedContentReads contentReads;
+    private final LongSupplier clock;
     private final long startMillis;
-    private final BackgroundExecutor executor;
+    private final ConversionQueues conversions;
     private final Grant grant;
     private final Map<String, String> pathParameters;
     private final Map<String, List<String>> query;
     private final ByteChunks body;
-    private final LongConsumer reserveMemory;
+    private final Job job;
 
     ApiCall(
             GatewayCore core,
-            SharedContentReads contentReads,
-            BackgroundExecutor executor,
+            ConversionQueues conversions,
             Grant grant,
             Map<String, String> pathParameters,
             Map<String, List<String>> query,
             ByteChunks body,
-            LongConsumer reserveMemory) {
+            Job job) {
         this.requests = core.getRequests();
         this.clusterLevel = core.getClusterLevel();
         this.random = core.getRandom();
-        this.contentReads = contentReads;
+        this.clock = core::getWallClockMillis;
         this.startMillis = core.getWallClockMillis();
-        this.executor = executor;
+        this.conversions = conversions;
         this.grant = grant;
         this.pathParameters = pathParameters;
         this.query = query;
         this.body = body;
-        this.reserveMemory = reserveMemory;
+        this.job = job;
     }
 
     RandomGenerator getRandom() {
@@ -117,48 +122,64 @@ public final class ApiCall {
         return convert(body.size(), () -> parser.apply(body.joinChunks()));
     }
 
-    /** Runs {@code conversion} of about {@code byteCount} bytes, off the event loop unless that is little. */
+    /** Runs {@code conversion}, which decodes about {@code byteCount} bytes whole, off the event loop unless that is little. */
     public <T> CompletableFuture<T> convert(long byteCount, Supplier<T> conversion) {
+        return runTask(
+                byteCount > MAX_GENERAL_BYTES ? conversions.large() : conversions.general(), byteCount, conversion);
+    }
+
+    /** Like {@link #convert}, for a conversion that decodes piece by piece. */
+    <T> CompletableFuture<T> convertInPieces(long byteCount, Supplier<T> conversion) {
+        return runTask(conversions.general(), byteCount, conversion);
+    }
+
+    /** Renders a response within a conversion of {@code inputBytes}. It reserves what it writes, and stops if the client leaves. */
+    ApiResponse renderResponse(long inputBytes, String contentType, Consumer<OutputStream> writeBody) {
+        var buffer = new ResponseBuffer(job, inputBytes);
+        writeBody.accept(buffer);
+        return new ApiResponse(200, contentType, buffer.buildBody(), Map.of());
+    }
+
+    /** Like {@link #renderResponse}, for a JSON object. */
+    ApiResponse renderJson(long inputBytes, Json.FieldWriter fields) {
+        return renderResponse(inputBytes, "application/json", output -> Json.writeObject(fields, output));
+    }
+
+    private <T> CompletableFuture<T> runTask(TaskQueue queue, long byteCount, Supplier<T> conversion) {
         var result = new CompletableFuture<T>();
         if (byteCount <= MAX_INLINE_BYTES) {
             return result.completeAsync(conversion, Runnable::run);
         }
-        // Owners answer faster than large documents are converted, so the answers that wait must be bounded.
-        reserveMemory.accept(Math.max(body.size(), byteCount));
-        executor.submit(conversion, result::complete, result::completeExceptionally);
+        // The output is about as large as the input.
+        job.growTo(2 * byteCount);
+        queue.addTask(job, conversion, result::complete, result::completeExceptionally);
         return result;
     }
 
     /** Sends {@code request} to the document's owner. A failure response fails the future with a {@link RefusalException}. */
     public <T extends DocumentResponse> CompletableFuture<T> requestOwner(
             DocumentRequest request, Class<T> responseType) {
+        return sendRequest(request, () -> false, responseType);
+    }
+
+    /** Like {@link #requestOwner}, but repeats the request for several seconds while the owner is overloaded. */
+    <T extends DocumentResponse> CompletableFuture<T> requestBusyOwner(DocumentRequest request, Class<T> responseType) {
+        long deadlineMillis = clock.getAsLong() + BUSY_TIMEOUT_MILLIS;
+        return sendRequest(request, () -> clock.getAsLong() < deadlineMillis, responseType);
+    }
+
+    private <T> CompletableFuture<T> sendRequest(
+            DocumentRequest request, BooleanSupplier repeatsIfBusy, Class<T> responseType) {
         var result = new CompletableFuture<DocumentResponse>();
         OptionalLong generation = findQueryNumber("generation", 1);
-        if (generation.isPresent()) {
-            var conditionalRequest = new DocumentRequest.IfGeneration(generation.getAsLong(), request.toBytes());
-            requests.send(getDocumentId(), conditionalRequest, result::complete);
-        } else if (request instanceof DocumentRequest.ReadContent read && read.seq() == 0) {
-            contentReads.readContent(getDocumentId(), result::complete);
-        } else {
-            requests.send(getDocumentId(), request, result::complete);
-        }
-        return requireSuccess(result, responseType);
-    }
-
-    /** Like {@link #requestOwner}, but repeats an unconditional request for several seconds while the owner is overloaded. */
-    <T extends DocumentResponse> CompletableFuture<T> requestBusyOwner(DocumentRequest request, Class<T> responseType) {
-        if (findQueryNumber("generation", 1).isPresent()) {
-            return requestOwner(request, responseType);
-        }
-        var result = new CompletableFuture<DocumentResponse>();
-        int[] refusalCount = {0};
-        requests.sendWhileNeeded(
-                getDocumentId(), request, () -> ++refusalCount[0] < MAX_REFUSAL_COUNT, result::complete);
-        return requireSuccess(result, responseType);
-    }
-
-    private static <T> CompletableFuture<T> requireSuccess(
-            CompletableFuture<DocumentResponse> result, Class<T> responseType) {
+        requests.send(
+                job,
+                getDocumentId(),
+                generation.isPresent()
+                        ? new DocumentRequest.IfGeneration(generation.getAsLong(), request.toBytes())
+                        : request,
+                repeatsIfBusy,
+                result::complete);
         return result.thenApply(response -> {
             if (response instanceof DocumentResponse.Failure failure) {
                 throw new RefusalException(failure);

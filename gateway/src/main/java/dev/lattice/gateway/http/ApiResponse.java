@@ -2,14 +2,15 @@ package dev.lattice.gateway.http;
 
 import dev.lattice.gateway.common.RefusalException;
 import dev.lattice.protocol.ErrorCode;
+import dev.lattice.protocol.codec.ByteChunks;
 import java.nio.charset.StandardCharsets;
 import java.util.LinkedHashMap;
 import java.util.Map;
 
 /** A complete HTTP response. */
-public record ApiResponse(int status, String contentType, byte[] body, Map<String, String> headers) {
+public record ApiResponse(int status, String contentType, ByteChunks body, Map<String, String> headers) {
     public ApiResponse(int status, String contentType, byte[] body) {
-        this(status, contentType, body, Map.of());
+        this(status, contentType, ByteChunks.wrap(body), Map.of());
     }
 
     public static ApiResponse createJson(int status, Json.FieldWriter fields) {

@@ -68,8 +68,8 @@ final class ConflictRoutes {
         var request = new DocumentRequest.ListConflicts(call.getGrant().user());
         return call.requestOwner(request, DocumentResponse.Conflicts.class)
                 .thenCompose(list -> call.convert(
-                        list.toBytes().length,
-                        () -> ApiResponse.createJson(200, json -> {
+                        list.estimateBytes(),
+                        () -> call.renderJson(list.estimateBytes(), json -> {
                             json.writeNumberField("seq", list.seq());
                             json.writeArrayFieldStart("conflicts");
                             for (Conflict conflict : list.conflicts()) {

@@ -34,7 +34,7 @@ final class ContentUpload {
                 ? call.requestOwner(
                         new DocumentRequest.Create(call.getGrant().user(), content, drawCreationId(call)),
                         Committed.class)
-                : call.convert(content.length, () -> new ContentUpload(call, content))
+                : call.convertInPieces(content.length, () -> new ContentUpload(call, content))
                         .thenCompose(ContentUpload::uploadParts);
     }
 

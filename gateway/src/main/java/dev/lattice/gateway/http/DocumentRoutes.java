@@ -3,8 +3,9 @@ package dev.lattice.gateway.http;
 import com.fasterxml.jackson.core.JsonGenerator;
 import dev.lattice.gateway.auth.Role;
 import dev.lattice.protocol.Entry;
+import dev.lattice.protocol.codec.ByteChunks;
 import dev.lattice.protocol.codec.ByteReader;
-import dev.lattice.protocol.codec.DeltaCodec;
+import dev.lattice.protocol.codec.ChunkedDelta;
 import dev.lattice.protocol.codec.DeltaJson;
 import dev.lattice.protocol.link.DocumentRequest;
 import dev.lattice.protocol.link.DocumentResponse;
@@ -43,13 +44,13 @@ final class DocumentRoutes {
 
     private static CompletableFuture<ApiResponse> readDocument(ApiCall call) {
         return HistoryRoutes.readSelectedVersion(call)
-                .thenCompose(content -> call.convert(
+                .thenCompose(content -> call.convertInPieces(
                         content.chunks().size(),
-                        () -> ApiResponse.createJson(200, json -> {
+                        () -> call.renderJson(content.chunks().size(), json -> {
                                     json.writeStringField("id", call.getDocumentId());
                                     json.writeNumberField("seq", content.seq());
                                     json.writeFieldName("content");
-                                    DeltaJson.writeDelta(json, DeltaCodec.decode(content.content()));
+                                    DeltaJson.writePieces(json, new ChunkedDelta(content.chunks())::forEach);
                                 })
                                 .withHeader("Lattice-Generation", Long.toString(content.generation()))));
     }
@@ -69,28 +70,37 @@ final class DocumentRoutes {
         call.getGrant().requireHistory();
         long afterSeq = call.findQueryNumber("after", 0).orElse(0);
         int maxCount = (int) Math.min(call.findQueryNumber("limit", 1).orElse(DEFAULT_EDIT_COUNT), MAX_EDIT_COUNT);
-        return call.requestOwner(new DocumentRequest.ReadEntries(afterSeq, maxCount), DocumentResponse.Entries.class)
-                .thenCompose(page -> call.convert(
-                        page.entries().stream().mapToLong(entry -> entry.length).sum(),
-                        () -> ApiResponse.createJson(200, json -> writeEdits(json, page))));
+        return call.requestOwner(new DocumentRequest.ReadEntries(afterSeq, maxCount), DocumentResponse.class)
+                .thenCompose(page -> call.convertInPieces(
+                        page.estimateBytes(),
+                        () -> call.renderJson(page.estimateBytes(), json -> writeEdits(json, page))));
     }
 
-    private static void writeEdits(JsonGenerator json, DocumentResponse.Entries page) throws IOException {
+    private static void writeEdits(JsonGenerator json, DocumentResponse response) throws IOException {
         json.writeArrayFieldStart("edits");
-        long seq = page.firstSeq();
-        for (byte[] encodedEntry : page.entries()) {
-            Entry entry = Entry.readFrom(new ByteReader(encodedEntry));
-            json.writeStartObject();
-            json.writeNumberField("seq", seq++);
-            json.writeStringField("user", entry.user());
-            json.writeStringField("clientId", entry.clientId());
-            json.writeNumberField("clientSeq", entry.clientSeq());
-            json.writeNumberField("time", entry.timeMillis());
-            json.writeFieldName("delta");
-            DeltaJson.writeDelta(json, DeltaCodec.decode(entry.delta()));
-            json.writeEndObject();
+        if (response instanceof DocumentResponse.LargeEntry large) {
+            writeEdit(json, large.seq(), large.header(), large.chunks());
+        } else {
+            var page = (DocumentResponse.Entries) response;
+            long seq = page.firstSeq();
+            for (byte[] encodedEntry : page.entries()) {
+                Entry entry = Entry.readFrom(new ByteReader(encodedEntry));
+                writeEdit(json, seq++, entry, ByteChunks.wrap(entry.delta()));
+            }
         }
         json.writeEndArray();
+    }
+
+    private static void writeEdit(JsonGenerator json, long seq, Entry header, ByteChunks delta) throws IOException {
+        json.writeStartObject();
+        json.writeNumberField("seq", seq);
+        json.writeStringField("user", header.user());
+        json.writeStringField("clientId", header.clientId());
+        json.writeNumberField("clientSeq", header.clientSeq());
+        json.writeNumberField("time", header.timeMillis());
+        json.writeFieldName("delta");
+        DeltaJson.writePieces(json, new ChunkedDelta(delta)::forEach);
+        json.writeEndObject();
     }
 
     private static CompletableFuture<ApiResponse> readPlacement(ApiCall call) {

@@ -2,12 +2,9 @@ package dev.lattice.gateway.http;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import dev.lattice.gateway.auth.Role;
-import dev.lattice.ot.Document;
 import dev.lattice.protocol.Limits;
 import dev.lattice.protocol.RestoreClientId;
-import dev.lattice.protocol.codec.DeltaCodec;
-import dev.lattice.protocol.codec.DeltaJson;
-import dev.lattice.protocol.history.Passage;
+import dev.lattice.protocol.codec.ChunkedDelta;
 import dev.lattice.protocol.history.Version;
 import dev.lattice.protocol.link.DocumentRequest;
 import dev.lattice.protocol.link.DocumentResponse;
@@ -15,10 +12,10 @@ import java.io.IOException;
 import java.time.DateTimeException;
 import java.time.OffsetDateTime;
 import java.util.List;
-import java.util.Locale;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** Past versions: selecting, listing, naming, comparing and restoring them. See docs/history.md. */
 final class HistoryRoutes {
@@ -139,53 +136,26 @@ final class HistoryRoutes {
                 call.findQueryNumber("from", 1).orElseThrow(() -> Json.createMalformed("Parameter from is missing"));
         long toSeq = call.findQueryNumber("to", 1).orElse(0);
         return call.requestOwner(new DocumentRequest.ReadRedline(fromSeq, toSeq), DocumentResponse.Redline.class)
-                .thenCompose(redline -> call.convert(
-                                redline.passages().length, () -> Passage.decodeAll(redline.passages()))
-                        .thenCompose(passages -> readEarlierFormats(call, fromSeq, passages)
-                                .thenCompose(earlier -> call.convert(
-                                        redline.passages().length,
-                                        () -> ApiResponse.createJson(200, json -> {
-                                            json.writeNumberField("from", fromSeq);
-                                            json.writeNumberField("to", redline.toSeq());
-                                            writePassages(json, passages, earlier);
-                                        })))));
+                .thenCompose(redline -> call.convertInPieces(
+                                redline.estimateBytes(), () -> RedlineBody.needsEarlierVersion(redline.chunks()))
+                        .thenCompose(needsEarlier -> needsEarlier
+                                ? readVersion(call, fromSeq)
+                                        .thenCompose(earlier -> renderRedline(
+                                                call, fromSeq, redline, new ChunkedDelta(earlier.chunks())))
+                                : renderRedline(call, fromSeq, redline, null)));
     }
 
-    /** A passage has one set of formats, so version {@code fromSeq} supplies the others, if any passage needs them. */
-    private static CompletableFuture<Optional<Document>> readEarlierFormats(
-            ApiCall call, long fromSeq, List<Passage> passages) {
-        if (passages.stream().noneMatch(passage -> passage.type() == Passage.Type.FORMATTED)) {
-            return CompletableFuture.completedFuture(Optional.empty());
-        }
-        return readVersion(call, fromSeq)
-                .thenCompose(version -> call.convert(
-                        version.chunks().size(),
-                        () -> Optional.of(Document.fromContent(DeltaCodec.decode(version.content())))));
-    }
-
-    private static void writePassages(JsonGenerator json, List<Passage> passages, Optional<Document> earlier)
-            throws IOException {
-        int earlierIndex = 0;
-        json.writeArrayFieldStart("passages");
-        for (Passage passage : passages) {
-            json.writeStartObject();
-            json.writeStringField("type", passage.type().name().toLowerCase(Locale.ROOT));
-            if (passage.type() != Passage.Type.UNCHANGED) {
-                json.writeStringField("user", passage.user());
-            }
-            json.writeFieldName("content");
-            DeltaJson.writeDelta(json, passage.content());
-            int earlierLength = passage.type() == Passage.Type.INSERTED
-                    ? 0
-                    : passage.content().getInsertedLength();
-            if (passage.type() == Passage.Type.FORMATTED) {
-                json.writeFieldName("previousContent");
-                DeltaJson.writeDelta(json, earlier.orElseThrow().getSlice(earlierIndex, earlierIndex + earlierLength));
-            }
-            earlierIndex += earlierLength;
-            json.writeEndObject();
-        }
-        json.writeEndArray();
+    private static CompletableFuture<ApiResponse> renderRedline(
+            ApiCall call, long fromSeq, DocumentResponse.Redline redline, @Nullable ChunkedDelta earlier) {
+        long inputBytes =
+                redline.estimateBytes() + (earlier == null ? 0 : earlier.bytes().size());
+        return call.convertInPieces(
+                inputBytes,
+                () -> call.renderJson(inputBytes, json -> {
+                    json.writeNumberField("from", fromSeq);
+                    json.writeNumberField("to", redline.toSeq());
+                    new RedlineBody(earlier).writePassages(json, redline.chunks());
+                }));
     }
 
     private static CompletableFuture<ApiResponse> restoreVersion(ApiCall call) {

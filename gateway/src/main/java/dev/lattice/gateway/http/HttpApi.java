@@ -3,18 +3,17 @@ package dev.lattice.gateway.http;
 import dev.lattice.gateway.GatewayCore;
 import dev.lattice.gateway.auth.Grant;
 import dev.lattice.gateway.common.RefusalException;
-import dev.lattice.gateway.routing.SharedContentReads;
 import dev.lattice.protocol.ErrorCode;
 import dev.lattice.protocol.Limits;
 import dev.lattice.protocol.codec.ByteChunks;
-import dev.lattice.runtime.BackgroundExecutor;
+import dev.lattice.runtime.budget.Job;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
-import java.util.function.LongConsumer;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -30,12 +29,10 @@ public final class HttpApi {
             .flatMap(List::stream)
             .toList();
 
-    private static final int MAX_CONCURRENT_CALLS = 4_096;
     private static final String BEARER_PREFIX = "Bearer ";
 
     private final GatewayCore core;
-    private final SharedContentReads contentReads;
-    private final BackgroundExecutor conversionExecutor;
+    private final ConversionQueues conversions;
     private int callCount;
     private @Nullable Runnable onIdle;
 
@@ -53,6 +50,11 @@ public final class HttpApi {
         }
 
         @Override
+        public String getUser() {
+            return grant.user();
+        }
+
+        @Override
         public int getMaxBodyBytes() {
             return route.maxBodyBytes();
         }
@@ -60,12 +62,12 @@ public final class HttpApi {
         @Override
         public void execute(
                 ByteChunks body,
-                LongConsumer reserveMemory,
+                Supplier<Job> getJob,
                 Consumer<ApiResponse> onResponse,
                 Consumer<RefusalException> onRefused) {
             callCount++;
             CompletableFuture.completedFuture(body)
-                    .thenCompose(completeBody -> startCall(completeBody, reserveMemory))
+                    .thenCompose(completeBody -> startCall(completeBody, getJob))
                     .whenComplete((response, failure) -> {
                         callCount--;
                         if (failure == null) {
@@ -79,10 +81,7 @@ public final class HttpApi {
                     });
         }
 
-        private CompletableFuture<ApiResponse> startCall(ByteChunks body, LongConsumer reserveMemory) {
-            if (callCount > MAX_CONCURRENT_CALLS) {
-                throw new RefusalException(ErrorCode.OVERLOADED, "The gateway is processing too many HTTP requests");
-            }
+        private CompletableFuture<ApiResponse> startCall(ByteChunks body, Supplier<Job> getJob) {
             // The token may have been revoked while the body was arriving.
             core.getRevocations().requireNotRevoked(grant, ApiCall.getDocumentId(pathParameters));
             int retryAfterMillis = core.getQuotas().getQuota(grant.user()).chargeEdit(body.size());
@@ -90,23 +89,14 @@ public final class HttpApi {
                 throw new RefusalException(ErrorCode.RATE_LIMITED, "The user exceeds the rate limit", retryAfterMillis);
             }
             return route.handler()
-                    .handleCall(new ApiCall(
-                            core,
-                            contentReads,
-                            conversionExecutor,
-                            grant,
-                            pathParameters,
-                            request.query(),
-                            body,
-                            reserveMemory));
+                    .handleCall(
+                            new ApiCall(core, conversions, grant, pathParameters, request.query(), body, getJob.get()));
         }
     }
 
-    /** @param conversionExecutor parses and writes large JSON bodies */
-    public HttpApi(GatewayCore core, BackgroundExecutor conversionExecutor) {
+    public HttpApi(GatewayCore core, ConversionQueues conversions) {
         this.core = core;
-        this.contentReads = new SharedContentReads(core.getRequests());
-        this.conversionExecutor = conversionExecutor;
+        this.conversions = conversions;
     }
 
     /** Returns the methods of the routes for {@code path}. */

@@ -12,6 +12,7 @@ import dev.lattice.gateway.common.RefusalException;
 import dev.lattice.protocol.ErrorCode;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.util.HashMap;
 import java.util.List;
@@ -47,6 +48,11 @@ public final class Json {
 
     public static byte[] writeObject(FieldWriter fields) {
         var output = new ByteArrayOutputStream();
+        writeObject(fields, output);
+        return output.toByteArray();
+    }
+
+    static void writeObject(FieldWriter fields, OutputStream output) {
         try (JsonGenerator json = MAPPER.createGenerator(output)) {
             json.writeStartObject();
             fields.writeFields(json);
@@ -54,7 +60,6 @@ public final class Json {
         } catch (IOException exception) {
             throw new UncheckedIOException(exception);
         }
-        return output.toByteArray();
     }
 
     /** Passes each field of the object in {@code body} to {@code reader}, or throws {@code MALFORMED_REQUEST}. */

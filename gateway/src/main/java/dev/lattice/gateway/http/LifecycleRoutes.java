@@ -4,10 +4,9 @@ import com.fasterxml.jackson.core.JsonToken;
 import dev.lattice.gateway.auth.Role;
 import dev.lattice.gateway.export.ContentDigest;
 import dev.lattice.gateway.export.ExportFormat;
-import dev.lattice.protocol.codec.DeltaCodec;
+import dev.lattice.protocol.codec.ChunkedDelta;
 import dev.lattice.protocol.link.DocumentRequest;
 import dev.lattice.protocol.link.DocumentResponse;
-import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -41,13 +40,16 @@ final class LifecycleRoutes {
                         call.findQueryParameter("format").orElse("text"))
                 .orElseThrow(() -> Json.createMalformed("Parameter format must be text, html or json"));
         return HistoryRoutes.readSelectedVersion(call)
-                .thenCompose(version -> call.convert(
-                        version.chunks().size(), () -> createExport(call.getDocumentId(), version, format)));
+                .thenCompose(version ->
+                        call.convertInPieces(version.chunks().size(), () -> createExport(call, version, format)));
     }
 
-    private static ApiResponse createExport(String documentId, DocumentResponse.Content version, ExportFormat format) {
-        String file = format.renderFile(documentId, DeltaCodec.decode(version.content()));
-        return new ApiResponse(200, format.getContentType(), file.getBytes(StandardCharsets.UTF_8))
+    private static ApiResponse createExport(ApiCall call, DocumentResponse.Content version, ExportFormat format) {
+        String documentId = call.getDocumentId();
+        return call.renderResponse(
+                        version.chunks().size(),
+                        format.getContentType(),
+                        output -> format.writeFile(documentId, new ChunkedDelta(version.chunks()), output))
                 .withHeader("Content-Security-Policy", EXPORT_SECURITY_POLICY)
                 .withHeader(
                         "Content-Disposition",
@@ -86,8 +88,8 @@ final class LifecycleRoutes {
         // A frozen document never changes, so its current content is the frozen one.
         return call.requestOwner(request, DocumentResponse.Frozen.class)
                 .thenCompose(freeze -> HistoryRoutes.readVersion(call, 0)
-                        .thenCompose(version ->
-                                call.convert(version.chunks().size(), () -> createFreezeResponse(freeze, version))));
+                        .thenCompose(version -> call.convertInPieces(
+                                version.chunks().size(), () -> createFreezeResponse(freeze, version))));
     }
 
     private static ApiResponse createFreezeResponse(DocumentResponse.Frozen freeze, DocumentResponse.Content version) {
@@ -97,7 +99,7 @@ final class LifecycleRoutes {
         }
         return ApiResponse.createJson(200, json -> {
             json.writeNumberField("seq", freeze.seq());
-            json.writeStringField("sha256", ContentDigest.computeSha256(DeltaCodec.decode(version.content())));
+            json.writeStringField("sha256", ContentDigest.computeSha256(new ChunkedDelta(version.chunks())));
             json.writeStringField("user", freeze.user());
             json.writeNumberField("time", freeze.timeMillis());
         });

@@ -3,12 +3,15 @@ package dev.lattice.gateway.netty;
 import dev.lattice.gateway.GatewayCore;
 import dev.lattice.gateway.GatewayEnvironment;
 import dev.lattice.gateway.common.GatewayMetrics;
+import dev.lattice.gateway.http.ConversionQueues;
 import dev.lattice.gateway.http.HttpApi;
 import dev.lattice.gateway.stream.UploadStore;
 import dev.lattice.runtime.BackgroundExecutor;
+import dev.lattice.runtime.budget.MemoryBudget;
 import dev.lattice.runtime.netty.NettyEventLoop;
 import dev.lattice.runtime.netty.NettyNetwork;
 import dev.lattice.runtime.netty.NettyTransport;
+import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ReflectiveChannelFactory;
@@ -24,10 +27,10 @@ import org.jspecify.annotations.Nullable;
 
 /** A gateway on real sockets: one port, and an independent {@link GatewayCore} on each event loop. */
 public final class GatewayServer implements AutoCloseable {
-    private static final long MIN_MEMORY_BUDGET_BYTES = 32 << 20;
+
     private static final long READINESS_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
     private static final long KEY_CHECK_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
-    private static final int BACKGROUND_THREAD_COUNT = 2;
+    private static final int TOKEN_THREAD_COUNT = 2;
 
     private final GatewayConfig config;
     private final List<Worker> workers = new CopyOnWriteArrayList<>();
@@ -97,29 +100,35 @@ public final class GatewayServer implements AutoCloseable {
     private void startWorkers(OriginPolicy origins, MeterRegistry registry) {
         var metrics = new GatewayMetrics(registry);
         var httpStreams = new HttpStreams(config.settings().identity().gatewayId(), registry);
-        // A large body exists in up to four forms while it is parsed and forwarded.
-        var memory = new MemoryBudget(
-                Math.max(MIN_MEMORY_BUDGET_BYTES, Runtime.getRuntime().maxMemory() / 8));
-        var uploads = new UploadStore(Runtime.getRuntime().maxMemory() / 8);
+        // The rest is for connections, cached entries and one large conversion.
+        var budget = new MemoryBudget(Runtime.getRuntime().maxMemory() / 8 * 3);
+        Gauge.builder("lattice.gateway.budget.bytes", budget::getUsedBytes).register(registry);
+        var uploads = new UploadStore(budget);
+        var conversionPermits = new ConversionQueues.Permits();
         var resources =
                 new PublicResources(this::isReady, config.metricsSupplier(), origins.getContentSecurityPolicy());
         for (int index = 0; index < config.eventLoopCount(); index++) {
             var loop = new NettyEventLoop("gateway-" + index, config.pollInterval());
             // Separate threads, so that a slow identity provider and a large document do not delay each other.
-            BackgroundExecutor tokenExecutor = loop.createExecutor("gateway-tokens-" + index, BACKGROUND_THREAD_COUNT);
-            BackgroundExecutor conversionExecutor =
-                    loop.createExecutor("gateway-json-" + index, BACKGROUND_THREAD_COUNT);
+            BackgroundExecutor tokenExecutor = loop.createExecutor("gateway-tokens-" + index, TOKEN_THREAD_COUNT);
+            ConversionQueues conversions = conversionPermits.createQueues(
+                    loop, loop.createExecutor("gateway-json-" + index, ConversionQueues.THREAD_COUNT));
             var core = new GatewayCore(
                     new GatewayEnvironment(
-                            loop, new NettyNetwork(loop, config.clusterCredentials()), tokenExecutor, metrics, uploads),
+                            loop,
+                            new NettyNetwork(loop, config.clusterCredentials()),
+                            tokenExecutor,
+                            metrics,
+                            budget,
+                            uploads),
                     config.settings());
             var worker = new Worker(
                     loop,
                     core,
-                    new HttpApi(core, conversionExecutor),
-                    conversionExecutor,
+                    new HttpApi(core, conversions),
+                    conversions,
                     new FrameBuffer(),
-                    memory,
+                    budget,
                     httpStreams,
                     origins,
                     resources,

@@ -2,6 +2,7 @@ package dev.lattice.gateway.netty;
 
 import dev.lattice.gateway.common.TimerWheel;
 import dev.lattice.gateway.http.Json;
+import dev.lattice.protocol.codec.ByteChunks;
 import dev.lattice.runtime.EventLoop;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -47,7 +48,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
     private final Worker worker;
     private final SocketChannel channel;
-    private final MemoryBudget.Reservation reservation;
+
     private final ArrayDeque<HttpObject> pendingInput = new ArrayDeque<>(2);
     private final Timeout timeout = new Timeout();
     private @Nullable HttpExchange exchange;
@@ -59,7 +60,6 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     private HttpConnection(Worker worker, SocketChannel channel) {
         this.worker = worker;
         this.channel = channel;
-        reservation = worker.memory().new Reservation();
     }
 
     /** Must run on the worker's loop. */
@@ -87,17 +87,17 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         processInput();
     }
 
-    void sendResponse(HttpResponse head, byte[] body, boolean keepAlive) {
+    void sendResponse(HttpResponse head, ByteChunks body, boolean keepAlive) {
         suspended = true;
         channel.write(head);
         writeBody(body, 0, keepAlive);
     }
 
     /** Netty copies each write to direct memory, so a large body takes one turn of the event loop per slice. */
-    private void writeBody(byte[] body, int offset, boolean keepAlive) {
-        int endOffset = Math.min(body.length, offset + BODY_SLICE_BYTES);
-        ByteBuf slice = Unpooled.wrappedBuffer(body, offset, endOffset - offset);
-        boolean isLast = endOffset == body.length;
+    private void writeBody(ByteChunks body, int offset, boolean keepAlive) {
+        int endOffset = Math.min(body.size(), offset + BODY_SLICE_BYTES);
+        ByteBuf slice = Unpooled.wrappedBuffer(body.copyRange(offset, BODY_SLICE_BYTES));
+        boolean isLast = endOffset == body.size();
         channel.writeAndFlush(isLast ? new DefaultLastHttpContent(slice) : new DefaultHttpContent(slice))
                 .addListener(write -> {
                     if (write.isSuccess() && !isLast) {
@@ -109,7 +109,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     }
 
     private void finishResponse(boolean keepAlive) {
-        reservation.release();
+        releaseExchange();
         if (keepAlive) {
             timeout.restart(IDLE_TIMEOUT_NANOS);
         } else {
@@ -142,9 +142,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     public void handlerRemoved(ChannelHandlerContext context) {
         closing = true;
         timeout.cancel();
-        if (exchange == null || !exchange.isExecuting()) {
-            reservation.release();
-        }
+        releaseExchange();
         exchange = null;
         upgrade = null;
         pendingInput.forEach(ReferenceCountUtil::release);
@@ -191,7 +189,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     private void handleInput(HttpObject input) {
         if (input instanceof HttpRequest head) {
             timeout.restart(EXCHANGE_TIMEOUT_NANOS);
-            exchange = new HttpExchange(worker, this, head, reservation);
+            exchange = new HttpExchange(worker, this, head);
             exchange.start();
         } else if (exchange != null && input.decoderResult().isFailure()) {
             exchange.refuse(Json.createMalformed(
@@ -201,6 +199,12 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
             upgrade.run();
         } else if (exchange != null) {
             exchange.handleContent(((HttpContent) input).content(), input instanceof LastHttpContent);
+        }
+    }
+
+    private void releaseExchange() {
+        if (exchange != null) {
+            exchange.release();
         }
     }
 

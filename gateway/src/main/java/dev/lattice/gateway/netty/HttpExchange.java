@@ -9,6 +9,7 @@ import dev.lattice.gateway.http.Json;
 import dev.lattice.gateway.stream.StreamHub;
 import dev.lattice.protocol.ErrorCode;
 import dev.lattice.protocol.codec.ByteChunks;
+import dev.lattice.runtime.budget.Job;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.handler.codec.http.DefaultHttpResponse;
@@ -33,19 +34,21 @@ final class HttpExchange {
     private final Worker worker;
     private final HttpConnection connection;
     private final HttpRequest head;
-    private final MemoryBudget.Reservation reservation;
+    private final Reservation reservation;
+    private String user = Job.NO_USER;
     private String path = "";
     private @Nullable String allowedOrigin;
     private @Nullable AdmittedRequest admission;
     private ByteChunks.@Nullable Builder body;
+    private long announcedBytes;
     private boolean executing;
     private boolean responded;
 
-    HttpExchange(Worker worker, HttpConnection connection, HttpRequest head, MemoryBudget.Reservation reservation) {
+    HttpExchange(Worker worker, HttpConnection connection, HttpRequest head) {
         this.worker = worker;
         this.connection = connection;
         this.head = head;
-        this.reservation = reservation;
+        this.reservation = new Reservation(worker.budget(), () -> user);
     }
 
     void start() {
@@ -56,9 +59,13 @@ final class HttpExchange {
         }
     }
 
-    /** Returns whether a call still holds its body or an owner's answer. It then releases the reservation itself. */
-    boolean isExecuting() {
-        return executing;
+    /** Releases the memory. A call that still holds its body or an owner's answer is cancelled, and releases it as it ends. */
+    void release() {
+        if (executing) {
+            reservation.cancel();
+        } else {
+            reservation.release();
+        }
     }
 
     /** Collects the body, or discards it if the response has already been sent. */
@@ -69,7 +76,7 @@ final class HttpExchange {
         try {
             long byteCount = (long) body.size() + content.readableBytes();
             requireBodyLimit(byteCount, admission);
-            reservation.resize(byteCount);
+            reserveBody(Math.max(byteCount, announcedBytes));
         } catch (RefusalException refusal) {
             refuse(refusal);
             return;
@@ -80,7 +87,7 @@ final class HttpExchange {
             body = null;
             connection.suspendInput();
             executing = true;
-            admission.execute(completeBody, reservation::resize, this::respond, this::refuse);
+            admission.execute(completeBody, reservation::getJob, this::respond, this::refuse);
         }
     }
 
@@ -177,18 +184,31 @@ final class HttpExchange {
                 .or(() -> worker.origins().findEditorSettings(path))
                 .ifPresentOrElse(
                         this::respond,
-                        () -> worker.conversionExecutor()
-                                .submit(
+                        () -> worker.conversions()
+                                .general()
+                                .addTask(
+                                        Job.createUnmetered(Job.NO_USER),
                                         () -> worker.resources().loadResource(path),
                                         this::respond,
                                         exception -> refuse(RefusalException.fromException(exception))));
     }
 
     private void acceptBody(AdmittedRequest newAdmission) {
-        requireBodyLimit(HttpUtil.getContentLength(head, 0L), newAdmission);
+        announcedBytes = HttpUtil.getContentLength(head, 0L);
+        requireBodyLimit(announcedBytes, newAdmission);
+        user = newAdmission.getUser();
+        if (!connection.isOpen()) {
+            return;
+        }
+        reserveBody(announcedBytes);
         admission = newAdmission;
         body = new ByteChunks.Builder();
         connection.resumeInput(HttpUtil.is100ContinueExpected(head));
+    }
+
+    /** Includes the parsed form, or new uploads could keep taking the room that a complete one needs to finish. */
+    private void reserveBody(long byteCount) {
+        reservation.resize(2 * byteCount);
     }
 
     private static void requireBodyLimit(long byteCount, AdmittedRequest admission) {
@@ -210,7 +230,7 @@ final class HttpExchange {
         }
         body = null;
         try {
-            reservation.resize(response.body().length);
+            reservation.resize(response.body().size());
         } catch (RefusalException refusal) {
             refuse(refusal);
             return;
@@ -229,7 +249,7 @@ final class HttpExchange {
         HttpHeaders headers = httpResponse
                 .headers()
                 .set(HttpHeaderNames.CONTENT_TYPE, response.contentType())
-                .setInt(HttpHeaderNames.CONTENT_LENGTH, response.body().length)
+                .setInt(HttpHeaderNames.CONTENT_LENGTH, response.body().size())
                 .set(HttpHeaderNames.CACHE_CONTROL, "no-store")
                 .set("X-Content-Type-Options", "nosniff");
         response.headers().forEach(headers::set);

@@ -8,6 +8,7 @@ import dev.lattice.gateway.stream.ConnectionListener;
 import dev.lattice.protocol.codec.ByteChunks;
 import dev.lattice.protocol.codec.ByteReader;
 import dev.lattice.protocol.codec.MalformedDataException;
+import dev.lattice.runtime.budget.Job;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.socket.SocketChannel;
@@ -15,7 +16,7 @@ import io.netty.util.ReferenceCountUtil;
 import java.nio.charset.StandardCharsets;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
-import java.util.function.LongConsumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -52,7 +53,8 @@ final class HttpStream extends ChannelInboundHandlerAdapter {
     /** May be called on any thread. Runs {@code onAdmitted} on {@code requestLoop}. */
     void admitRequest(Executor requestLoop, Consumer<AdmittedRequest> onAdmitted) {
         worker.loop().execute(() -> {
-            var request = new MessageRequest(requestLoop, listener.isAuthenticated() && !receivingLargeBody);
+            var request = new MessageRequest(
+                    requestLoop, listener.getUser(), listener.isAuthenticated() && !receivingLargeBody);
             receivingLargeBody |= request.mayBeLarge;
             requestLoop.execute(() -> onAdmitted.accept(request));
         });
@@ -100,11 +102,18 @@ final class HttpStream extends ChannelInboundHandlerAdapter {
 
     private final class MessageRequest implements AdmittedRequest {
         private final Executor requestLoop;
+        private final String user;
         private final boolean mayBeLarge;
 
-        MessageRequest(Executor requestLoop, boolean mayBeLarge) {
+        MessageRequest(Executor requestLoop, String user, boolean mayBeLarge) {
+            this.user = user;
             this.requestLoop = requestLoop;
             this.mayBeLarge = mayBeLarge;
+        }
+
+        @Override
+        public String getUser() {
+            return user;
         }
 
         @Override
@@ -115,7 +124,7 @@ final class HttpStream extends ChannelInboundHandlerAdapter {
         @Override
         public void execute(
                 ByteChunks body,
-                LongConsumer reserveMemory,
+                Supplier<Job> getJob,
                 Consumer<ApiResponse> onResponse,
                 Consumer<RefusalException> onRefused) {
             worker.loop().execute(() -> {

@@ -37,14 +37,15 @@ final class WebSocketHandler extends ChannelInboundHandlerAdapter {
 
     private final WebSocketOutput output;
     private final ConnectionListener listener;
-    private final MemoryBudget.Reservation reservation;
+    private final Reservation reservation;
     /** What the decoder and the aggregator hold of the next message, too low by at most one read. */
     private int bufferedBytes;
 
     private WebSocketHandler(Worker worker, SocketChannel channel, String documentId) {
-        reservation = worker.memory().new Reservation();
+
         output = new WebSocketOutput(channel, worker.frameBuffer(), this::handleWritable);
         listener = worker.core().acceptConnection(documentId, output);
+        reservation = new Reservation(worker.budget(), listener::getUser);
     }
 
     /** Adds the WebSocket handlers, and sends {@code handshakeResponse}. The caller then removes the HTTP handlers. */

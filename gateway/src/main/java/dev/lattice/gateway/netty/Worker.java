@@ -2,8 +2,9 @@ package dev.lattice.gateway.netty;
 
 import dev.lattice.gateway.GatewayCore;
 import dev.lattice.gateway.common.GatewayMetrics;
+import dev.lattice.gateway.http.ConversionQueues;
 import dev.lattice.gateway.http.HttpApi;
-import dev.lattice.runtime.BackgroundExecutor;
+import dev.lattice.runtime.budget.MemoryBudget;
 import dev.lattice.runtime.netty.NettyEventLoop;
 
 /** One event loop of a {@link GatewayServer}, with everything that its connections use. */
@@ -11,9 +12,9 @@ record Worker(
         NettyEventLoop loop,
         GatewayCore core,
         HttpApi api,
-        BackgroundExecutor conversionExecutor,
+        ConversionQueues conversions,
         FrameBuffer frameBuffer,
-        MemoryBudget memory,
+        MemoryBudget budget,
         HttpStreams httpStreams,
         OriginPolicy origins,
         PublicResources resources,

@@ -1,14 +1,18 @@
 package dev.lattice.gateway.routing;
 
 import dev.lattice.protocol.ErrorCode;
+import dev.lattice.protocol.Feature;
 import dev.lattice.protocol.codec.ByteChunks;
 import dev.lattice.protocol.codec.ByteReader;
 import dev.lattice.protocol.link.DocumentRequest;
 import dev.lattice.protocol.link.DocumentResponse;
+import dev.lattice.protocol.link.RequestFrame;
 import dev.lattice.runtime.EventLoop;
 import dev.lattice.runtime.Link;
 import dev.lattice.runtime.LinkListener;
 import dev.lattice.runtime.Network;
+import dev.lattice.runtime.budget.BudgetException;
+import dev.lattice.runtime.budget.Job;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -34,11 +38,13 @@ public final class RequestClient {
     private static final long RESPONSE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(60);
 
     private static final class Call {
+        final Job job;
         final String documentId;
         final DocumentRequest request;
         final Consumer<DocumentResponse> callback;
         final BooleanSupplier isNeeded;
         final List<byte[]> receivedParts = new ArrayList<>(0);
+        long receivedBytes;
         long startNanos;
         int shard;
 
@@ -50,22 +56,38 @@ public final class RequestClient {
         boolean outcomeUnknown;
 
         Call(
+                Job job,
                 String documentId,
                 DocumentRequest request,
                 BooleanSupplier isNeeded,
                 Consumer<DocumentResponse> callback) {
+            this.job = job;
             this.documentId = documentId;
             this.request = request;
             this.callback = callback;
             this.isNeeded = isNeeded;
         }
 
+        /** Reserves the whole answer with its first part, or throws a {@link BudgetException}. */
+        void addPart(DocumentResponse.ContentPart part) {
+            receivedBytes += part.bytes().length;
+            job.growTo(Math.max(receivedBytes, part.totalBytes()));
+            receivedParts.add(part.bytes());
+        }
+
+        void discardParts() {
+            receivedParts.clear();
+            receivedBytes = 0;
+        }
+
+        /** Returns the whole answer, or throws a {@link BudgetException}. */
         DocumentResponse prependParts(DocumentResponse response) {
-            if (receivedParts.isEmpty() || !(response instanceof DocumentResponse.Content content)) {
+            job.growTo(receivedBytes + response.estimateBytes());
+            if (receivedParts.isEmpty() || !(response instanceof DocumentResponse.Divisible last)) {
                 return response;
             }
-            receivedParts.add(content.content());
-            return content.withChunks(new ByteChunks(receivedParts));
+            receivedParts.add(last.chunks().joinChunks());
+            return last.withChunks(new ByteChunks(receivedParts));
         }
     }
 
@@ -84,15 +106,24 @@ public final class RequestClient {
         router.addListener(new RouterEvents());
     }
 
-    /** Like {@link #send}, but also waits out an overloaded owner, until {@code isNeeded} returns false. */
-    public void sendWhileNeeded(
-            String documentId, DocumentRequest request, BooleanSupplier isNeeded, Consumer<DocumentResponse> callback) {
-        startCall(new Call(documentId, request, isNeeded, callback));
+    /**
+     * Calls {@code callback} exactly once, never before returning, and never with {@code NOT_OWNER}.
+     *
+     * @param job grows to hold the answer. Its cancellation fails the call within a tick, and stops the owner's work
+     * @param isNeeded whether to repeat the request after an {@code OVERLOADED} answer
+     */
+    public void send(
+            Job job,
+            String documentId,
+            DocumentRequest request,
+            BooleanSupplier isNeeded,
+            Consumer<DocumentResponse> callback) {
+        startCall(new Call(job, documentId, request, isNeeded, callback));
     }
 
-    /** Calls {@code callback} exactly once, never before returning, and never with {@code NOT_OWNER}. */
+    /** Sends a request that belongs to no user, once. */
     public void send(String documentId, DocumentRequest request, Consumer<DocumentResponse> callback) {
-        sendWhileNeeded(documentId, request, () -> false, callback);
+        send(Job.createUnmetered(Job.NO_USER), documentId, request, () -> false, callback);
     }
 
     private void startCall(Call call) {
@@ -121,24 +152,29 @@ public final class RequestClient {
             call.link = requestLink;
             call.requestId = ++lastRequestId;
             sentCalls.put(call.requestId, call);
-            call.receivedParts.clear();
-            requestLink.link.send(writer -> {
-                call.request.writeTo(writer.writeVarint(call.requestId).writeString(call.documentId));
-                writer.writeBoolean(ACCEPTS_PARTS);
-            });
+
+            requestLink.link.send(
+                    new RequestFrame(call.requestId, call.documentId, call.request, ACCEPTS_PARTS, call.job.getUser()));
         }
     }
 
     private void abandonTransmission(Call call) {
         if (call.link != null) {
             sentCalls.remove(call.requestId);
+            if (network.getClusterLevel().isEnabled(Feature.CANCELLATION)) {
+                call.link.link.send(new RequestFrame(
+                        call.requestId, call.documentId, new DocumentRequest.Cancel(), ACCEPTS_PARTS, Job.NO_USER));
+            }
             call.link = null;
             call.outcomeUnknown = true;
         }
+        call.discardParts();
     }
 
     private void handleResponse(Call call, DocumentResponse response) {
+        sentCalls.remove(call.requestId);
         call.link = null;
+        call.discardParts();
         if (!(response instanceof DocumentResponse.Failure failure)) {
             complete(call, response);
         } else if (failure.code() == ErrorCode.UNAVAILABLE) {
@@ -167,6 +203,7 @@ public final class RequestClient {
         calls.remove(call);
         if (response instanceof DocumentResponse.Failure failure
                 && failure.code() == ErrorCode.OVERLOADED
+                && !call.job.isCancelled()
                 && call.isNeeded.getAsBoolean()) {
             long delayNanos =
                     Math.max(TimeUnit.MILLISECONDS.toNanos(failure.retryAfterMillis()), SequencerLink.TICK_NANOS);
@@ -206,12 +243,21 @@ public final class RequestClient {
             long requestId = frame.readVarint();
             DocumentResponse response = DocumentResponse.readFrom(frame);
             Call call = sentCalls.get(requestId);
-            if (call != null && response instanceof DocumentResponse.ContentPart part) {
-                call.receivedParts.add(part.bytes());
-            } else if (call != null) {
-                sentCalls.remove(requestId);
-                handleResponse(call, call.prependParts(response));
+            if (call == null) {
+                return;
             }
+            DocumentResponse answer;
+            try {
+                if (response instanceof DocumentResponse.ContentPart part) {
+                    call.addPart(part);
+                    return;
+                }
+                answer = call.prependParts(response);
+            } catch (BudgetException refusal) {
+                complete(call, refusal.toFailure());
+                return;
+            }
+            handleResponse(call, answer);
         }
 
         @Override
@@ -259,7 +305,9 @@ public final class RequestClient {
             for (Call call : List.copyOf(calls)) {
                 long ageNanos = nowNanos - call.startNanos;
                 RequestLink link = call.link;
-                if (link != null && link.owner.isResponsive()) {
+                if (call.job.isCancelled()) {
+                    completeAsUnavailable(call);
+                } else if (link != null && link.owner.isResponsive()) {
                     if (ageNanos >= RESPONSE_TIMEOUT_NANOS) {
                         link.close();
                         completeAsUnavailable(call);

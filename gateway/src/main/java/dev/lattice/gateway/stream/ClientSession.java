@@ -15,6 +15,8 @@ import dev.lattice.protocol.client.ClientMessage;
 import dev.lattice.protocol.client.ServerMessage;
 import dev.lattice.protocol.codec.ByteReader;
 import dev.lattice.protocol.codec.MalformedDataException;
+import dev.lattice.runtime.budget.Job;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -23,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  * The protocol state of one connection. It moves from {@code CONNECTED} to {@code OPENING} on OPEN, to {@code OPEN} when
  * OPENED is sent, and from any state to {@code CLOSED}.
  */
-final class ClientSession extends TimerWheel.Task implements ConnectionListener {
+final class ClientSession extends TimerWheel.Task implements ConnectionListener, SharedReservations.Holder {
     private static final long OPEN_MESSAGE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
     private static final long OPENING_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(30);
     private static final long QUEUED_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(2);
@@ -32,7 +34,7 @@ final class ClientSession extends TimerWheel.Task implements ConnectionListener 
 
     private static final int QUEUE_RETRY_MILLIS = 2_000;
     private static final long SILENCE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(90);
-    /** A stalled transfer retains a whole snapshot, which other opens may be waiting to replace. */
+    /** A stalled transfer retains a whole snapshot, which counts against its user's share. */
     private static final long SNAPSHOT_STALL_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(30);
 
     private static final long MAX_TOKEN_LIFETIME_MILLIS = TimeUnit.DAYS.toMillis(3_650);
@@ -88,6 +90,14 @@ final class ClientSession extends TimerWheel.Task implements ConnectionListener 
         context.wheel().schedule(this, lastProgressNanos + OPEN_MESSAGE_TIMEOUT_NANOS);
     }
 
+    /** Fails the sessions that share a read on behalf of {@code user}. A refusal of that user spares the others. */
+    static void failWaiters(List<ClientSession> sessions, String user, RefusalException refusal) {
+        sessions.stream()
+                .filter(session -> refusal.getCode() != ErrorCode.RATE_LIMITED
+                        || session.getUser().equals(user))
+                .forEach(session -> session.fail(refusal));
+    }
+
     long getConnectionId() {
         return connectionId;
     }
@@ -108,6 +118,11 @@ final class ClientSession extends TimerWheel.Task implements ConnectionListener 
     @Override
     public boolean isAuthenticated() {
         return grant != null;
+    }
+
+    @Override
+    public String getUser() {
+        return grant == null ? Job.NO_USER : grant.user();
     }
 
     @Override

@@ -2,6 +2,7 @@ package dev.lattice.gateway.stream;
 
 import dev.lattice.gateway.common.RefusalException;
 import dev.lattice.protocol.codec.ByteReader;
+import dev.lattice.runtime.budget.Job;
 
 /** Receives the events of one {@link ClientConnection}. */
 public interface ConnectionListener {
@@ -16,6 +17,9 @@ public interface ConnectionListener {
 
     /** Returns whether the client has presented a valid token, and may therefore send large messages. */
     boolean isAuthenticated();
+
+    /** Returns the authenticated user, or {@link Job#NO_USER}. */
+    String getUser();
 
     /** Sends {@code refusal} as an error and closes the connection. */
     void fail(RefusalException refusal);

@@ -7,6 +7,7 @@ import dev.lattice.protocol.client.ClientMessage;
 import dev.lattice.protocol.client.PartialDownload;
 import dev.lattice.protocol.link.DocumentRequest;
 import dev.lattice.protocol.link.DocumentResponse;
+import dev.lattice.runtime.budget.Job;
 
 /** Answers one OPEN message on a live stream: decides between a snapshot and a resume, and checks the resume point. */
 final class DocumentOpening {
@@ -77,22 +78,28 @@ final class DocumentOpening {
     /** The client's previous gateway may have received entries that are still on their way to this one. */
     private void confirmResumePoint() {
         context.requests()
-                .send(stream.getDocumentId(), new DocumentRequest.ReadEntries(request.seq() - 1, 1), response -> {
-                    if (response instanceof DocumentResponse.Failure failure) {
-                        session.fail(new RefusalException(failure));
-                        return;
-                    }
-                    var page = (DocumentResponse.Entries) response;
-                    if (page.generation() != request.generation()) {
-                        session.fail(createGenerationMismatch(stream.getDocumentId()));
-                    } else if (page.entries().isEmpty()) {
-                        session.fail(new RefusalException(
-                                ErrorCode.FUTURE_SEQ,
-                                "Cannot resume from seq=" + request.seq() + ", which is past the end of the log"));
-                    } else {
-                        resume();
-                    }
-                });
+                .send(
+                        Job.createUnmetered(grant.user()),
+                        stream.getDocumentId(),
+                        new DocumentRequest.ReadEntries(request.seq() - 1, 1),
+                        () -> false,
+                        response -> {
+                            if (response instanceof DocumentResponse.Failure failure) {
+                                session.fail(new RefusalException(failure));
+                                return;
+                            }
+                            var page = (DocumentResponse.Entries) response;
+                            if (page.generation() != request.generation()) {
+                                session.fail(createGenerationMismatch(stream.getDocumentId()));
+                            } else if (page.entries().isEmpty()) {
+                                session.fail(new RefusalException(
+                                        ErrorCode.FUTURE_SEQ,
+                                        "Cannot resume from seq=" + request.seq()
+                                                + ", which is past the end of the log"));
+                            } else {
+                                resume();
+                            }
+                        });
     }
 
     private void resume() {

@@ -3,6 +3,7 @@ package dev.lattice.gateway.stream;
 import dev.lattice.gateway.common.RefusalException;
 import dev.lattice.protocol.link.DocumentRequest;
 import dev.lattice.protocol.link.DocumentResponse;
+import dev.lattice.runtime.budget.Job;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -39,7 +40,8 @@ final class EntryFetcher {
         if (fetching || waitingReaders.isEmpty()) {
             return;
         }
-        long firstCursor = waitingReaders.iterator().next().getCursor();
+        StreamReader firstReader = waitingReaders.iterator().next();
+        long firstCursor = firstReader.getCursor();
         long afterSeq = waitingReaders.stream()
                 .mapToLong(StreamReader::getCursor)
                 .filter(cursor -> cursor >= firstCursor - SHARED_FETCH_DISTANCE)
@@ -47,24 +49,33 @@ final class EntryFetcher {
                 .orElseThrow();
         int count = (int) Math.min(cache.findGapEnd(afterSeq, stream.getHeadSeq()) - afterSeq, MAX_FETCH_COUNT);
         fetching = true;
+        // The page goes to the entry cache, which has its own bound.
+        String user = firstReader.getSession().getUser();
         context.requests()
-                .sendWhileNeeded(
+                .send(
+                        Job.createUnmetered(user),
                         stream.getDocumentId(),
                         new DocumentRequest.ReadEntries(afterSeq, count),
                         () -> !waitingReaders.isEmpty(),
-                        response -> handleResponse(afterSeq, response));
+                        response -> handleResponse(user, afterSeq, response));
     }
 
-    private void handleResponse(long afterSeq, DocumentResponse response) {
+    private void handleResponse(String user, long afterSeq, DocumentResponse response) {
         if (stream.isClosed()) {
             return;
         }
         if (response instanceof DocumentResponse.Failure failure) {
-            List.copyOf(waitingReaders).forEach(reader -> reader.getSession().fail(new RefusalException(failure)));
+            ClientSession.failWaiters(
+                    waitingReaders.stream().map(StreamReader::getSession).toList(),
+                    user,
+                    new RefusalException(failure));
             fetching = false;
+            startFetch();
             return;
         }
-        var page = (DocumentResponse.Entries) response;
+        DocumentResponse.Entries page = response instanceof DocumentResponse.LargeEntry large
+                ? large.toEntries()
+                : (DocumentResponse.Entries) response;
         if (page.generation() != stream.getGeneration() || page.entries().isEmpty()) {
             stream.closeForReplacedLog();
             return;

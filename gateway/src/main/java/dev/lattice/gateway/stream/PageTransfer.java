@@ -19,6 +19,10 @@ final class PageTransfer {
         this.offset = offset;
     }
 
+    byte[] getMessage() {
+        return page.message();
+    }
+
     long getLastSeq() {
         return page.lastSeq();
     }

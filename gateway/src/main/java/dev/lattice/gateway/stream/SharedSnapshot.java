@@ -5,15 +5,12 @@ import dev.lattice.protocol.client.PartialDownload;
 import dev.lattice.protocol.client.ServerMessage;
 import dev.lattice.protocol.link.DocumentResponse;
 
-/** A snapshot that readers send from. It counts against the budget while it is retained. */
+/** A snapshot that readers send from. Each holds it in {@link SharedReservations}. */
 final class SharedSnapshot {
     private final DocumentResponse.Content content;
-    private final SnapshotBudget budget;
-    private int referenceCount;
 
-    SharedSnapshot(DocumentResponse.Content content, SnapshotBudget budget) {
+    SharedSnapshot(DocumentResponse.Content content) {
         this.content = content;
-        this.budget = budget;
     }
 
     long getGeneration() {
@@ -38,17 +35,5 @@ final class SharedSnapshot {
     ServerMessage.Snapshot readPart(int offset) {
         byte[] part = content.chunks().copyRange(offset, Limits.PART_BYTES);
         return new ServerMessage.Snapshot(content.seq(), content.checksum(), getByteCount(), part);
-    }
-
-    void retain() {
-        if (referenceCount++ == 0) {
-            budget.addBytes(getByteCount());
-        }
-    }
-
-    void release() {
-        if (--referenceCount == 0) {
-            budget.addBytes(-getByteCount());
-        }
     }
 }

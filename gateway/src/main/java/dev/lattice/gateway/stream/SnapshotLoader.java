@@ -5,6 +5,9 @@ import dev.lattice.gateway.common.TimerWheel;
 import dev.lattice.protocol.ErrorCode;
 import dev.lattice.protocol.link.DocumentRequest;
 import dev.lattice.protocol.link.DocumentResponse;
+import dev.lattice.runtime.budget.BudgetException;
+import dev.lattice.runtime.budget.FairQueue;
+import dev.lattice.runtime.budget.Job;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -18,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * <p>A session never gets a new snapshot from before the head at its arrival: the entries in between could reveal text that
  * was deleted before the user had access.
  */
-final class SnapshotLoader extends TimerWheel.Task {
+final class SnapshotLoader extends TimerWheel.Task implements SharedReservations.Holder {
     private static final long CACHE_LIFETIME_NANOS = TimeUnit.SECONDS.toNanos(2);
 
     private record Waiter(long minSeq, long maxSeq, Consumer<SharedSnapshot> callback) {
@@ -29,16 +32,23 @@ final class SnapshotLoader extends TimerWheel.Task {
 
     private final StreamContext context;
     private final DocumentStream stream;
-    private final SnapshotBudget budget;
+    private final FairQueue loads;
+    final SharedReservations reservations;
     private final Map<ClientSession, Waiter> waiters = new LinkedHashMap<>();
     private @Nullable SharedSnapshot cached;
     private int lastByteCount;
-    private boolean loading;
 
-    SnapshotLoader(StreamContext context, DocumentStream stream, SnapshotBudget budget) {
+    /** Set from the request for a load until its end. */
+    private FairQueue.@Nullable Ticket ticket;
+
+    /** Set while the load runs. */
+    private @Nullable Job job;
+
+    SnapshotLoader(StreamContext context, DocumentStream stream, SnapshotBudget shared) {
         this.context = context;
         this.stream = stream;
-        this.budget = budget;
+        this.loads = shared.loads;
+        this.reservations = shared.getReservations(context.uploads().getBudget());
     }
 
     /**
@@ -48,7 +58,8 @@ final class SnapshotLoader extends TimerWheel.Task {
     void prefetchSnapshot(ClientSession session) {
         boolean isSubscribing =
                 stream.getGeneration() == 0 && stream.getSubscription().getAttemptCount() > 0;
-        if (isSubscribing && !loading && cached == null && budget.hasRoomToPrefetch()) {
+        // Half of the loads are for open subscriptions, because a prefetch may wait for an owner that has failed.
+        if (isSubscribing && ticket == null && cached == null && loads.hasSpareCapacity()) {
             requestSnapshot(session, snapshot -> {});
         }
     }
@@ -65,41 +76,86 @@ final class SnapshotLoader extends TimerWheel.Task {
 
     void removeSession(ClientSession session) {
         if (waiters.remove(session) != null && waiters.isEmpty()) {
-            budget.cancelLoad(this);
+            if (job == null) {
+                finishLoad();
+            } else {
+                job.cancel();
+            }
         }
     }
 
     /** Returns whether {@code session} needs a load that has not started yet. */
     boolean isQueued(ClientSession session) {
-        return !loading && waiters.containsKey(session);
+        return job == null && waiters.containsKey(session);
     }
 
-    void startLoad() {
-        loading = true;
+    @Override
+    public String getUser() {
+        return Job.NO_USER;
+    }
+
+    @Override
+    public void fail(RefusalException refusal) {
+        cached = null;
+    }
+
+    /** The load counts against the first waiter's user. If that user is refused, the next one's turn comes. */
+    private void requestLoad() {
+        if (ticket != null || waiters.isEmpty()) {
+            return;
+        }
+        String user = waiters.keySet().iterator().next().getUser();
+        ticket = loads.requestPermit(
+                context.loop(), user, granted -> startLoad(user), refusal -> refuseUser(user, refusal));
+    }
+
+    private void refuseUser(String user, BudgetException refusal) {
+        ClientSession.failWaiters(List.copyOf(waiters.keySet()), user, RefusalException.fromException(refusal));
+        finishLoad();
+    }
+
+    private void finishLoad() {
+        FairQueue.Ticket finishedTicket = ticket;
+        ticket = null;
+        job = null;
+        if (finishedTicket != null) {
+            finishedTicket.release();
+        }
+        requestLoad();
+    }
+
+    private void startLoad(String user) {
+        try {
+            job = context.uploads().getBudget().startJob(user, lastByteCount);
+        } catch (BudgetException refusal) {
+            job = Job.createUnmetered(user);
+            context.loop().execute(() -> refuseUser(user, refusal));
+            return;
+        }
+        Job loadJob = job;
         context.metrics().snapshotLoads.increment();
         // The current version is cheaper to read than a past one, and serves every waiter for a new snapshot.
         long maxSeq =
                 waiters.values().stream().mapToLong(Waiter::maxSeq).findFirst().orElse(Long.MAX_VALUE);
         long pastSeq = maxSeq < stream.getHeadSeq() ? maxSeq : 0;
         long minSeq = pastSeq == 0 ? stream.getHeadSeq() : pastSeq;
-        int expectedBytes = lastByteCount;
+
         boolean isPrefetch = stream.getGeneration() == 0;
         context.requests()
-                .sendWhileNeeded(
+                .send(
+                        loadJob,
                         stream.getDocumentId(),
                         new DocumentRequest.ReadContent(pastSeq),
                         () -> !waiters.isEmpty(),
                         response -> {
+                            boolean isCancelled = loadJob.isCancelled();
+                            loadJob.close();
                             if (isPrefetch && isOutdated(response)) {
                                 waiters.values().removeIf(waiter -> waiter.minSeq() == 0);
-                            } else {
-                                handleResponse(minSeq, response);
+                            } else if (!isCancelled) {
+                                handleResponse(user, minSeq, response);
                             }
-                            loading = false;
-                            budget.finishLoad(expectedBytes);
-                            if (!waiters.isEmpty()) {
-                                budget.requestLoad(this, lastByteCount);
-                            }
+                            finishLoad();
                         });
     }
 
@@ -121,18 +177,16 @@ final class SnapshotLoader extends TimerWheel.Task {
             return;
         }
         waiters.put(session, waiter);
-        if (!loading) {
-            budget.requestLoad(this, lastByteCount);
-        }
+        requestLoad();
     }
 
     private boolean hasOtherGeneration(DocumentResponse.Content content) {
         return stream.getGeneration() != 0 && content.generation() != stream.getGeneration();
     }
 
-    private void handleResponse(long minSeq, DocumentResponse response) {
+    private void handleResponse(String user, long minSeq, DocumentResponse response) {
         if (response instanceof DocumentResponse.Failure failure) {
-            List.copyOf(waiters.keySet()).forEach(session -> session.fail(new RefusalException(failure)));
+            ClientSession.failWaiters(List.copyOf(waiters.keySet()), user, new RefusalException(failure));
             return;
         }
         var content = (DocumentResponse.Content) response;
@@ -144,10 +198,7 @@ final class SnapshotLoader extends TimerWheel.Task {
         // The snapshot may have overtaken the announcement on the live link.
         stream.onSchemaRaised(content.schemaVersion());
         lastByteCount = content.chunks().size();
-        if (!budget.hasRoomToSend(lastByteCount)) {
-            return;
-        }
-        var snapshot = new SharedSnapshot(content, budget);
+        var snapshot = new SharedSnapshot(content);
         for (ClientSession session : List.copyOf(waiters.keySet())) {
             Waiter waiter = waiters.get(session);
             if (waiter != null && waiter.acceptsSeq(content.seq())) {
@@ -156,16 +207,16 @@ final class SnapshotLoader extends TimerWheel.Task {
             }
         }
         evictSnapshot();
-        if (budget.hasRoomToCache()) {
+        if (context.uploads().getBudget().hasSpareCapacity(lastByteCount)
+                && reservations.tryAddHolder(snapshot, lastByteCount, this)) {
             cached = snapshot;
-            snapshot.retain();
             context.wheel().schedule(this, context.loop().getNanoTime() + CACHE_LIFETIME_NANOS);
         }
     }
 
     private void evictSnapshot() {
         if (cached != null) {
-            cached.release();
+            reservations.removeHolder(cached, this);
             cached = null;
         }
     }

@@ -62,10 +62,12 @@ final class StreamReader {
         snapshotOffset = opened.snapshotOffset();
         cursor = seq;
         snapshot = initialSnapshot;
-        if (initialSnapshot != null) {
-            initialSnapshot.retain();
+        if (initialSnapshot == null
+                || stream.getSnapshots()
+                        .reservations
+                        .tryAddHolder(initialSnapshot, initialSnapshot.getByteCount(), session)) {
+            sendBacklog(opened.toBytes());
         }
-        sendBacklog(opened.toBytes());
     }
 
     ClientSession getSession() {
@@ -116,6 +118,7 @@ final class StreamReader {
         closed = true;
         setLagging(false);
         releaseSnapshot();
+        releaseTransfer();
     }
 
     /** A lagging reader is always waiting for exactly one of these: its socket, a fetch or its next turn. */
@@ -128,6 +131,9 @@ final class StreamReader {
                 break;
             }
             byte[] message = readNextMessage();
+            if (closed) {
+                return;
+            }
             if (message == null) {
                 stream.fetchEntries(this);
                 break;
@@ -167,15 +173,20 @@ final class StreamReader {
                 return page.message();
             }
             // Only the page of a single entry has the same bytes on every gateway.
-            int offset = page.lastSeq() == cursor + 1
-                    ? partialDownload.getResumeOffset(false, cursor + 1, page.message().length)
-                    : 0;
+            boolean isSingleEntry = page.lastSeq() == cursor + 1;
+            if (isSingleEntry
+                    && !stream.getSnapshots()
+                            .reservations
+                            .tryAddHolder(page.message(), page.message().length, session)) {
+                return null;
+            }
+            int offset = isSingleEntry ? partialDownload.getResumeOffset(false, cursor + 1, page.message().length) : 0;
             transfer = new PageTransfer(page, cursor + 1, offset);
         }
         byte[] part = transfer.readNextPart();
         if (transfer.isComplete()) {
             advanceCursor(transfer.getLastSeq());
-            transfer = null;
+            releaseTransfer();
         }
         return part;
     }
@@ -219,8 +230,15 @@ final class StreamReader {
 
     private void releaseSnapshot() {
         if (snapshot != null) {
-            snapshot.release();
+            stream.getSnapshots().reservations.removeHolder(snapshot, session);
             snapshot = null;
+        }
+    }
+
+    private void releaseTransfer() {
+        if (transfer != null) {
+            stream.getSnapshots().reservations.removeHolder(transfer.getMessage(), session);
+            transfer = null;
         }
     }
 

@@ -5,12 +5,13 @@ import dev.lattice.protocol.ErrorCode;
 import dev.lattice.protocol.Limits;
 import dev.lattice.protocol.client.ClientMessage;
 import dev.lattice.protocol.codec.MalformedDataException;
+import dev.lattice.runtime.budget.BudgetException;
+import dev.lattice.runtime.budget.Job;
+import dev.lattice.runtime.budget.MemoryBudget;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -28,9 +29,6 @@ public final class UploadStore {
     /** Longer than a client waits for progress, so an upload that is this idle has no sender. */
     private static final long STALL_NANOS = TimeUnit.SECONDS.toNanos(10);
 
-    private static final int USER_SHARE_DIVISOR = 4;
-    private static final int RETRY_MILLIS = 1_000;
-
     record Key(String documentId, String user, String clientId) {}
 
     /** {@code delta} is the whole edit if the part ended it, and otherwise null. */
@@ -39,12 +37,14 @@ public final class UploadStore {
     private static final class Upload {
         final long id;
         final int totalBytes;
+        final Job job;
         byte[] bytes = {};
         int byteCount;
         long lastPartNanos;
 
-        Upload(long id, int totalBytes) {
+        Upload(long id, int totalBytes, Job job) {
             this.id = id;
+            this.job = job;
             this.totalBytes = totalBytes;
         }
 
@@ -61,20 +61,23 @@ public final class UploadStore {
         }
     }
 
-    private final long maxBytes;
-    private final long maxUserBytes;
+    private final MemoryBudget budget;
     private final Map<Key, Upload> uploads = new LinkedHashMap<>();
-    private final Map<String, Long> reservedBytesByUser = new HashMap<>();
-    private long reservedBytes;
 
-    /** Both the store and a user's share of it hold at least one edit of the largest size. */
-    public UploadStore(long maxBytes) {
-        this.maxBytes = Math.max(maxBytes, 2L * Limits.MAX_EDIT_BYTES);
-        this.maxUserBytes = Math.max(maxBytes / USER_SHARE_DIVISOR, Limits.MAX_EDIT_BYTES);
+    public UploadStore(MemoryBudget budget) {
+        this.budget = budget;
     }
 
+    MemoryBudget getBudget() {
+        return budget;
+    }
+
+    /** Also removes uploads without a sender while other work may need their memory. */
     public synchronized void removeExpiredUploads(long nowNanos) {
-        removeUploads(entry -> nowNanos - entry.getValue().lastPartNanos >= LIFETIME_NANOS, () -> false);
+        removeUploads(entry -> {
+            long idleNanos = nowNanos - entry.getValue().lastPartNanos;
+            return idleNanos >= LIFETIME_NANOS || (idleNanos >= STALL_NANOS && !budget.hasSpareCapacity(0));
+        });
     }
 
     /** Throws a {@link RefusalException} if there is no room, or if the bytes before {@code part} are missing. */
@@ -102,45 +105,41 @@ public final class UploadStore {
     private Upload startUpload(Key key, ClientMessage.SubmitPart part, long nowNanos) {
         Upload previous = uploads.remove(key);
         if (previous != null) {
-            addReservedBytes(key, -previous.totalBytes);
+            previous.job.close();
         }
-        BooleanSupplier fitsShare =
-                () -> reservedBytesByUser.getOrDefault(key.user(), 0L) + part.totalBytes() <= maxUserBytes;
-        BooleanSupplier fitsStore = () -> reservedBytes + part.totalBytes() <= maxBytes;
-        removeUploads(
-                entry -> entry.getKey().user().equals(key.user()) && isEvictable(entry.getValue(), nowNanos),
-                fitsShare);
-        if (!fitsShare.getAsBoolean()) {
-            throw new RefusalException(
-                    ErrorCode.RATE_LIMITED, "The user's uploads would exceed " + maxUserBytes + " bytes", RETRY_MILLIS);
+        Job job;
+        try {
+            job = budget.startJob(key.user(), part.totalBytes());
+        } catch (BudgetException refusal) {
+            boolean isOverShare = refusal.toFailure().code() == ErrorCode.RATE_LIMITED;
+            removeUploads(entry -> (!isOverShare || entry.getKey().user().equals(key.user()))
+                    && isEvictable(entry.getValue(), nowNanos));
+            job = reserveUpload(key.user(), part.totalBytes());
         }
-        removeUploads(entry -> isEvictable(entry.getValue(), nowNanos), fitsStore);
-        if (!fitsStore.getAsBoolean()) {
-            throw new RefusalException(ErrorCode.OVERLOADED, "The gateway holds too many uploads", RETRY_MILLIS);
-        }
-        var upload = new Upload(part.uploadId(), part.totalBytes());
+        var upload = new Upload(part.uploadId(), part.totalBytes(), job);
         uploads.put(key, upload);
-        addReservedBytes(key, upload.totalBytes);
         return upload;
+    }
+
+    private Job reserveUpload(String user, int byteCount) {
+        try {
+            return budget.startJob(user, byteCount);
+        } catch (BudgetException refusal) {
+            throw RefusalException.fromException(refusal);
+        }
     }
 
     private static boolean isEvictable(Upload upload, long nowNanos) {
         return upload.byteCount == upload.totalBytes || nowNanos - upload.lastPartNanos >= STALL_NANOS;
     }
 
-    /** Removes the uploads that match {@code filter}, oldest first, until {@code isDone}. */
-    private void removeUploads(Predicate<Map.Entry<Key, Upload>> filter, BooleanSupplier isDone) {
-        for (var iterator = uploads.entrySet().iterator(); iterator.hasNext() && !isDone.getAsBoolean(); ) {
+    private void removeUploads(Predicate<Map.Entry<Key, Upload>> filter) {
+        for (var iterator = uploads.entrySet().iterator(); iterator.hasNext(); ) {
             Map.Entry<Key, Upload> entry = iterator.next();
             if (filter.test(entry)) {
-                addReservedBytes(entry.getKey(), -entry.getValue().totalBytes);
+                entry.getValue().job.close();
                 iterator.remove();
             }
         }
-    }
-
-    private void addReservedBytes(Key key, long byteCount) {
-        reservedBytes += byteCount;
-        reservedBytesByUser.merge(key.user(), byteCount, (held, added) -> held + added == 0 ? null : held + added);
     }
 }

@@ -7,7 +7,13 @@ import com.sun.management.ThreadMXBean;
 import dev.lattice.ot.Attributes;
 import dev.lattice.ot.Delta;
 import dev.lattice.ot.DeltaBuilder;
+import dev.lattice.protocol.codec.ByteChunks;
+import dev.lattice.protocol.codec.ChunkedDelta;
+import dev.lattice.protocol.codec.DeltaCodec;
+import java.io.ByteArrayOutputStream;
+import java.io.OutputStream;
 import java.lang.management.ManagementFactory;
+import java.nio.charset.StandardCharsets;
 import org.junit.jupiter.api.Test;
 
 class DocumentExportTest {
@@ -25,7 +31,7 @@ class DocumentExportTest {
                 .insert("x")
                 .insert("\n", CLAUSE);
 
-        assertThat(DocumentExport.renderText(content.build())
+        assertThat(renderFile(ExportFormat.TEXT, content.build())
                         .lines()
                         .map(line -> line.strip().replace(" x", "")))
                 .containsExactly(
@@ -40,7 +46,7 @@ class DocumentExportTest {
                 .insert("\n".repeat(49), CLAUSE.with("indent", 3))
                 .build();
 
-        assertThat(DocumentExport.renderText(content))
+        assertThat(renderFile(ExportFormat.TEXT, content))
                 .contains("        (z) \n        (aa) \n        (ab) \n")
                 .endsWith("(xlix) \n");
     }
@@ -54,7 +60,7 @@ class DocumentExportTest {
                 .insert("\n")
                 .build();
 
-        assertThat(DocumentExport.renderHtml("deal", content)).endsWith("""
+        assertThat(renderFile(ExportFormat.HTML, content)).endsWith("""
                 <body>
                 <p data-block="ordered" data-indent="1" style="white-space:pre-wrap;margin-inline-start:2em;text-align:right;">\
                 <span class="marker" data-clause-number>1.1 </span>\
@@ -64,7 +70,7 @@ class DocumentExportTest {
                 </body>
                 </html>
                 """);
-        assertThat(DocumentExport.renderText(content)).isEqualTo("    1.1 <script>&amp;\u00A0$1link\n\n");
+        assertThat(renderFile(ExportFormat.TEXT, content)).isEqualTo("    1.1 <script>&amp;\u00A0$1link\n\n");
     }
 
     @Test
@@ -88,13 +94,13 @@ class DocumentExportTest {
                 .insert("\n")
                 .build();
 
-        assertThat(DocumentExport.renderText(content))
+        assertThat(renderFile(ExportFormat.TEXT, content))
                 .isEqualTo("shall [struck: not 10³] pay 10⁻⁶ for CO₂ on the 1^(st) at P_(max)\n");
     }
 
     @Test
     void htmlGivesEachLineTheDirectionOfMostOfItsText() {
-        String html = DocumentExport.renderHtml("deal", Delta.insertAt(0, "Acme תשלם את התמורה\nThe buyer is דוד\n"));
+        String html = renderFile(ExportFormat.HTML, Delta.insertAt(0, "Acme תשלם את התמורה\nThe buyer is דוד\n"));
 
         assertThat(html.lines().filter(line -> line.contains("dir=\"rtl\"")))
                 .singleElement()
@@ -106,17 +112,39 @@ class DocumentExportTest {
     void refusesExportThatExceedsLimit() {
         Delta content = Delta.insertAt(0, "\n".repeat(2_000_000), CLAUSE);
 
-        assertThatThrownBy(() -> DocumentExport.renderHtml("deal", content)).hasMessageContaining("exceeds");
+        assertThatThrownBy(() -> renderFile(ExportFormat.HTML, content)).hasMessageContaining("exceeds");
     }
 
     @Test
     void refusesOneLongLineWithoutEscapingAllOfIt() {
         Delta content = Delta.insertAt(0, "条" + "\"".repeat(15_000_000) + "\n");
+        var encoded = new ChunkedDelta(ByteChunks.wrap(DeltaCodec.encode(content)));
         var threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
         long startBytes = threads.getCurrentThreadAllocatedBytes();
 
-        assertThatThrownBy(() -> DocumentExport.renderHtml("deal", content)).hasMessageContaining("exceeds");
+        assertThatThrownBy(() -> ExportFormat.HTML.writeFile("deal", encoded, OutputStream.nullOutputStream()))
+                .hasMessageContaining("exceeds");
 
         assertThat(threads.getCurrentThreadAllocatedBytes() - startBytes).isLessThan(400_000_000);
+    }
+
+    @Test
+    void joinsPiecesOfLongRun() {
+        String text = "é😀".repeat(50_000);
+        Delta content = Delta.builder()
+                .insert(text, Attributes.of("bold", true))
+                .insert("\n")
+                .build();
+
+        assertThat(renderFile(ExportFormat.HTML, content)).contains("><strong>" + text + "</strong></p>");
+        assertThat(renderFile(ExportFormat.JSON, content))
+                .isEqualTo("{\"ops\":[{\"attributes\":{\"bold\":true},\"insert\":\"" + text
+                        + "\"},{\"insert\":\"\\n\"}]}");
+    }
+
+    static String renderFile(ExportFormat format, Delta content) {
+        var output = new ByteArrayOutputStream();
+        format.writeFile("deal", new ChunkedDelta(ByteChunks.wrap(DeltaCodec.encode(content))), output);
+        return output.toString(StandardCharsets.UTF_8);
     }
 }

@@ -15,6 +15,7 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
@@ -179,6 +180,31 @@ class HttpServerTest {
                 HttpRequest.BodyPublishers.fromPublisher(HttpRequest.BodyPublishers.ofByteArray(new byte[33 << 20]));
         assertProblem(
                 send(createRequest("POST", EDITS_PATH, EDITOR, "").POST(chunkedBody)), ErrorCode.REQUEST_TOO_LARGE);
+    }
+
+    @Test
+    void refusesUploadBeyondShareBeforeItsBodyAndReleasesAbandonedOnes() throws Exception {
+        List<Socket> sockets = new ArrayList<>();
+        try {
+            String statusLine;
+            do {
+                Socket socket = fixture.connectSocket();
+                sockets.add(socket);
+                socket.getOutputStream()
+                        .write(("PUT /v1/documents/new HTTP/1.1\r\nHost: localhost\r\nAuthorization: Bearer " + ADMIN
+                                        + "\r\nExpect: 100-continue\r\nContent-Length: 60000000\r\n\r\n")
+                                .getBytes(StandardCharsets.US_ASCII));
+                statusLine = new String(socket.getInputStream().readNBytes(12), StandardCharsets.US_ASCII);
+            } while (statusLine.equals("HTTP/1.1 100") && sockets.size() < 1_000);
+
+            assertThat(statusLine).isEqualTo("HTTP/1.1 429");
+            assertThat(sockets).hasSizeGreaterThan(1);
+        } finally {
+            for (Socket socket : sockets) {
+                socket.close();
+            }
+        }
+        ServerFixture.waitUntil(() -> fixture.getGauge("budget.bytes") == 0);
     }
 
     @Test

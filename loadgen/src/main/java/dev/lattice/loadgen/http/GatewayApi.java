@@ -15,13 +15,11 @@ import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
-import java.security.GeneralSecurityException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
-import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLHandshakeException;
 
 /** Blocking calls to the HTTP API as an administrator. Thread-safe. Failures throw UncheckedIOException. */
@@ -48,17 +46,7 @@ public final class GatewayApi implements DocumentReader {
                 + target.tokens()
                         .issueAdminToken(
                                 "bench-admin-" + ThreadLocalRandom.current().nextInt(1 << 30));
-        try {
-            SSLContext sslContext = SSLContext.getInstance("TLS");
-            sslContext.init(null, target.createTrustManagers().getTrustManagers(), null);
-            client = HttpClient.newBuilder()
-                    .version(HttpClient.Version.HTTP_1_1)
-                    .connectTimeout(Duration.ofSeconds(5))
-                    .sslContext(sslContext)
-                    .build();
-        } catch (GeneralSecurityException exception) {
-            throw new IOException("Cannot create a TLS context: " + exception.getMessage(), exception);
-        }
+        client = target.createHttpClient();
     }
 
     /** Creates a generated contract of {@code characters} code units, and returns false if the ID already exists. */
@@ -70,6 +58,11 @@ public final class GatewayApi implements DocumentReader {
         }
         parseResponse(response);
         return true;
+    }
+
+    /** Sends a request that must succeed, and is safe to repeat. {@code path} follows {@code /v1/documents/}. */
+    public void sendChange(String method, String path, String body) {
+        parseResponse(sendRequest(method, path, body, RETRY_TIMEOUT));
     }
 
     @Override

@@ -6,13 +6,16 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.net.InetSocketAddress;
 import java.net.URI;
+import java.net.http.HttpClient;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.KeyStore;
 import java.security.cert.Certificate;
 import java.security.cert.CertificateFactory;
+import java.time.Duration;
 import java.util.List;
+import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManagerFactory;
 import org.jspecify.annotations.Nullable;
 
@@ -49,6 +52,20 @@ public record Target(
             return loadTrustManagers();
         } catch (IOException | GeneralSecurityException exception) {
             throw new IllegalArgumentException("Cannot use caFile=" + caFile + ": " + exception, exception);
+        }
+    }
+
+    public HttpClient createHttpClient() throws IOException {
+        try {
+            SSLContext sslContext = SSLContext.getInstance("TLS");
+            sslContext.init(null, createTrustManagers().getTrustManagers(), null);
+            return HttpClient.newBuilder()
+                    .version(HttpClient.Version.HTTP_1_1)
+                    .connectTimeout(Duration.ofSeconds(5))
+                    .sslContext(sslContext)
+                    .build();
+        } catch (GeneralSecurityException exception) {
+            throw new IOException("Cannot create a TLS context: " + exception.getMessage(), exception);
         }
     }
 

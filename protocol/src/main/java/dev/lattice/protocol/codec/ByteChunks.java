@@ -1,6 +1,7 @@
 package dev.lattice.protocol.codec;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 
 /** An immutable byte sequence in several arrays, so that an event loop can hold megabytes without allocating or copying them at once. */
@@ -43,6 +44,21 @@ public final class ByteChunks {
             chunkStart += chunk.length;
         }
         return range;
+    }
+
+    /** Returns a copy of {@code byteCount} bytes from {@code offset}, which shares the chunks that it contains whole. */
+    public ByteChunks getSlice(int offset, int byteCount) {
+        List<byte[]> slices = new ArrayList<>(1);
+        int chunkStart = 0;
+        for (byte[] chunk : chunks) {
+            int start = Math.max(offset - chunkStart, 0);
+            int end = Math.min(offset + byteCount - chunkStart, chunk.length);
+            if (start < end) {
+                slices.add(end - start == chunk.length ? chunk : Arrays.copyOfRange(chunk, start, end));
+            }
+            chunkStart += chunk.length;
+        }
+        return new ByteChunks(slices);
     }
 
     /** Collects input of any granularity into chunks of about 64 KiB. */

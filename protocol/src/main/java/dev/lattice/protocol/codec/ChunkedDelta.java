@@ -2,13 +2,14 @@ package dev.lattice.protocol.codec;
 
 import dev.lattice.ot.Attributes;
 import dev.lattice.ot.Component;
-import java.util.function.Consumer;
+import java.util.Iterator;
+import java.util.NoSuchElementException;
 
 /**
  * Decodes a valid delta of any size in constant memory. A long insert becomes several <em>pieces</em>. A delta is
  * canonical, so adjacent inserts with equal attributes are always pieces of one component.
  */
-public record ChunkedDelta(ByteChunks bytes) {
+public record ChunkedDelta(ByteChunks bytes) implements Iterable<Component> {
     private static final int MAX_PIECE_BYTES = 32 << 10;
 
     /** Holds a header, a piece and its attributes. */
@@ -19,37 +20,60 @@ public record ChunkedDelta(ByteChunks bytes) {
         return previous.isInsert() && piece.isInsert() && previous.attributes().equals(piece.attributes());
     }
 
-    public void visitPieces(Consumer<Component> visitor) {
-        var window = new Window();
-        for (int remainingCount = window.moveTo(0).readVarint32(); remainingCount > 0; remainingCount--) {
-            int offset = window.getOffset();
-            long header = window.moveTo(offset).readVarint();
-            int textBytes = DeltaCodec.getTextBytes(header);
-            if (textBytes <= MAX_PIECE_BYTES) {
-                visitor.accept(DeltaCodec.readComponent(window.reader, header));
-            } else {
-                visitLongInsert(window, header, visitor);
-            }
-        }
+    @Override
+    public Iterator<Component> iterator() {
+        return new PieceIterator();
     }
 
-    private static void visitLongInsert(Window window, long header, Consumer<Component> visitor) {
-        int offset = window.getOffset();
-        int textEnd = offset + DeltaCodec.getTextBytes(header);
-        Attributes attributes = DeltaCodec.readAttributes(window.moveTo(textEnd), header);
-        int componentEnd = window.getOffset();
-        while (offset < textEnd) {
-            ByteReader reader = window.moveTo(offset);
-            int byteCount = Math.min(MAX_PIECE_BYTES, textEnd - offset);
+    private final class PieceIterator implements Iterator<Component> {
+        private final Window window = new Window();
+        private int remainingCount = window.moveTo(0).readVarint32();
+
+        // These describe the long insert that is being read, while textOffset is below textEnd.
+        private int textOffset;
+        private int textEnd;
+        private int componentEnd;
+        private Attributes attributes = Attributes.NONE;
+
+        @Override
+        public boolean hasNext() {
+            return remainingCount > 0 || textOffset < textEnd;
+        }
+
+        @Override
+        public Component next() {
+            if (!hasNext()) {
+                throw new NoSuchElementException();
+            }
+            if (textOffset == textEnd) {
+                remainingCount--;
+                long header = window.moveTo(window.getOffset()).readVarint();
+                if (DeltaCodec.getTextBytes(header) <= MAX_PIECE_BYTES) {
+                    return DeltaCodec.readComponent(window.reader, header);
+                }
+                textOffset = window.getOffset();
+                textEnd = textOffset + DeltaCodec.getTextBytes(header);
+                attributes = DeltaCodec.readAttributes(window.moveTo(textEnd), header);
+                componentEnd = window.getOffset();
+            }
+            return readTextPiece();
+        }
+
+        private Component readTextPiece() {
+            ByteReader reader = window.moveTo(textOffset);
+            int byteCount = Math.min(MAX_PIECE_BYTES, textEnd - textOffset);
             // A piece must not end within a character.
-            while (offset + byteCount < textEnd
+            while (textOffset + byteCount < textEnd
                     && (reader.getBuffer()[reader.getPosition() + byteCount] & 0xC0) == 0x80) {
                 byteCount--;
             }
-            visitor.accept(Component.insert(reader.readUtf8(byteCount), attributes));
-            offset += byteCount;
+            Component piece = Component.insert(reader.readUtf8(byteCount), attributes);
+            textOffset += byteCount;
+            if (textOffset == textEnd) {
+                window.moveTo(componentEnd);
+            }
+            return piece;
         }
-        window.moveTo(componentEnd);
     }
 
     /** A contiguous copy of the bytes around the current offset. */

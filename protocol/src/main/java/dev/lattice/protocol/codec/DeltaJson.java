@@ -23,6 +23,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -61,15 +62,20 @@ public final class DeltaJson {
         generator.writeEndObject();
     }
 
-    /** Like {@link #writeDelta(JsonGenerator, Delta)}, and never holds a whole component. */
-    public static void writeDelta(JsonGenerator generator, ChunkedDelta delta) throws IOException {
+    /**
+     * Like {@link #writeDelta}, and never holds a whole component. Returns the sum of the components' lengths.
+     *
+     * @param pieces passes the pieces of a {@link ChunkedDelta} to its argument
+     */
+    public static int writePieces(JsonGenerator generator, Consumer<Consumer<Component>> pieces) throws IOException {
         generator.writeStartObject();
         generator.writeArrayFieldStart("ops");
         var writer = new PieceWriter(generator);
-        delta.visitPieces(writer::writePiece);
+        pieces.accept(writer::writePiece);
         writer.finishInsert();
         generator.writeEndArray();
         generator.writeEndObject();
+        return writer.length;
     }
 
     /** Reads the delta that starts at the current token, and leaves {@code parser} at its last token. */
@@ -239,12 +245,14 @@ public final class DeltaJson {
     private static final class PieceWriter {
         private final JsonGenerator generator;
         private @Nullable Component openInsert;
+        private int length;
 
         PieceWriter(JsonGenerator generator) {
             this.generator = generator;
         }
 
         void writePiece(Component piece) {
+            length += piece.length();
             try {
                 if (openInsert == null || !ChunkedDelta.continuesComponent(openInsert, piece)) {
                     finishInsert();

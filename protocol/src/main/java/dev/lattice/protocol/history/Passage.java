@@ -1,11 +1,15 @@
 package dev.lattice.protocol.history;
 
 import dev.lattice.ot.Delta;
+import dev.lattice.protocol.Limits;
+import dev.lattice.protocol.codec.ByteChunks;
 import dev.lattice.protocol.codec.ByteReader;
 import dev.lattice.protocol.codec.ByteWriter;
+import dev.lattice.protocol.codec.ChunkedDelta;
 import dev.lattice.protocol.codec.DeltaCodec;
 import dev.lattice.protocol.codec.Encodable;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 
 /**
@@ -25,14 +29,43 @@ public record Passage(Type type, String user, Delta content) implements Encodabl
 
     private static final List<Type> TYPES = List.of(Type.values());
 
+    /** A type, the longest user and two lengths. */
+    private static final int MAX_HEADER_BYTES = 16 + 3 * Limits.MAX_USER_LENGTH;
+
+    /** A passage whose content has not been decoded. */
+    public record Encoded(Type type, String user, ChunkedDelta content) {}
+
     public static List<Passage> decodeAll(byte[] encodedPassages) {
-        var reader = new ByteReader(encodedPassages);
         List<Passage> passages = new ArrayList<>();
-        while (reader.hasRemaining()) {
+        for (Encoded passage : readEncoded(ByteChunks.wrap(encodedPassages))) {
             passages.add(new Passage(
-                    TYPES.get(reader.readByte()), reader.readString(), DeltaCodec.decode(reader.readBytes())));
+                    passage.type(),
+                    passage.user(),
+                    DeltaCodec.decode(passage.content().bytes().joinChunks())));
         }
         return passages;
+    }
+
+    /** Returns consecutive encoded passages, which are read one at a time. */
+    public static Iterable<Encoded> readEncoded(ByteChunks bytes) {
+        return () -> new Iterator<>() {
+            private int offset;
+
+            @Override
+            public boolean hasNext() {
+                return offset < bytes.size();
+            }
+
+            @Override
+            public Encoded next() {
+                var header = new ByteReader(bytes.copyRange(offset, MAX_HEADER_BYTES));
+                Type type = TYPES.get(header.readByte());
+                String user = header.readString();
+                int contentBytes = header.readVarint32();
+                offset += header.getPosition() + contentBytes;
+                return new Encoded(type, user, new ChunkedDelta(bytes.getSlice(offset - contentBytes, contentBytes)));
+            }
+        };
     }
 
     @Override

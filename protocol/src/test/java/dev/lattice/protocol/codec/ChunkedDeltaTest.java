@@ -31,14 +31,14 @@ class ChunkedDeltaTest {
         var delta = new ChunkedDelta(chunks.build());
 
         DeltaBuilder joined = Delta.builder();
-        delta.visitPieces(piece -> {
+        delta.forEach(piece -> {
             assertThat(piece.text().length()).isLessThanOrEqualTo(32 << 10);
             joined.append(piece);
         });
         var mapper = new ObjectMapper();
         var output = new ByteArrayOutputStream();
         try (JsonGenerator json = mapper.createGenerator(output)) {
-            DeltaJson.writeDelta(json, delta);
+            DeltaJson.writePieces(json, delta::forEach);
         }
 
         assertThat(joined.build().equals(expected)).isTrue();

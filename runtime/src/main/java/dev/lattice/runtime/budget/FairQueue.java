@@ -33,6 +33,11 @@ public final class FairQueue {
         this.maxUserPermits = maxUserPermits;
     }
 
+    /** Returns whether at least half of the permits are free. */
+    public synchronized boolean hasSpareCapacity() {
+        return permitCount < maxPermits / 2;
+    }
+
     public synchronized int getWaitingCount() {
         return waitingCount;
     }

@@ -36,9 +36,9 @@ public final class MemoryBudget {
         return usedBytes;
     }
 
-    /** Returns whether data that nobody needs yet may be kept, which then leaves every user most of a share. */
-    public boolean hasSpareCapacity() {
-        return usedBytes < capacityBytes / 8;
+    /** Returns whether {@code byteCount} more of cached data may be kept, which then leaves every user most of a share. */
+    public boolean hasSpareCapacity(long byteCount) {
+        return usedBytes + byteCount < capacityBytes / 8;
     }
 
     /** Returns what a job of {@code byteCount} counts as. */

@@ -10,6 +10,7 @@ import dev.lattice.gateway.stream.UploadStore;
 import dev.lattice.protocol.link.DocumentRequest;
 import dev.lattice.protocol.link.DocumentResponse;
 import dev.lattice.protocol.link.GatewayIdentity;
+import dev.lattice.runtime.budget.MemoryBudget;
 import dev.lattice.testkit.SimulatedProcess;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
@@ -20,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A gateway's machine. It takes a token as the name of a user who may edit every document. */
 public final class GatewayHost extends Host {
+    private static final long BUDGET_BYTES = 96 << 20;
     private static final Duration DRAIN_DURATION = Duration.ofSeconds(1);
     private static final byte[] RESUME_SECRET =
             "the resume secret of simulated gateways".getBytes(StandardCharsets.UTF_8);
@@ -52,13 +54,15 @@ public final class GatewayHost extends Host {
 
     @Override
     void startProgram(SimulatedProcess process) {
+        var budget = new MemoryBudget(BUDGET_BYTES);
         var newCore = new GatewayCore(
                 new GatewayEnvironment(
                         process,
                         cluster.getNetwork().attachProcess(process),
                         process.createExecutor(),
                         new GatewayMetrics(cluster.getContext().getMetrics()),
-                        new UploadStore(0)),
+                        budget,
+                        new UploadStore(budget)),
                 new GatewaySettings(
                         new GatewayIdentity(getName()),
                         cluster.getSequencers().stream().map(Host::getName).toList(),

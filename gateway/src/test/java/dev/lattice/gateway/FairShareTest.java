@@ -1,0 +1,150 @@
+package dev.lattice.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.lattice.gateway.auth.Role;
+import dev.lattice.gateway.http.ApiRequest;
+import dev.lattice.gateway.http.ConversionQueues;
+import dev.lattice.gateway.http.HttpApi;
+import dev.lattice.ot.Delta;
+import dev.lattice.protocol.ErrorCode;
+import dev.lattice.protocol.client.ClientMessage;
+import dev.lattice.protocol.codec.ByteChunks;
+import dev.lattice.protocol.link.DocumentRequest;
+import dev.lattice.protocol.link.DocumentResponse;
+import dev.lattice.runtime.budget.Job;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** The fixture's budget gives one user room for four large documents. */
+class FairShareTest {
+    private static final int LARGE_BYTES = 10 << 20;
+
+    private final GatewayFixture fixture = new GatewayFixture();
+    private final HttpApi api = new HttpApi(
+            fixture.core,
+            new ConversionQueues.Permits()
+                    .createQueues(fixture.gatewayProcess, fixture.gatewayProcess.createExecutor()));
+    private final List<Integer> statuses = new ArrayList<>();
+
+    @BeforeEach
+    void createDocuments() {
+        Delta content = Delta.insertAt(0, "x".repeat(LARGE_BYTES) + "\n");
+        IntStream.range(0, 7).forEach(index -> fixture.store.createDocument("large-" + index, content));
+    }
+
+    @Test
+    void refusesStalledReadersBeyondShareAndOpensLargeDocumentForOtherUser() {
+        List<FakeConnection> readers = IntStream.range(0, 6)
+                .mapToObj(index -> openStalled("heavy", "large-" + index))
+                .toList();
+
+        assertThat(readers.subList(4, 6))
+                .allSatisfy(reader -> assertThat(reader.received.getErrorCode()).isEqualTo("rate_limited"));
+        assertThat(openStalled("other", "large-6").closed).isFalse();
+
+        readers.forEach(reader -> reader.setWritable(true));
+        fixture.runMillis(3_000);
+        assertThat(readers.subList(0, 4))
+                .allSatisfy(reader -> assertThat(reader.received.getSeq()).isEqualTo(1));
+        assertThat(fixture.budget.getUsedBytes()).isBetween((long) LARGE_BYTES, LARGE_BYTES + 100L);
+    }
+
+    @Test
+    void chargesSharedSnapshotOnceAndToReaderWhoRemains() {
+        IntStream.range(0, 4).forEach(index -> openStalled("heavy", "large-" + index));
+        FakeConnection other = startStalledOpen("other", "large-4");
+        FakeConnection heavy = startStalledOpen("heavy", "large-4");
+        fixture.runMillis(3_000);
+        assertThat(heavy.closed).isFalse();
+        assertThat(fixture.budget.getUsedBytes() / LARGE_BYTES).isEqualTo(5);
+
+        other.setWritable(true);
+        fixture.runMillis(100);
+
+        assertThat(other.received.getSeq()).isEqualTo(1);
+        assertThat(heavy.received.getErrorCode()).isEqualTo("rate_limited");
+        assertThat(fixture.budget.getUsedBytes() / LARGE_BYTES).isEqualTo(4);
+    }
+
+    @Test
+    void loadsSharedSnapshotForOtherUserAfterOwnerRefusesFirst() {
+        fixture.first.forcedResponses.add(new DocumentResponse.Failure(ErrorCode.RATE_LIMITED, "share", 1_000));
+        FakeConnection heavy = fixture.startOpen(fixture.createEditorToken("heavy"));
+        FakeConnection other = fixture.startOpen(fixture.createEditorToken("other"));
+        fixture.runMillis(100);
+
+        assertThat(heavy.received.getErrorCode()).isEqualTo("rate_limited");
+        assertThat(other.received.getText()).isEqualTo("hello\n");
+    }
+
+    @Test
+    void refusesExportAtFirstPartBeyondShareAndCancelsItsTransfer() {
+        fixture.first.splitsContents = true;
+        IntStream.range(0, 4).forEach(index -> openStalled("heavy", "large-" + index));
+
+        startExport("heavy");
+        fixture.runMillis(1_000);
+        startExport("other");
+        fixture.runMillis(1_000);
+
+        assertThat(statuses).containsExactly(429, 200);
+        assertThat(fixture.first.requests).containsOnlyOnce(new DocumentRequest.Cancel());
+    }
+
+    @Test
+    void cancelsRequestAtOwnerOnceClientHasLeft() {
+        fixture.firstProcess.pause();
+        Job job = startExport("heavy");
+        fixture.runMillis(50);
+
+        job.cancel();
+        fixture.runMillis(250);
+        fixture.firstProcess.resume();
+        fixture.runMillis(100);
+
+        assertThat(statuses).containsExactly(503);
+        assertThat(fixture.first.requests).endsWith(new DocumentRequest.Cancel());
+        assertThat(fixture.budget.getUsedBytes()).isZero();
+    }
+
+    private FakeConnection openStalled(String user, String documentId) {
+        FakeConnection reader = startStalledOpen(user, documentId);
+        fixture.runMillis(2_500);
+        return reader;
+    }
+
+    private FakeConnection startStalledOpen(String user, String documentId) {
+        var reader = new FakeConnection(fixture.core, documentId, 0);
+        reader.setWritable(false);
+        reader.sendToGateway(new ClientMessage.Open(1, createToken(user), "client", 0, 0, new byte[0], false));
+        return reader;
+    }
+
+    private Job startExport(String user) {
+        Job job = fixture.budget.startJob(user, 0);
+        api.admitRequest(
+                new ApiRequest("GET", "/v1/documents/large-6/export", Map.of(), "Bearer " + createToken(user)),
+                admission -> admission.execute(
+                        ByteChunks.wrap(new byte[0]),
+                        () -> job,
+                        response -> finishExport(job, response.status()),
+                        refusal -> finishExport(job, refusal.getCode().getHttpStatus())),
+                refusal -> finishExport(job, refusal.getCode().getHttpStatus()));
+        return job;
+    }
+
+    private void finishExport(Job job, int status) {
+        job.close();
+        statuses.add(status);
+    }
+
+    private String createToken(String user) {
+        return fixture.createToken(user, "*", Role.VIEWER, false, Duration.ofHours(1));
+    }
+}
