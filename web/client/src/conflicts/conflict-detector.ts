@@ -9,7 +9,16 @@ import { haveCollided } from "./collision.js";
 import { createConflictId, type ConflictRecord } from "./conflict-record.js";
 import { extendToWords, findPassages } from "./passage.js";
 import { SegmentList, type EditSource, type ItemRange } from "./segment-list.js";
-import { hasOwnChangeAfter, isChanged, isInWording, isVisible, joinText, OWN_SIDE, type Segment } from "./segment.js";
+import {
+  createSegment,
+  hasOwnChangeAfter,
+  isChanged,
+  isInWording,
+  isVisible,
+  joinText,
+  OWN_SIDE,
+  type Segment,
+} from "./segment.js";
 
 /** Remote edits add this many segments before the passages that cannot conflict are forgotten. */
 const PRUNING_INTERVAL = 256;
@@ -50,7 +59,7 @@ export class ConflictDetector {
   constructor(state: SyncState, listener: DetectorListener, segments?: readonly Segment[]) {
     this.#state = state;
     this.#listener = listener;
-    this.#list = new SegmentList(segments?.map((segment) => ({ ...segment })));
+    this.#list = new SegmentList(segments?.map((segment) => createSegment(segment.length, segment)));
   }
 
   get #savedClientSeq(): number {
@@ -109,7 +118,12 @@ export class ConflictDetector {
    *   own edit that its author had not seen
    */
   handleRemoteEntry(author: Author, logged: Edit, local: Edit, removeDuplicate?: (deletion: Edit) => void): void {
-    if (logged.isEmpty || (local.deletedLength === logged.deletedLength && this.#list.tryResizeGap(local))) return;
+    if (logged.isEmpty || (local.deletedLength === logged.deletedLength && this.#list.tryEditBaseText(local))) return;
+    this.#handleNearbyEntry(author, logged, local, removeDuplicate);
+  }
+
+  /** Separate from `handleRemoteEntry`, which would otherwise allocate these closures' scope for every entry. */
+  #handleNearbyEntry(author: Author, logged: Edit, local: Edit, removeDuplicate?: (deletion: Edit) => void): void {
     const seenClientSeq = this.#getSeenClientSeq(author);
     const isTouched = this.#applyEdit(local, logged, { side: author.user, clientSeq: 0, isRestored: false });
     const deletion = removeDuplicate && this.#findDuplicate(local, seenClientSeq);

@@ -78,11 +78,13 @@ export class ConflictList implements DetectorListener, ExchangeListener {
 
   /** `edit` applies to the local copy. */
   transformConflicts(edit: Edit): void {
+    if (this.#conflicts.size === 0) return;
     for (const { record } of this.#conflicts.values()) transformConflict(record, edit);
   }
 
   /** Records the entry `state.seq`. */
   handleEntry(logged: Edit): void {
+    if (this.#imports.size === 0) return;
     for (const { entries } of this.#imports) entries.push(logged);
   }
 

@@ -1,12 +1,9 @@
 // A passage is a series of changes with no whole word between them, extended to whole words. It is the unit of conflict.
 import type { ItemRange, SegmentList } from "./segment-list.js";
-import { isChanged, type Segment } from "./segment.js";
+import { isChanged, MAX_JOINING_LENGTH, type Segment } from "./segment.js";
 
 /** Scripts without spaces have no words that a pattern could find, so each of their characters stands alone. */
 const WORD_CHARACTER = /^(?![\p{sc=Han}\p{sc=Hiragana}\p{sc=Katakana}\p{sc=Thai}])[\p{L}\p{N}\p{M}]$/u;
-
-/** Longer unchanged text is no part of two neighboring words. */
-const MAX_JOINING_LENGTH = 64;
 
 /** A separator before a digit counts, as in "1,500". */
 export function isWordCharacter(text: string, index: number): boolean {

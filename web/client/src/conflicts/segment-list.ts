@@ -2,7 +2,17 @@ import { Delta, type Op } from "../delta/delta.js";
 import { getOpLength, type Edit, type RangeReader } from "../delta/edit.js";
 import { getHunks } from "../delta/hunks.js";
 import { areAttributesEqual, getRunText } from "../delta/runs.js";
-import { createSegment, isChanged, isStored, isVisible, isWithdrawn, OWN_SIDE, type Segment } from "./segment.js";
+import { GapIndex } from "./gap-index.js";
+import {
+  createSegment,
+  MAX_JOINING_LENGTH,
+  isChanged,
+  isStored,
+  isVisible,
+  isWithdrawn,
+  OWN_SIDE,
+  type Segment,
+} from "./segment.js";
 
 /** The last gap stands for the rest of any document. */
 const UNBOUNDED_LENGTH = 2 ** 29;
@@ -29,6 +39,8 @@ export interface EditSource {
 
 /** A document as segments: the lines that this client has changed, with gaps for everything else. */
 export class SegmentList {
+  #gapIndex: GapIndex | null = null;
+
   constructor(public items: Segment[] = [createSegment(UNBOUNDED_LENGTH)]) {}
 
   /** Splits the segments at the ends of ascending `ranges`, whose indexes count `filter`, and returns those in each. */
@@ -66,20 +78,14 @@ export class SegmentList {
     return this.items.slice(0, itemIndex).reduce((index, item) => index + (isVisible(item) ? item.length : 0), 0);
   }
 
-  /** Applies `edit` and returns true if it lies inside one gap, as nearly every remote edit does. */
-  tryResizeGap(edit: Edit): boolean {
-    let end = 0;
-    for (const segment of this.items) {
-      if (!isVisible(segment)) continue;
-      const start = end;
-      end += segment.length;
-      if (end <= edit.index) continue;
-      const isInside = (start < edit.index || start === 0) && edit.index + edit.baseLength < end;
-      if (segment.text !== null || !isInside) return false;
-      segment.length += edit.lengthChange;
-      return true;
-    }
-    return false;
+  /**
+   * Applies a remote `edit` as a change of the base text and returns true, if it can join no passage: it lies inside a
+   * gap, or in unchanged text that keeps it `MAX_JOINING_LENGTH` from every change.
+   */
+  tryEditBaseText(edit: Edit): boolean {
+    // Every method that moves a gap replaces `items`.
+    if (this.#gapIndex?.items !== this.items) this.#gapIndex = new GapIndex(this.items);
+    return this.#gapIndex.tryResizeGap(edit) || this.#tryEditUnchangedText(edit);
   }
 
   /** Replaces the gaps in the lines of `[from, to]` by their text, with the newlines on both sides. */
@@ -178,6 +184,37 @@ export class SegmentList {
     this.items = merged;
   }
 
+  #tryEditUnchangedText(edit: Edit): boolean {
+    const op = edit.ops[0]!;
+    if (edit.ops.length !== 1 || op.retain !== undefined) return false;
+    let offset = edit.index;
+    for (let itemIndex = 0; itemIndex < this.items.length; itemIndex++) {
+      const segment = this.items[itemIndex]!;
+      if (!isVisible(segment)) continue;
+      if (offset >= segment.length) {
+        offset -= segment.length;
+        continue;
+      }
+      const { text } = segment;
+      const getMargin = (neighbor: Segment | undefined) => (neighbor?.text == null ? 0 : MAX_JOINING_LENGTH);
+      const endOffset = offset + edit.deletedLength;
+      if (
+        text === null ||
+        isChanged(segment) ||
+        offset <= getMargin(this.items[itemIndex - 1]) ||
+        segment.length - endOffset <= getMargin(this.items[itemIndex + 1]) ||
+        (op.insert !== undefined && !areAttributesEqual(op.attributes, segment.attributes))
+      ) {
+        return false;
+      }
+      segment.text = text.slice(0, offset) + ((op.insert as string | undefined) ?? "") + text.slice(endOffset);
+      segment.length += edit.lengthChange;
+      this.#gapIndex = null;
+      return true;
+    }
+    return false;
+  }
+
   #applyFormats(edit: Edit): void {
     const formats: (IndexRange & Pick<Op, "attributes">)[] = [];
     let index = edit.index;
@@ -258,8 +295,11 @@ function listInserts(local: Edit, logged: Edit): Insert[] {
 function splitSegment(segment: Segment, offset: number): Segment | null {
   const { length, text } = segment;
   if (offset <= 0 || offset >= length) return null;
-  Object.assign(segment, { length: offset, text: text?.slice(0, offset) ?? null });
-  return { ...segment, length: length - offset, text: text?.slice(offset) ?? null };
+  const rest = createSegment(length - offset, segment);
+  rest.text = text?.slice(offset) ?? null;
+  segment.length = offset;
+  segment.text = text?.slice(0, offset) ?? null;
+  return rest;
 }
 
 function convertRun(run: Op, fields: Partial<Segment> = {}): Segment {

@@ -3,6 +3,9 @@ import type { Attributes } from "../delta/delta.js";
 /** The side of this client's own changes. Every other side is a user's name, which is never empty. */
 export const OWN_SIDE = "";
 
+/** Longer unchanged text is no part of two neighboring words. */
+export const MAX_JOINING_LENGTH = 64;
+
 /** Consecutive characters with one history. A deleted segment stays, so that each side's wording can be read. */
 export interface Segment {
   length: number;
@@ -26,18 +29,18 @@ export interface Segment {
 }
 
 export function createSegment(length: number, fields: Partial<Segment> = {}): Segment {
+  // One literal gives all segments one hidden class, which a spread would not.
   return {
     length,
-    text: null,
-    attributes: undefined,
-    inserter: null,
-    deleters: [],
-    laterSides: [],
-    insertClientSeq: 0,
-    deleteClientSeq: 0,
-    isRestored: false,
-    conflictId: null,
-    ...fields,
+    text: fields.text ?? null,
+    attributes: fields.attributes,
+    inserter: fields.inserter ?? null,
+    deleters: fields.deleters ?? [],
+    laterSides: fields.laterSides ?? [],
+    insertClientSeq: fields.insertClientSeq ?? 0,
+    deleteClientSeq: fields.deleteClientSeq ?? 0,
+    isRestored: fields.isRestored ?? false,
+    conflictId: fields.conflictId ?? null,
   };
 }
 

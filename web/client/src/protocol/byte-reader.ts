@@ -7,9 +7,14 @@ const textDecoder = new TextDecoder("utf-8", { ignoreBOM: true });
 export class ByteReader {
   position = 0;
   limit: number;
+  #view: DataView | null = null;
 
   constructor(readonly bytes: Uint8Array) {
     this.limit = bytes.length;
+  }
+
+  get view(): DataView {
+    return (this.#view ??= new DataView(this.bytes.buffer, this.bytes.byteOffset, this.bytes.length));
   }
 
   readByte(): number {
