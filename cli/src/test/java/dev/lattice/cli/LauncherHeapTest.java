@@ -42,6 +42,8 @@ class LauncherHeapTest {
         var command = new ArrayList<>(List.of("bash", installLauncher(directory).toString()));
         command.addAll(List.of(arguments.split(" ")));
         var builder = new ProcessBuilder(command).redirectErrorStream(true);
+        // nproc reports this count, for which a generator gets conf/generator.jvm on any machine.
+        builder.environment().put("OMP_NUM_THREADS", "2");
         builder.environment().put("JAVA_HOME", System.getProperty("java.home"));
         builder.environment()
                 .put("LATTICE_JAVA_OPTS", javaOptions + " -XX:-AlwaysPreTouch -XX:+PrintFlagsFinal -version");
