@@ -5,6 +5,7 @@ import dev.lattice.runtime.EventLoop;
 import dev.lattice.sequencer.SequencerSettings;
 import dev.lattice.sequencer.shard.DocumentLog;
 import dev.lattice.sequencer.shard.Failures;
+import dev.lattice.sequencer.store.DocumentVersion;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -12,7 +13,7 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The documents whose content is in memory. An edit activates its document; a read or a subscription does not. Over
+ * The documents whose content is in memory. An edit activates its document, and so does a read that replays a long history. Over
  * {@code cacheBytes}, idle documents are evicted by the second-chance algorithm.
  */
 public final class ActiveDocuments {
@@ -58,8 +59,17 @@ public final class ActiveDocuments {
 
     /** Starts to load an existing document whose edits are expected, if the cache has room. */
     public void preloadDocument(DocumentLog log) {
-        if (!documents.containsKey(log) && heapBytes < settings.cacheBytes()) {
+        if (canPreload(log)) {
             addDocument(log).startLoading();
+        }
+    }
+
+    /** Activates a document from a committed {@code version} that was costly to build, if the cache has room. */
+    public void keepVersion(DocumentLog log, DocumentVersion version) {
+        if (canPreload(log)) {
+            ActiveDocument document = addDocument(log);
+            log.addListener(document);
+            document.sequencer.loadContent(version, document::onClosed);
         }
     }
 
@@ -93,6 +103,10 @@ public final class ActiveDocuments {
     void removeDocument(ActiveDocument document, long documentBytes) {
         documents.remove(document.log);
         heapBytes -= documentBytes;
+    }
+
+    private boolean canPreload(DocumentLog log) {
+        return !documents.containsKey(log) && heapBytes < settings.cacheBytes();
     }
 
     private ActiveDocument addDocument(DocumentLog log) {

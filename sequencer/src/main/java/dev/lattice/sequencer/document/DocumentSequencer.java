@@ -17,6 +17,7 @@ import dev.lattice.sequencer.store.ClientRecord;
 import dev.lattice.sequencer.store.DocumentReader;
 import dev.lattice.sequencer.store.DocumentVersion;
 import dev.lattice.sequencer.store.LogRecord;
+import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -69,14 +70,24 @@ final class DocumentSequencer {
 
     /** Loads the content. The log must have no uncommitted edit. After a failure the sequencer must be discarded. */
     void loadContent(Consumer<Failure> onFailure) {
+        loadContent(log.findStandbyVersion(), onFailure);
+    }
+
+    /** Like {@link #loadContent(Consumer)}, from {@code base} instead of a snapshot if there is one. */
+    void loadContent(@Nullable DocumentVersion base, Consumer<Failure> onFailure) {
         record Loaded(Document content, Map<ClientKey, ClientRecord> clients) {}
         long seq = log.getCommittedSeq();
-        DocumentVersion standby = log.findStandbyVersion();
+        ClientKey firstClient = queue.getFirstClient();
         Function<DocumentReader, Loaded> query = reader -> {
-            Document loadedContent = reader.readContent(seq, standby);
+            Document loadedContent = reader.readContent(seq, base);
             // The rope caches its checksums, so later calls on the event loop hash only what was edited.
             loadedContent.getChecksum();
-            return new Loaded(loadedContent, reader.readOverlayClients());
+            Map<ClientKey, ClientRecord> loadedClients = new LinkedHashMap<>(reader.readOverlayClients());
+            // A separate read would wait behind the loads of other documents a second time.
+            if (firstClient != null && isValidClient(firstClient)) {
+                loadedClients.computeIfAbsent(firstClient, reader::readStoredClient);
+            }
+            return new Loaded(loadedContent, loadedClients);
         };
         Consumer<Loaded> onLoaded = loaded -> {
             content = new BufferedDocument(loaded.content());
@@ -84,11 +95,11 @@ final class DocumentSequencer {
             resumeQueue();
             onGrowth.run();
         };
-        if (standby == null) {
-            ContentLoader.loadContent(
-                    log, Job.createUnmetered(queue.getFirstUser()), TaskClass.SEQUENCING, query, onLoaded, onFailure);
+        if (base == null) {
+            String user = firstClient == null ? Job.NO_USER : firstClient.user();
+            ContentLoader.loadContent(log, Job.createUnmetered(user), TaskClass.SEQUENCING, query, onLoaded, onFailure);
         } else {
-            // Only the last second of entries is replayed, so the document need not wait behind large loads.
+            // Only the latest entries are replayed, so the document need not wait behind large loads.
             log.readCommitted(TaskClass.LOOKUP, query, onLoaded, onFailure);
         }
     }
@@ -179,7 +190,7 @@ final class DocumentSequencer {
 
     private void loadClient(Submission submission) {
         ClientKey key = submission.client();
-        if (!Limits.isValidClientId(key.clientId()) || key.user().length() > Limits.MAX_USER_LENGTH) {
+        if (!isValidClient(key)) {
             queue.releaseSubmission(submission)
                     .onFailure(Failures.createPermanent(ErrorCode.MALFORMED_REQUEST, "clientId or user is not valid"));
             return;
@@ -198,6 +209,10 @@ final class DocumentSequencer {
                     client.waitingSubmissions.forEach(
                             waiting -> queue.releaseSubmission(waiting).onFailure(failure));
                 });
+    }
+
+    private static boolean isValidClient(ClientKey key) {
+        return Limits.isValidClientId(key.clientId()) && key.user().length() <= Limits.MAX_USER_LENGTH;
     }
 
     private void resumeClient(ClientState client) {

@@ -4,6 +4,7 @@ import dev.lattice.runtime.budget.BudgetException;
 import dev.lattice.runtime.budget.Job;
 import dev.lattice.runtime.budget.MemoryBudget;
 import dev.lattice.sequencer.SequencerSettings;
+import dev.lattice.sequencer.store.ClientKey;
 import java.util.ArrayDeque;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -73,11 +74,10 @@ final class SubmissionQueue {
         return admittedCount == 0;
     }
 
-    /** Returns the user of the next submission, or {@link Job#NO_USER}. */
-    String getFirstUser() {
-        return submissions.isEmpty()
-                ? Job.NO_USER
-                : submissions.element().client().user();
+    /** Returns the client of the next submission. */
+    @Nullable
+    ClientKey getFirstClient() {
+        return submissions.isEmpty() ? null : submissions.element().client();
     }
 
     private boolean tryReserve(Submission submission) {

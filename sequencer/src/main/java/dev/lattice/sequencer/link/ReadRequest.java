@@ -10,10 +10,12 @@ import dev.lattice.sequencer.shard.DocumentLog;
 import dev.lattice.sequencer.shard.Failures;
 import dev.lattice.sequencer.shard.TaskClass;
 import dev.lattice.sequencer.store.DocumentReader;
+import dev.lattice.sequencer.store.DocumentVersion;
 import dev.lattice.sequencer.store.EncodedContent;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Answers one read of an existing document. Each confirms the epoch first: a deposed owner may not know the latest
@@ -22,6 +24,12 @@ import java.util.function.Consumer;
 record ReadRequest(ServiceContext context, DocumentLog document, Responder respond) {
     private static final int MAX_PAGE_BYTES = 1 << 20;
     private static final long MAX_BYTES_PER_CHARACTER = 3;
+
+    /** Replaying this many takes several milliseconds. Only a document of over 100 kB has as many after its snapshot. */
+    private static final int MIN_COSTLY_ENTRY_COUNT = 4096;
+
+    private record StoredRead(
+            EncodedContent encoded, @Nullable Document costlyContent) {}
 
     void readCurrentContent() {
         if (context.activeDocuments().copyContent(document) != null) {
@@ -91,9 +99,25 @@ record ReadRequest(ServiceContext context, DocumentLog document, Responder respo
                 document,
                 respond.job(),
                 TaskClass.CONTENT,
-                reader -> createContent(generation, seq, schemaVersion, reader.readEncodedContent(seq)),
-                onResult,
+                reader -> readVersion(reader, seq),
+                read -> {
+                    if (read.costlyContent() != null) {
+                        context.activeDocuments().keepVersion(document, new DocumentVersion(seq, read.costlyContent()));
+                    }
+                    onResult.accept(createContent(generation, seq, schemaVersion, read.encoded()));
+                },
                 onResult::accept);
+    }
+
+    private static StoredRead readVersion(DocumentReader reader, long seq) {
+        EncodedContent stored = reader.findEncodedContent(seq);
+        if (stored != null) {
+            return new StoredRead(stored, null);
+        }
+        Document content = reader.readContent(seq);
+        return new StoredRead(
+                EncodedContent.encodeDocument(content),
+                reader.getStoredEntryCount() >= MIN_COSTLY_ENTRY_COUNT ? content : null);
     }
 
     static DocumentResponse createContent(long generation, long seq, int schemaVersion, EncodedContent content) {

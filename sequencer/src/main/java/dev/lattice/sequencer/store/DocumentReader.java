@@ -115,6 +115,12 @@ public final class DocumentReader {
 
     /** Returns version {@code seq}. One that is stored as a snapshot or as entry 1 is not encoded again. */
     public EncodedContent readEncodedContent(long seq) {
+        EncodedContent stored = findEncodedContent(seq);
+        return stored == null ? EncodedContent.encodeDocument(readContent(seq)) : stored;
+    }
+
+    /** Returns version {@code seq} if it is stored as a snapshot or as entry 1. */
+    public @Nullable EncodedContent findEncodedContent(long seq) {
         if (seq == 1) {
             snapshotReadCount++;
             List<Entry> entries = new ArrayList<>(1);
@@ -125,7 +131,7 @@ public final class DocumentReader {
         Snapshot<EncodedContent> snapshot =
                 stored == null ? null : decodeSnapshot(seq, stored, SnapshotCodec::extractContent);
         if (snapshot == null) {
-            return EncodedContent.encodeDocument(readContent(seq));
+            return null;
         }
         snapshotReadCount++;
         return snapshot.content();
