@@ -18,6 +18,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -43,7 +44,8 @@ final class HeavyUser implements AutoCloseable {
 
     private final List<URI> gatewayUrls;
     private final String user;
-    private final String token;
+    private final Target target;
+    private final List<String> tokens = new CopyOnWriteArrayList<>();
     private final HttpClient client;
     private final AtomicInteger requestCount = new AtomicInteger();
     private final Set<CompletableFuture<?>> pendingRequests = ConcurrentHashMap.newKeySet();
@@ -55,12 +57,20 @@ final class HeavyUser implements AutoCloseable {
     HeavyUser(Target target, String user) throws IOException {
         this.user = user;
         gatewayUrls = target.gatewayUrls();
-        token = target.tokens().issueAdminToken(user);
+        this.target = target;
+        tokens.add(target.tokens().issueAdminToken(user));
         client = target.createHttpClient();
     }
 
     String getName() {
         return user;
+    }
+
+    /** Spreads further requests over {@code count} more users, each of whom has a share. */
+    void addUsers(int count) {
+        for (int index = 0; index < count; index++) {
+            tokens.add(target.tokens().issueAdminToken(user + "-" + index));
+        }
     }
 
     /** Keeps {@code concurrency} requests in flight, with 200 ms between an answer and the next request. */
@@ -74,7 +84,7 @@ final class HeavyUser implements AutoCloseable {
     void openStalledStream(String documentId, @Nullable ClientMessage message) {
         int index = requestCount.getAndIncrement();
         URI url = resolveUrl(index, documentId + "/stream");
-        var open = new ClientMessage.Open(1, token, "client-" + index, 0, 0, new byte[0], true);
+        var open = new ClientMessage.Open(1, getToken(index), "client-" + index, 0, 0, new byte[0], true);
         var unused = client.newWebSocketBuilder()
                 .subprotocols(ClientMessage.SUBPROTOCOL)
                 .buildAsync(URI.create(url.toString().replaceFirst("^http", "ws")), new StalledReader(message))
@@ -112,7 +122,7 @@ final class HeavyUser implements AutoCloseable {
         long startNanos = System.nanoTime();
         CompletableFuture<HttpResponse<Void>> pending = client.sendAsync(
                 HttpRequest.newBuilder(resolveUrl(index, request.path()))
-                        .header("Authorization", "Bearer " + token)
+                        .header("Authorization", "Bearer " + getToken(index))
                         .method(request.method(), request.body())
                         .build(),
                 HttpResponse.BodyHandlers.discarding());
@@ -130,6 +140,10 @@ final class HeavyUser implements AutoCloseable {
     private synchronized void recordOutcome(String outcome, long refusalMillis) {
         outcomeCounts.merge(outcome, 1, Integer::sum);
         maxRefusalMillis = Math.max(maxRefusalMillis, refusalMillis);
+    }
+
+    private String getToken(int index) {
+        return tokens.get(index % tokens.size());
     }
 
     private URI resolveUrl(int index, String path) {

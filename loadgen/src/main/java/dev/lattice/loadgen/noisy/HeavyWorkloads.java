@@ -58,6 +58,7 @@ final class HeavyWorkloads {
         cases.put("creations", this::createLargeDocuments);
         cases.put("large-edits", this::submitLargeEdits);
         cases.put("small-requests", this::sendSmallRequests);
+        cases.put("five-users", this::combineUsers);
         // Last, because the gateways keep these uploads for a client that may resume them.
         cases.put("stalled-pastes", this::stallPastes);
         return cases;
@@ -68,7 +69,7 @@ final class HeavyWorkloads {
         for (int index = 0; index < LARGE_DOCUMENT_COUNT; index++) {
             api.sendChange("PUT", getLargeId(index), body);
             api.sendChange("POST", getLargeId(index) + "/edits", formatEdit("{\"insert\":\"x\"}"));
-            api.sendChange("POST", getLargeId(index) + "/freeze", "{\"latest\":true}");
+            api.sendChange("POST", getLargeId(index) + "/freeze", "{\"seq\":2}");
         }
         api.createDocument(prefix + "-small", 1_000);
         api.sendChange("PUT", prefix + "-edited", "{\"text\":\"" + "x".repeat(Schema.MAX_EDIT_INSERTED_LENGTH) + "\"}");
@@ -85,6 +86,12 @@ final class HeavyWorkloads {
         user.repeatRequests(
                 concurrency,
                 index -> Request.createGet(getLargeId(index / subpaths.length) + subpaths[index % subpaths.length]));
+    }
+
+    private void combineUsers(HeavyUser user) {
+        user.addUsers(4);
+        readLargeDocuments(user, 48, "/export?format=html", "/redline?from=1", "/edits");
+        createLargeDocuments(user);
     }
 
     private void submitOldEdits(HeavyUser user) {
