@@ -3,6 +3,7 @@ package dev.lattice.sequencer.document;
 import dev.lattice.protocol.link.DocumentResponse.Failure;
 import dev.lattice.runtime.budget.Job;
 import dev.lattice.sequencer.shard.DocumentLog;
+import dev.lattice.sequencer.shard.DocumentTasks;
 import dev.lattice.sequencer.shard.TaskClass;
 import dev.lattice.sequencer.store.DocumentReader;
 import java.util.Optional;
@@ -13,7 +14,7 @@ import java.util.function.Function;
 public final class ContentLoader {
     private ContentLoader() {}
 
-    /** Like {@link DocumentLog#readCommitted}. A large content is loaded in {@code largeClass}. */
+    /** Like {@link DocumentTasks#readCommitted}. A large content is loaded in {@code largeClass}. */
     public static <T> void loadContent(
             DocumentLog log,
             Job job,
@@ -21,14 +22,16 @@ public final class ContentLoader {
             Function<DocumentReader, T> query,
             Consumer<T> onSuccess,
             Consumer<Failure> onFailure) {
-        log.readCommitted(
-                job,
-                TaskClass.LOOKUP,
-                reader -> TaskClass.selectForContent(reader.estimateLoadBytes()) == TaskClass.LOOKUP
-                        ? Optional.of(query.apply(reader))
-                        : Optional.<T>empty(),
-                result -> result.ifPresentOrElse(
-                        onSuccess, () -> log.readCommitted(job, largeClass, query, onSuccess, onFailure)),
-                onFailure);
+        log.getTasks()
+                .readCommitted(
+                        job,
+                        TaskClass.LOOKUP,
+                        reader -> TaskClass.selectForContent(reader.estimateLoadBytes()) == TaskClass.LOOKUP
+                                ? Optional.of(query.apply(reader))
+                                : Optional.<T>empty(),
+                        result -> result.ifPresentOrElse(
+                                onSuccess,
+                                () -> log.getTasks().readCommitted(job, largeClass, query, onSuccess, onFailure)),
+                        onFailure);
     }
 }

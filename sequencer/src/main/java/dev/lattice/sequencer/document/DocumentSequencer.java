@@ -100,7 +100,7 @@ final class DocumentSequencer {
             ContentLoader.loadContent(log, Job.createUnmetered(user), TaskClass.SEQUENCING, query, onLoaded, onFailure);
         } else {
             // Only the latest entries are replayed, so the document need not wait behind large loads.
-            log.readCommitted(TaskClass.LOOKUP, query, onLoaded, onFailure);
+            log.getTasks().readCommitted(TaskClass.LOOKUP, query, onLoaded, onFailure);
         }
     }
 
@@ -197,18 +197,19 @@ final class DocumentSequencer {
         }
         ClientState client = clients.addClient(key);
         client.waitingSubmissions.add(submission);
-        log.readStoredClient(
-                key,
-                record -> {
-                    client.record = record;
-                    client.lastUsedAtNanos = loop.getNanoTime();
-                    resumeClient(client);
-                },
-                failure -> {
-                    clients.removeClient(key);
-                    client.waitingSubmissions.forEach(
-                            waiting -> queue.releaseSubmission(waiting).onFailure(failure));
-                });
+        log.getTasks()
+                .readStoredClient(
+                        key,
+                        record -> {
+                            client.record = record;
+                            client.lastUsedAtNanos = loop.getNanoTime();
+                            resumeClient(client);
+                        },
+                        failure -> {
+                            clients.removeClient(key);
+                            client.waitingSubmissions.forEach(
+                                    waiting -> queue.releaseSubmission(waiting).onFailure(failure));
+                        });
     }
 
     private static boolean isValidClient(ClientKey key) {
@@ -270,24 +271,25 @@ final class DocumentSequencer {
         }
         paused = true;
         EditPreparation backgroundPreparation = preparation.copyContent();
-        log.runInBackground(
-                Job.createUnmetered(submission.client().user()),
-                TaskClass.SEQUENCING,
-                () -> prepareCostlyEdit(backgroundPreparation),
-                backgroundResult -> {
-                    if (!canAppend()) {
-                        refuseForBacklog(submission);
-                    } else if (log.isFreezeAppended()) {
-                        closeClient(submission, client, createFrozenRejection());
-                    } else {
-                        finishEdit(submission, client, backgroundResult);
-                    }
-                    resumeQueue();
-                },
-                failure -> {
-                    queue.releaseSubmission(submission).onFailure(failure);
-                    resumeQueue();
-                });
+        log.getTasks()
+                .runInBackground(
+                        Job.createUnmetered(submission.client().user()),
+                        TaskClass.SEQUENCING,
+                        () -> prepareCostlyEdit(backgroundPreparation),
+                        backgroundResult -> {
+                            if (!canAppend()) {
+                                refuseForBacklog(submission);
+                            } else if (log.isFreezeAppended()) {
+                                closeClient(submission, client, createFrozenRejection());
+                            } else {
+                                finishEdit(submission, client, backgroundResult);
+                            }
+                            resumeQueue();
+                        },
+                        failure -> {
+                            queue.releaseSubmission(submission).onFailure(failure);
+                            resumeQueue();
+                        });
     }
 
     private static EditPreparation.Result prepareCostlyEdit(EditPreparation preparation) {

@@ -52,29 +52,35 @@ final class LateEditRebaser {
         long maxCost = isLookup ? settings.maxInlineCost() : Edits.MAX_REBASE_COST;
         runningCount++;
         submission.listener().onRebase();
-        log.readCommitted(
-                Job.createUnmetered(submission.client().user()),
-                isLookup ? TaskClass.LOOKUP : TaskClass.HISTORY,
-                reader -> Edits.rebaseEdit(
-                        reader, submission.delta(), submission.continuation(), submission.baseSeq(), lastSeq, maxCost),
-                delta -> {
-                    runningCount--;
-                    Submission.Listener listener = queue.releaseSubmission(submission);
-                    Submission rebased = delta.map(bytes -> submission.withBase(lastSeq, bytes))
-                            .orElse(null);
-                    if (rebased == null) {
-                        listener.onRefused(Submission.Refusal.BASE_TOO_OLD);
-                    } else if (!queue.tryAdmit(rebased)) {
-                        listener.onFailure(Failures.createOverloaded("too many edits are waiting"));
-                        rebased = null;
-                    }
-                    onDone.accept(rebased);
-                },
-                failure -> {
-                    runningCount--;
-                    queue.releaseSubmission(submission).onFailure(failure);
-                    onDone.accept(null);
-                });
+        log.getTasks()
+                .readCommitted(
+                        Job.createUnmetered(submission.client().user()),
+                        isLookup ? TaskClass.LOOKUP : TaskClass.HISTORY,
+                        reader -> Edits.rebaseEdit(
+                                reader,
+                                submission.delta(),
+                                submission.continuation(),
+                                submission.baseSeq(),
+                                lastSeq,
+                                maxCost),
+                        delta -> {
+                            runningCount--;
+                            Submission.Listener listener = queue.releaseSubmission(submission);
+                            Submission rebased = delta.map(bytes -> submission.withBase(lastSeq, bytes))
+                                    .orElse(null);
+                            if (rebased == null) {
+                                listener.onRefused(Submission.Refusal.BASE_TOO_OLD);
+                            } else if (!queue.tryAdmit(rebased)) {
+                                listener.onFailure(Failures.createOverloaded("too many edits are waiting"));
+                                rebased = null;
+                            }
+                            onDone.accept(rebased);
+                        },
+                        failure -> {
+                            runningCount--;
+                            queue.releaseSubmission(submission).onFailure(failure);
+                            onDone.accept(null);
+                        });
     }
 
     private boolean tryAdmitSmallEdit(long nowNanos) {

@@ -39,13 +39,14 @@ record ConflictRequest(DocumentLog document, Responder respond) {
 
     void listConflicts(String user) {
         long headSeq = document.getCommittedSeq();
-        document.readCommitted(
-                respond.job(),
-                TaskClass.HISTORY,
-                reader -> new DocumentResponse.Conflicts(
-                        headSeq, transformConflicts(reader, reader.readOpenConflicts(user), headSeq)),
-                respond::accept,
-                respond::accept);
+        document.getTasks()
+                .readCommitted(
+                        respond.job(),
+                        TaskClass.HISTORY,
+                        reader -> new DocumentResponse.Conflicts(
+                                headSeq, transformConflicts(reader, reader.readOpenConflicts(user), headSeq)),
+                        respond::accept,
+                        respond::accept);
     }
 
     /** Moves each passage to version {@code headSeq}. Text that is inserted at either of its ends stays outside it. */

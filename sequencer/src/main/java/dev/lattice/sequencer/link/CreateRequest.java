@@ -74,20 +74,21 @@ record CreateRequest(ServiceContext context, DocumentLog document, Responder res
     private void validateContent(DocumentRequest.Create request) {
         Entry entry = createEntry(request.user(), request.content());
         record Prepared(Validation validation, byte[] entry) {}
-        document.runInBackground(
-                respond.job(),
-                TaskClass.selectForContent(request.content().length),
-                () -> new Prepared(validateDelta(request.content()), entry.toBytes()),
-                prepared -> prepared.validation()
-                        .violation()
-                        .ifPresentOrElse(
-                                respond,
-                                () -> appendCreation(
-                                        entry,
-                                        prepared.entry(),
-                                        request.creationId(),
-                                        prepared.validation().schemaVersion())),
-                respond::accept);
+        document.getTasks()
+                .runInBackground(
+                        respond.job(),
+                        TaskClass.selectForContent(request.content().length),
+                        () -> new Prepared(validateDelta(request.content()), entry.toBytes()),
+                        prepared -> prepared.validation()
+                                .violation()
+                                .ifPresentOrElse(
+                                        respond,
+                                        () -> appendCreation(
+                                                entry,
+                                                prepared.entry(),
+                                                request.creationId(),
+                                                prepared.validation().schemaVersion())),
+                        respond::accept);
     }
 
     private void appendPart(DocumentRequest.StagePart part) {
@@ -108,24 +109,26 @@ record CreateRequest(ServiceContext context, DocumentLog document, Responder res
         Entry entry = createEntry(request.user(), request.content().toStoredDelta());
         var expiry = new Validation(Failures.createExpiredUpload(document.getDocumentId()));
         long readPosition = document.getCommittedPosition();
-        document.readCommitted(
-                respond.job(),
-                TaskClass.CONTENT,
-                reader -> {
-                    byte[] content = reader.readStagedContent(request.content());
-                    return content == null ? expiry : validateDelta(content);
-                },
-                result -> {
-                    // An expiry that the read missed would discard the parts before the creation is applied.
-                    Optional<Failure> violation = (document.hasExpiryAfter(readPosition) ? expiry : result).violation();
-                    // Another creation discards the parts.
-                    if (violation.isPresent() && document.getAssignedSeq() == 0) {
-                        respond.accept(violation.get());
-                    } else {
-                        appendCreation(entry, entry.toBytes(), request.creationId(), result.schemaVersion());
-                    }
-                },
-                respond::accept);
+        document.getTasks()
+                .readCommitted(
+                        respond.job(),
+                        TaskClass.CONTENT,
+                        reader -> {
+                            byte[] content = reader.readStagedContent(request.content());
+                            return content == null ? expiry : validateDelta(content);
+                        },
+                        result -> {
+                            // An expiry that the read missed would discard the parts before the creation is applied.
+                            Optional<Failure> violation =
+                                    (document.hasExpiryAfter(readPosition) ? expiry : result).violation();
+                            // Another creation discards the parts.
+                            if (violation.isPresent() && document.getAssignedSeq() == 0) {
+                                respond.accept(violation.get());
+                            } else {
+                                appendCreation(entry, entry.toBytes(), request.creationId(), result.schemaVersion());
+                            }
+                        },
+                        respond::accept);
     }
 
     private Entry createEntry(String user, byte[] delta) {
@@ -160,12 +163,14 @@ record CreateRequest(ServiceContext context, DocumentLog document, Responder res
             respond.accept(createConflict());
             return;
         }
-        document.readCommitted(
-                respond.job(),
-                TaskClass.CONTENT,
-                reader -> reader.isCreatedBy(entry),
-                isRepetition -> respond.accept(isRepetition ? new DocumentResponse.Committed(1) : createConflict()),
-                respond::accept);
+        document.getTasks()
+                .readCommitted(
+                        respond.job(),
+                        TaskClass.CONTENT,
+                        reader -> reader.isCreatedBy(entry),
+                        isRepetition ->
+                                respond.accept(isRepetition ? new DocumentResponse.Committed(1) : createConflict()),
+                        respond::accept);
     }
 
     private Failure createConflict() {

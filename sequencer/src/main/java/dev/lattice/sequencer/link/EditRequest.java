@@ -67,12 +67,13 @@ final class EditRequest implements Submission.Listener {
     @Override
     public void onDuplicate(ClientRecord record) {
         document.awaitCommit(
-                () -> document.readCommitted(
-                        respond.job(),
-                        TaskClass.HISTORY,
-                        reader -> answerDuplicate(reader, record),
-                        respond,
-                        respond::accept),
+                () -> document.getTasks()
+                        .readCommitted(
+                                respond.job(),
+                                TaskClass.HISTORY,
+                                reader -> answerDuplicate(reader, record),
+                                respond,
+                                respond::accept),
                 respond::accept);
     }
 
@@ -125,7 +126,8 @@ final class EditRequest implements Submission.Listener {
     /** A deposed owner's table may lack edits that its successor has logged, or hold some that were lost. */
     private void refuseOnceConfirmed(ErrorCode code, String message) {
         document.awaitCommit(
-                () -> document.confirmEpoch(() -> onFailure(Failures.createPermanent(code, message)), this::onFailure),
+                () -> document.getTasks()
+                        .confirmEpoch(() -> onFailure(Failures.createPermanent(code, message)), this::onFailure),
                 this::onFailure);
     }
 
@@ -174,19 +176,21 @@ final class EditRequest implements Submission.Listener {
     /** The sequencer will not see the entries that the rebase skips, so they are searched for a restore here. */
     private void rebaseRestore() {
         long newBaseSeq = document.getCommittedSeq();
-        document.readCommitted(
-                respond.job(),
-                TaskClass.HISTORY,
-                reader -> findFirstRestore(reader, newBaseSeq),
-                firstRestore -> {
-                    // A concurrent copy of this request may have been saved, and is then recognized as a duplicate.
-                    if (firstRestore.orElse(client).equals(client)) {
-                        rebaseEdit(newBaseSeq);
-                    } else {
-                        refuseConcurrentRestore();
-                    }
-                },
-                this::onFailure);
+        document.getTasks()
+                .readCommitted(
+                        respond.job(),
+                        TaskClass.HISTORY,
+                        reader -> findFirstRestore(reader, newBaseSeq),
+                        firstRestore -> {
+                            // A concurrent copy of this request may have been saved, and is then recognized as a
+                            // duplicate.
+                            if (firstRestore.orElse(client).equals(client)) {
+                                rebaseEdit(newBaseSeq);
+                            } else {
+                                refuseConcurrentRestore();
+                            }
+                        },
+                        this::onFailure);
     }
 
     private Optional<ClientKey> findFirstRestore(DocumentReader reader, long lastSeq) {
@@ -205,21 +209,22 @@ final class EditRequest implements Submission.Listener {
             onFailure(Failures.createOverloaded("the document changes faster than this edit can be transformed"));
             return;
         }
-        document.readCommitted(
-                respond.job(),
-                TaskClass.HISTORY,
-                reader -> Edits.rebaseEdit(reader, delta, baseSeq, newBaseSeq),
-                rebased -> {
-                    if (rebased.isEmpty()) {
-                        onFailure(Failures.createPermanent(
-                                ErrorCode.STALE_BASE_SEQ,
-                                "baseSeq=" + baseSeq + " is too far behind for an edit of this size"));
-                        return;
-                    }
-                    delta = rebased.get();
-                    baseSeq = newBaseSeq;
-                    submitEdit();
-                },
-                this::onFailure);
+        document.getTasks()
+                .readCommitted(
+                        respond.job(),
+                        TaskClass.HISTORY,
+                        reader -> Edits.rebaseEdit(reader, delta, baseSeq, newBaseSeq),
+                        rebased -> {
+                            if (rebased.isEmpty()) {
+                                onFailure(Failures.createPermanent(
+                                        ErrorCode.STALE_BASE_SEQ,
+                                        "baseSeq=" + baseSeq + " is too far behind for an edit of this size"));
+                                return;
+                            }
+                            delta = rebased.get();
+                            baseSeq = newBaseSeq;
+                            submitEdit();
+                        },
+                        this::onFailure);
     }
 }

@@ -94,20 +94,22 @@ record HistoryRequest(DocumentLog document, Responder respond) {
     }
 
     private void startQuery(long requiredSeq, Query query) {
-        document.confirmEpoch(
-                () -> {
-                    long headSeq = document.getCommittedSeq();
-                    if (requiredSeq > headSeq) {
-                        respond.accept(Failures.createFutureSeq(requiredSeq, headSeq));
-                    } else {
-                        document.readCommitted(
-                                respond.job(),
-                                TaskClass.HISTORY,
-                                reader -> query.runQuery(reader, headSeq),
-                                respond,
-                                respond::accept);
-                    }
-                },
-                respond::accept);
+        document.getTasks()
+                .confirmEpoch(
+                        () -> {
+                            long headSeq = document.getCommittedSeq();
+                            if (requiredSeq > headSeq) {
+                                respond.accept(Failures.createFutureSeq(requiredSeq, headSeq));
+                            } else {
+                                document.getTasks()
+                                        .readCommitted(
+                                                respond.job(),
+                                                TaskClass.HISTORY,
+                                                reader -> query.runQuery(reader, headSeq),
+                                                respond,
+                                                respond::accept);
+                            }
+                        },
+                        respond::accept);
     }
 }

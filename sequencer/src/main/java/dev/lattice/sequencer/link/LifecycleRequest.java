@@ -22,8 +22,10 @@ record LifecycleRequest(ServiceContext context, DocumentLog document, Consumer<D
         context.shards()
                 .openExistingDocument(
                         documentId,
-                        document -> document.confirmEpoch(
-                                () -> action.accept(new LifecycleRequest(context, document, respond)), respond::accept),
+                        document -> document.getTasks()
+                                .confirmEpoch(
+                                        () -> action.accept(new LifecycleRequest(context, document, respond)),
+                                        respond::accept),
                         respond::accept);
     }
 

@@ -141,7 +141,8 @@ final class LiveSession implements LinkListener {
                             if (canResume(message, document)) {
                                 resumeSubscription(subscription, document, message);
                             } else {
-                                document.confirmEpoch(() -> startSubscription(subscription, document), onFailure);
+                                document.getTasks()
+                                        .confirmEpoch(() -> startSubscription(subscription, document), onFailure);
                             }
                         },
                         onFailure);

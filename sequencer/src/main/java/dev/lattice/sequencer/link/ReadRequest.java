@@ -34,12 +34,12 @@ record ReadRequest(ServiceContext context, DocumentLog document, Responder respo
     void readCurrentContent() {
         if (context.activeDocuments().copyContent(document) != null) {
             // Taken after the confirmation, the copy is not older than a subscription that arrived with this request.
-            document.confirmEpoch(this::readLatestContent, respond::accept);
+            document.getTasks().confirmEpoch(this::readLatestContent, respond::accept);
             return;
         }
         // The confirmation covers the state at this moment, so the store is read during its round trip.
         var confirmedRead = new ConfirmedRead(respond);
-        document.confirmEpoch(confirmedRead::handleConfirmation, confirmedRead::handleFailure);
+        document.getTasks().confirmEpoch(confirmedRead::handleConfirmation, confirmedRead::handleFailure);
         readStoredContent(confirmedRead::handleResult);
     }
 
@@ -47,19 +47,20 @@ record ReadRequest(ServiceContext context, DocumentLog document, Responder respo
         if (maxCount == 0) {
             respond.accept(Failures.createPermanent(ErrorCode.MALFORMED_REQUEST, "maxCount=0 must be positive"));
         } else {
-            document.confirmEpoch(() -> readPage(afterSeq, maxCount), respond::accept);
+            document.getTasks().confirmEpoch(() -> readPage(afterSeq, maxCount), respond::accept);
         }
     }
 
     void readPlacement() {
         int shard = document.getShard();
-        document.confirmEpoch(
-                () -> respond.accept(new DocumentResponse.Placement(
-                        shard,
-                        document.getEpoch(),
-                        context.nodeId(),
-                        context.directory().getReplicas(shard))),
-                respond::accept);
+        document.getTasks()
+                .confirmEpoch(
+                        () -> respond.accept(new DocumentResponse.Placement(
+                                shard,
+                                document.getEpoch(),
+                                context.nodeId(),
+                                context.directory().getReplicas(shard))),
+                        respond::accept);
     }
 
     private void readLatestContent() {
@@ -74,19 +75,20 @@ record ReadRequest(ServiceContext context, DocumentLog document, Responder respo
         document.awaitCommit(
                 () -> {
                     int schemaVersion = document.getCommittedHead().schemaVersion();
-                    document.runInBackground(
-                            respond.job(),
-                            TaskClass.selectForContent(content.getLength()),
-                            () -> {
-                                respond.job()
-                                        .addBytes(DocumentReader.WORKING_MEMORY_FACTOR
-                                                * MAX_BYTES_PER_CHARACTER
-                                                * content.getLength());
-                                return createContent(
-                                        generation, seq, schemaVersion, EncodedContent.encodeDocument(content));
-                            },
-                            respond,
-                            respond::accept);
+                    document.getTasks()
+                            .runInBackground(
+                                    respond.job(),
+                                    TaskClass.selectForContent(content.getLength()),
+                                    () -> {
+                                        respond.job()
+                                                .addBytes(DocumentReader.WORKING_MEMORY_FACTOR
+                                                        * MAX_BYTES_PER_CHARACTER
+                                                        * content.getLength());
+                                        return createContent(
+                                                generation, seq, schemaVersion, EncodedContent.encodeDocument(content));
+                                    },
+                                    respond,
+                                    respond::accept);
                 },
                 respond::accept);
     }
@@ -135,13 +137,14 @@ record ReadRequest(ServiceContext context, DocumentLog document, Responder respo
             respond.accept(new DocumentResponse.Entries(generation, afterSeq + 1, latestEntries.subList(0, count)));
             return;
         }
-        document.readCommitted(
-                respond.job(),
-                // Entry 1 is a whole document.
-                afterSeq == 0 ? TaskClass.CONTENT : TaskClass.LOOKUP,
-                reader -> readStoredPage(reader, generation, afterSeq, count),
-                respond,
-                respond::accept);
+        document.getTasks()
+                .readCommitted(
+                        respond.job(),
+                        // Entry 1 is a whole document.
+                        afterSeq == 0 ? TaskClass.CONTENT : TaskClass.LOOKUP,
+                        reader -> readStoredPage(reader, generation, afterSeq, count),
+                        respond,
+                        respond::accept);
     }
 
     private DocumentResponse readStoredPage(DocumentReader reader, long generation, long afterSeq, int count) {

@@ -1,13 +1,8 @@
 package dev.lattice.sequencer.shard;
 
 import dev.lattice.protocol.link.DocumentResponse.Failure;
-import dev.lattice.runtime.budget.Job;
 import dev.lattice.runtime.budget.MemoryBudget;
-import dev.lattice.runtime.budget.TaskQueue;
-import dev.lattice.sequencer.store.ClientKey;
-import dev.lattice.sequencer.store.ClientRecord;
 import dev.lattice.sequencer.store.DocumentHead;
-import dev.lattice.sequencer.store.DocumentReader;
 import dev.lattice.sequencer.store.DocumentVersion;
 import dev.lattice.sequencer.store.FreezeStamp;
 import dev.lattice.sequencer.store.LogRecord;
@@ -17,20 +12,17 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
-import java.util.function.Function;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The owner's access to one document's log during one epoch: appends, commit positions and reads. It holds no content,
+ * The owner's access to one document's log during one epoch: appends and commit positions. It holds no content,
  * only the head and the committed records that the store may not reflect yet.
  *
  * <p>Each asynchronous method calls exactly one of its callbacks. The object leaves its shard once it has no listener, no
- * unapplied record and no unfinished operation. Once a deletion commits, every operation fails, including those in progress.
+ * unapplied record and no unfinished {@linkplain DocumentTasks task}. Once a deletion commits, every operation fails, including those in progress.
  */
 public final class DocumentLog {
     private static final int MAX_WAITER_COUNT = 16_384;
-    private static final int MAX_WAITING_TASK_COUNT = 65_536;
 
     /** Observes a document, and keeps it open. */
     public interface Listener {
@@ -56,6 +48,7 @@ public final class DocumentLog {
 
     private final ServedShard shard;
     private final String documentId;
+    private final DocumentTasks tasks;
     private final List<Listener> listeners = new ArrayList<>(2);
     private final RecordOverlay overlay = new RecordOverlay();
     private final ArrayDeque<Waiter> commitWaiters = new ArrayDeque<>(1);
@@ -69,12 +62,16 @@ public final class DocumentLog {
     private int uncommittedCount;
     private long uncommittedBytes;
     private boolean hasUnannouncedCommit;
-    private int operationCount;
     private boolean restoring;
 
     DocumentLog(ServedShard shard, String documentId) {
         this.shard = shard;
         this.documentId = documentId;
+        this.tasks = new DocumentTasks(shard, this, overlay);
+    }
+
+    public DocumentTasks getTasks() {
+        return tasks;
     }
 
     public String getDocumentId() {
@@ -142,7 +139,7 @@ public final class DocumentLog {
         return overlay.getCommittedCount() + uncommittedCount;
     }
 
-    /** Returns the position of the latest record that {@link #readCommitted} is certain to see. */
+    /** Returns the position of the latest record that {@link DocumentTasks#readCommitted} is certain to see. */
     public long getCommittedPosition() {
         return overlay.getCommittedCount();
     }
@@ -226,17 +223,6 @@ public final class DocumentLog {
         }
     }
 
-    /** Waits until a quorum confirms that no other owner had committed anything when this method was called. */
-    public void confirmEpoch(Runnable onConfirmed, Consumer<Failure> onFailure) {
-        if (beginOperation(onFailure)) {
-            shard.node.log.confirmEpoch(
-                    shard.shard,
-                    confirmed -> endOperation(
-                            confirmed ? onConfirmed : () -> onFailure.accept(Failures.createUnavailable(shard.shard)),
-                            onFailure));
-        }
-    }
-
     /**
      * Returns the longest run of committed entries after {@code afterSeq} that is in memory, fits {@code maxBytes} and ends
      * at {@link #getCommittedSeq}.
@@ -249,66 +235,14 @@ public final class DocumentLog {
         return shard.node.budget;
     }
 
-    /** Runs a {@code query} that belongs to no user. */
-    public <T> void readCommitted(
-            TaskClass taskClass,
-            Function<DocumentReader, T> query,
-            Consumer<T> onSuccess,
-            Consumer<Failure> onFailure) {
-        readCommitted(Job.createUnmetered(Job.NO_USER), taskClass, query, onSuccess, onFailure);
-    }
-
-    /** Runs {@code query} off the event loop. It sees at least the records that are committed now. */
-    public <T> void readCommitted(
-            Job job,
-            TaskClass taskClass,
-            Function<DocumentReader, T> query,
-            Consumer<T> onSuccess,
-            Consumer<Failure> onFailure) {
-        // A record that leaves the overlay after this copy is in the store's snapshot, which opens later.
-        readStore(job, taskClass, overlay.copyRecords(), query, onSuccess, onFailure);
-    }
-
     /** Returns a recent committed version that this node built before it became the owner, if any. */
     public @Nullable DocumentVersion findStandbyVersion() {
         return shard.node.standbyDocuments.findVersion(shard.shard, documentId, getCommittedHead());
     }
 
-    /** Reads the row of a client that has no unapplied record. */
-    public void readStoredClient(ClientKey client, Consumer<ClientRecord> onSuccess, Consumer<Failure> onFailure) {
-        readStore(
-                Job.createUnmetered(Job.NO_USER),
-                TaskClass.LOOKUP,
-                List.of(),
-                reader -> reader.readStoredClient(client),
-                onSuccess,
-                onFailure);
-    }
-
-    /** Runs {@code task} off the event loop. Its result is discarded if this node stops serving meanwhile. */
-    public <T> void runInBackground(
-            Job job, TaskClass taskClass, Supplier<T> task, Consumer<T> onSuccess, Consumer<Failure> onFailure) {
-        if (!beginOperation(onFailure)) {
-            return;
-        }
-        TaskQueue queue = shard.node.getTaskQueue(taskClass);
-        if (queue.permits().getWaitingCount() >= MAX_WAITING_TASK_COUNT) {
-            Failure failure = Failures.createOverloaded("too many reads are waiting");
-            shard.node.loop.execute(() -> endOperation(() -> onFailure.accept(failure), onFailure));
-            return;
-        }
-        queue.addTask(
-                job,
-                task,
-                result -> endOperation(() -> onSuccess.accept(result), onFailure),
-                exception -> endOperation(
-                        () -> onFailure.accept(shard.store.reportException(documentId, exception)), onFailure));
-    }
-
     void open(TaskClass taskClass, Consumer<DocumentLog> onOpened, Consumer<Failure> onFailure) {
         if (committedHead != null) {
-            beginOperation(onFailure);
-            endOperation(() -> onOpened.accept(this), onFailure);
+            tasks.runNow(() -> onOpened.accept(this), onFailure);
             return;
         }
         var waiter = new Waiter(0, () -> onOpened.accept(this), onFailure);
@@ -318,7 +252,7 @@ public final class DocumentLog {
         }
         List<Waiter> waiters = new ArrayList<>(List.of(waiter));
         openWaiters = waiters;
-        readCommitted(
+        tasks.readCommitted(
                 taskClass,
                 reader -> reader.isRestoring() ? Optional.<DocumentHead>empty() : Optional.of(reader.readHead()),
                 storedHead -> {
@@ -329,7 +263,7 @@ public final class DocumentLog {
                     assignedSeq = head.seq();
                     freezeAppended = head.freeze() != null;
                     deletionAppended = head.deleted();
-                    waiters.forEach(each -> runUnlessDeleted(each.onSuccess(), each.onFailure()));
+                    waiters.forEach(each -> tasks.runUnlessDeleted(each.onSuccess(), each.onFailure()));
                 },
                 failure -> {
                     openWaiters = null;
@@ -390,51 +324,12 @@ public final class DocumentLog {
         List.copyOf(listeners).forEach(listener -> listener.onClosed(failure));
     }
 
-    private void runUnlessDeleted(Runnable callback, Consumer<Failure> onFailure) {
-        if (isDeletionCommitted()) {
-            onFailure.accept(Failures.createDeleted(documentId));
-        } else {
-            callback.run();
-        }
-    }
-
     public DocumentHead getCommittedHead() {
         return Objects.requireNonNull(committedHead, "The document is not open");
     }
 
-    private <T> void readStore(
-            Job job,
-            TaskClass taskClass,
-            List<LogRecord> records,
-            Function<DocumentReader, T> query,
-            Consumer<T> onSuccess,
-            Consumer<Failure> onFailure) {
-        runInBackground(
-                job, taskClass, () -> shard.store.runQuery(job, documentId, records, query), onSuccess, onFailure);
-    }
-
-    private boolean beginOperation(Consumer<Failure> onFailure) {
-        if (shard.isClosed()) {
-            onFailure.accept(Failures.createNotOwner(shard.shard));
-            return false;
-        }
-        operationCount++;
-        return true;
-    }
-
-    private void endOperation(Runnable callback, Consumer<Failure> onFailure) {
-        if (shard.isClosed()) {
-            onFailure.accept(Failures.createNotOwner(shard.shard));
-            return;
-        }
-        // The operation stays counted during its callback, which may start another one or add a listener.
-        runUnlessDeleted(callback, onFailure);
-        operationCount--;
-        releaseIfUnused();
-    }
-
-    private void releaseIfUnused() {
-        if (overlay.isEmpty() && listeners.isEmpty() && uncommittedCount == 0 && operationCount == 0) {
+    void releaseIfUnused() {
+        if (overlay.isEmpty() && listeners.isEmpty() && uncommittedCount == 0 && tasks.isIdle()) {
             shard.removeDocument(this);
         }
     }

@@ -162,15 +162,16 @@ public final class ServedShards {
 
     /** After an upgrade, a replica applies its held records with the document's next one, so this appends a no-op. */
     private static void resumeIfPossible(DocumentLog document) {
-        document.readCommitted(
-                TaskClass.LOOKUP,
-                DocumentReader::canResume,
-                canResume -> {
-                    if (canResume && document.isApplied(document.getRecordPosition()) && document.canAppend()) {
-                        document.appendRecord(new LogRecord.UploadExpiry(document.getDocumentId()));
-                    }
-                },
-                failure -> {});
+        document.getTasks()
+                .readCommitted(
+                        TaskClass.LOOKUP,
+                        DocumentReader::canResume,
+                        canResume -> {
+                            if (canResume && document.isApplied(document.getRecordPosition()) && document.canAppend()) {
+                                document.appendRecord(new LogRecord.UploadExpiry(document.getDocumentId()));
+                            }
+                        },
+                        failure -> {});
     }
 
     /** Like {@link #openDocument}, but confirms the absence of a document with a quorum and reports it as a failure. */
@@ -182,15 +183,16 @@ public final class ServedShards {
                         onOpened.accept(document);
                         return;
                     }
-                    document.confirmEpoch(
-                            () -> {
-                                if (document.getCommittedSeq() > 0) {
-                                    onOpened.accept(document);
-                                } else {
-                                    onFailure.accept(Failures.createNotFound(documentId));
-                                }
-                            },
-                            onFailure);
+                    document.getTasks()
+                            .confirmEpoch(
+                                    () -> {
+                                        if (document.getCommittedSeq() > 0) {
+                                            onOpened.accept(document);
+                                        } else {
+                                            onFailure.accept(Failures.createNotFound(documentId));
+                                        }
+                                    },
+                                    onFailure);
                 },
                 onFailure);
     }

@@ -72,16 +72,17 @@ final class UploadSweeper {
             sweepAfter(documentId);
             return;
         }
-        document.readCommitted(
-                TaskClass.IDLE_LOOKUP,
-                reader -> reader.hasIdleUpload(maxLogIndex),
-                isIdle -> {
-                    if (isIdle && document.getRecordPosition() == recordPosition && document.canAppend()) {
-                        document.appendRecord(new LogRecord.UploadExpiry(documentId));
-                        shard.node.metrics.recordUploadExpiry();
-                    }
-                    document.awaitCommit(() -> sweepAfter(documentId), failure -> sweepAfter(documentId));
-                },
-                failure -> sweepAfter(documentId));
+        document.getTasks()
+                .readCommitted(
+                        TaskClass.IDLE_LOOKUP,
+                        reader -> reader.hasIdleUpload(maxLogIndex),
+                        isIdle -> {
+                            if (isIdle && document.getRecordPosition() == recordPosition && document.canAppend()) {
+                                document.appendRecord(new LogRecord.UploadExpiry(documentId));
+                                shard.node.metrics.recordUploadExpiry();
+                            }
+                            document.awaitCommit(() -> sweepAfter(documentId), failure -> sweepAfter(documentId));
+                        },
+                        failure -> sweepAfter(documentId));
     }
 }
