@@ -95,7 +95,7 @@ public final class BenchCommand implements Callable<Integer> {
     @Option(
             names = "--threads",
             paramLabel = "N",
-            description = "Event loops per generator. Default: one per core, up to 8.")
+            description = "Event loops per generator. Default: 8, more for large rooms, at most one per core.")
     private @Nullable Integer threadCount;
 
     @Option(

@@ -37,7 +37,10 @@ final class GenerateCommand implements Callable<Integer> {
     @Option(names = "--seed", paramLabel = "N", description = "The same on all generators. Default: the start time.")
     private @Nullable Long seed;
 
-    @Option(names = "--threads", paramLabel = "N", description = "Event loops. Default: one per core, up to 8.")
+    @Option(
+            names = "--threads",
+            paramLabel = "N",
+            description = "Event loops. Default: 8, more for large rooms, at most one per core.")
     private @Nullable Integer threadCount;
 
     @Option(names = "--output", required = true, paramLabel = "FILE", description = "A new file for the result.")

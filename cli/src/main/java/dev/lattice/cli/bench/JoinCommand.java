@@ -27,7 +27,10 @@ final class JoinCommand implements Callable<Integer> {
             description = "Where that benchmark listens.")
     private InetSocketAddress leaderAddress;
 
-    @Option(names = "--threads", paramLabel = "N", description = "Event loops. Default: one per core, up to 8.")
+    @Option(
+            names = "--threads",
+            paramLabel = "N",
+            description = "Event loops. Default: 8, more for large rooms, at most one per core.")
     private @Nullable Integer threadCount;
 
     @Override

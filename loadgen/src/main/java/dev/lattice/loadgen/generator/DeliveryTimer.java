@@ -11,7 +11,9 @@ import dev.lattice.loadgen.measure.RunClock;
  */
 final class DeliveryTimer {
     private static final long[] NO_KEYSTROKES = {};
-    private static final int MAX_CACHED_ENTRIES = 1024;
+
+    /** Seconds of the largest room. A cache that the loop's lag exceeds misses every time, which adds to the lag. */
+    private static final int MAX_CACHED_ENTRIES = 1 << 15;
 
     private final ActiveDocument document;
 
@@ -22,8 +24,8 @@ final class DeliveryTimer {
 
     DeliveryTimer(ActiveDocument document) {
         this.document = document;
-        int capacity = Math.min(
-                MAX_CACHED_ENTRIES, Integer.highestOneBit(document.getShare().typists()) * 4);
+        long roundedTypistCount = 2L * Integer.highestOneBit(document.getShare().typists());
+        int capacity = (int) Math.min(MAX_CACHED_ENTRIES, roundedTypistCount * roundedTypistCount);
         cachedSeqs = new long[capacity];
         cachedKeystrokes = new long[capacity][];
     }

@@ -40,7 +40,11 @@ import org.jspecify.annotations.Nullable;
  * {@link #runWorkload}, all from one thread.
  */
 public final class LoadGenerator implements AutoCloseable {
-    private static final int MAX_DEFAULT_THREADS = 8;
+    private static final int MIN_DEFAULT_THREADS = 8;
+
+    /** Keeps an event loop under half busy. */
+    private static final double DELIVERIES_PER_THREAD_SECOND = 1_000_000;
+
     private static final int OPEN_STALL_TIMEOUT_SECONDS = 30;
 
     /** Past the 2 s of promise 3, so that a late edit from another generator is seen to be late. */
@@ -59,7 +63,7 @@ public final class LoadGenerator implements AutoCloseable {
     private final List<GeneratorLoop> loops = new ArrayList<>();
     private final ClientPopulation population;
 
-    /** @param threadCount of event loops; null for one per core, up to 8 */
+    /** @param threadCount of event loops; null for 8, or more for large rooms, but at most one per core */
     public LoadGenerator(
             RunPlan plan, int generatorIndex, Target target, @Nullable Integer threadCount, Consumer<String> progress)
             throws IOException {
@@ -67,8 +71,7 @@ public final class LoadGenerator implements AutoCloseable {
         this.workload = plan.workload();
         this.generatorIndex = generatorIndex;
         this.progress = progress;
-        int loopCount = Objects.requireNonNullElse(
-                threadCount, Math.min(MAX_DEFAULT_THREADS, Runtime.getRuntime().availableProcessors()));
+        int loopCount = Objects.requireNonNullElseGet(threadCount, this::computeDefaultThreadCount);
         if (loopCount < 1) {
             throw new IllegalArgumentException("threadCount=" + loopCount + " must be positive");
         }
@@ -172,6 +175,18 @@ public final class LoadGenerator implements AutoCloseable {
     @Override
     public void close() {
         loops.forEach(GeneratorLoop::close);
+    }
+
+    private int computeDefaultThreadCount() {
+        double deliveriesPerSecond = plan.listDocumentShares(generatorIndex).stream()
+                .mapToDouble(share -> share.group().keysPerSecond()
+                        * share.typists()
+                        * plan.generatorCount()
+                        * (share.typists() + share.readers()))
+                .sum();
+        return (int) Math.min(
+                Math.max(MIN_DEFAULT_THREADS, deliveriesPerSecond / DELIVERIES_PER_THREAD_SECOND),
+                Runtime.getRuntime().availableProcessors());
     }
 
     private void createDocument(DocumentShare share) {
