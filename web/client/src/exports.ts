@@ -1,5 +1,6 @@
 // What both entry points, browser.ts and node.ts, export.
 export { Delta, type Attributes, type DeltaLike, type Op } from "./delta/delta.js";
+export { repairLineFormats } from "./delta/line-format-repair.js";
 export {
   isLineAttribute,
   isValidAttribute,

@@ -31,6 +31,11 @@ export interface SubmitOptions {
   /** Starts a new log entry, even if earlier edits are still waiting to be sent. */
   startsEntry?: boolean;
   /**
+   * Places the edit's insert before concurrent ones at the same index. Use it for whole lines that are inserted at the
+   * start of a line, so that text which another user types there stays in its line.
+   */
+  insertsFirst?: boolean;
+  /**
    * For an editor that has transformed the edit past changes that it had not yet displayed: the edit as the user made
    * it, and those changes in order. They are then checked for conflicts too.
    */
@@ -164,6 +169,11 @@ export interface LatticeDocument {
    * users' concurrent inserts, so a caret there should stay before them. Any other caret should move after them.
    */
   followsOwnTyping(index: number): boolean;
+  /**
+   * From now on, keeps each line's format with its text when a pending edit and a remote one split, join or format the
+   * same lines. The repair is a further edit of this copy, and part of the remote edit's `change`.
+   */
+  enableLineFormatRepair(): void;
   /** Resolves when all edits made so far are saved. Rejects if one is refused, or if the document stops first. */
   waitUntilSaved(): Promise<void>;
   /** Returns the edits that are not known to be saved, in order. */

@@ -144,6 +144,10 @@ export class LiveDocument extends Emitter<Api.DocumentEvents> implements Api.Lat
     return this.#state.typingRun.precedesIndex(index);
   }
 
+  enableLineFormatRepair(): void {
+    this.#editor.lineFormats.isEnabled = true;
+  }
+
   async waitUntilSaved(): Promise<void> {
     // Edits are saved in order, and a rejection covers every later edit, so the last promise stands for all.
     await Promise.all([this.#state.pendingEdits.at(-1)?.saved.promise, this.#recovery?.waitUntilDone()]);
@@ -245,9 +249,12 @@ export class LiveDocument extends Emitter<Api.DocumentEvents> implements Api.Lat
     this.#loading?.handleContent(this.#recovery?.waitUntilDone());
   }
 
+  prepareRemoteEntry(logged: Edit): void {
+    this.#editor.lineFormats.prepareEntry(logged);
+  }
+
   handleRemoteEntry(author: Author, logged: Edit, local: Edit): void {
-    this.#copy.applyEntry(logged);
-    const change = this.#editor.handleRemoteEntry(author, logged, local);
+    const change = this.#editor.applyRemoteEntry(author, logged, local);
     if (change !== local) void this.#recordWriter?.requestWrite();
     this.#participants?.handleEntry(author, logged);
     this.#reportChange("remote", change, author);

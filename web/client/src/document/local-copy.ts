@@ -2,6 +2,7 @@ import type { Op } from "../delta/delta.js";
 import { Edit, type RangeReader } from "../delta/edit.js";
 import { readEditedRange } from "../delta/edited-range.js";
 import { preserveFinalNewline } from "../delta/final-newline.js";
+import type { Content } from "../delta/line-format-repair.js";
 import { areEditsEqual, computeRemainder } from "../delta/remainder.js";
 import { LatticeError } from "../errors.js";
 import { Rope } from "../rope/rope.js";
@@ -26,6 +27,11 @@ export class LocalCopy {
   }
 
   readonly readRange: RangeReader = (start, end) => this.#readVersion(this.#state.pendingEdits.length, start, end);
+
+  /** Returns the content without the pending edits. It is valid until the next entry. */
+  getStoredContent(): Content {
+    return { length: this.#rope.length, readRange: (start, end) => this.#rope.readRange(start, end) };
+  }
 
   /** Replaces the stored content, and returns an edit with that effect. There must be no pending edits. */
   loadSnapshot(runs: readonly Op[], checksum: number): Edit {

@@ -2,13 +2,16 @@ import type { LocalEditOrigin } from "../conflicts/conflict-detector.js";
 import type { ConflictTracker } from "../conflicts/conflict-tracker.js";
 import { findUndisplayedInterference } from "../conflicts/editor-rebase.js";
 import { Delta, type DeltaLike } from "../delta/delta.js";
-import type { Edit } from "../delta/edit.js";
+import { Edit } from "../delta/edit.js";
 import type { Author } from "../protocol/authors.js";
 import { requireArgument } from "../settings.js";
 import type { PendingEdit, SyncState } from "../sync/sync-state.js";
 import type { OpenOptions, SubmitOptions } from "../types.js";
+import { LineFormatKeeper } from "./line-format-keeper.js";
 import type { LocalCopy } from "./local-copy.js";
 import { DEFAULT_UNDO_DEPTH, UndoHistory, type UndoDirection } from "./undo-history.js";
+
+type EditOrigin = LocalEditOrigin & Pick<SubmitOptions, "insertsFirst">;
 
 export interface LocalEditorListener {
   readonly conflicts: ConflictTracker;
@@ -23,6 +26,7 @@ export interface LocalEditorListener {
 /** Applies this user's edits, undos and choices of wording to the local copy, and records them for undo and conflicts. */
 export class LocalEditor {
   readonly history: UndoHistory;
+  readonly lineFormats: LineFormatKeeper;
   readonly #state: SyncState;
   readonly #copy: LocalCopy;
   readonly #listener: LocalEditorListener;
@@ -34,18 +38,20 @@ export class LocalEditor {
       `undoDepth must be a non-negative integer, got ${undoDepth}`,
     );
     this.history = new UndoHistory(undoDepth);
+    this.lineFormats = new LineFormatKeeper(state, copy);
     this.#state = state;
     this.#copy = copy;
     this.#listener = listener;
   }
 
   /** Throws if the edit is refused. */
-  submitEdit(delta: DeltaLike, { undo = "merge", startsEntry = false, rebased }: SubmitOptions): Promise<number> {
+  submitEdit(delta: DeltaLike, options: SubmitOptions): Promise<number> {
+    const { undo = "merge", startsEntry = false, insertsFirst, rebased } = options;
     const edit = this.#listener.validateEdit(delta);
     const interference = rebased && findUndisplayedInterference(rebased);
     if (undo === "none" || !this.history.isEnabled) this.history.transformSteps(edit);
     else this.history.recordEdit(edit, edit.invert(this.#copy.readRange), undo);
-    return this.#publishEdit(edit, !startsEntry, { interference });
+    return this.#publishEdit(edit, !startsEntry, { interference, insertsFirst });
   }
 
   applyHistoryStep(direction: UndoDirection): Delta | null {
@@ -79,30 +85,36 @@ export class LocalEditor {
   }
 
   /**
-   * Takes a remote entry that the local copy has applied as `local`. If it restores text that a pending undo restores too,
-   * this deletes one copy. Returns the whole change to the local copy.
+   * Applies a remote entry, which is `local` for the local copy, and returns the whole change to that copy. This includes
+   * any own edit that repairs line formats, or that deletes one copy of text that a pending undo restores too.
    */
-  handleRemoteEntry(author: Author, logged: Edit, local: Edit): Edit {
+  applyRemoteEntry(author: Author, logged: Edit, local: Edit): Edit {
+    const repair = this.lineFormats.computeRepair(logged, local);
     let change = local;
+    this.#copy.applyEntry(logged);
     this.history.transformSteps(local, author.user);
-    const removeDuplicate = (deletion: Edit) => {
+    const addCorrection = (correction: Edit) => {
       if (!this.#listener.isEditable) return;
-      this.history.transformSteps(deletion);
-      this.#queueEdit(deletion, true, { isRestoring: true });
-      change = local.compose(deletion);
+      this.history.transformSteps(correction);
+      this.#queueEdit(correction, true, { isRestoring: true });
+      change = change.compose(correction);
     };
-    this.#listener.conflicts.handleRemoteEntry(author, logged, local, removeDuplicate);
+    this.#listener.conflicts.handleRemoteEntry(author, logged, local, (deletion) => {
+      if (repair !== null) Edit.transformPair(deletion.clone(), repair);
+      addCorrection(deletion);
+    });
+    if (repair?.isEmpty === false) addCorrection(repair);
     return change;
   }
 
-  #publishEdit(edit: Edit, mayCompose: boolean, origin: LocalEditOrigin): Promise<number> {
+  #publishEdit(edit: Edit, mayCompose: boolean, origin: EditOrigin): Promise<number> {
     const { saved } = this.#queueEdit(edit, mayCompose, origin);
     this.#listener.handleLocalEdit(edit);
     return saved.promise;
   }
 
-  #queueEdit(edit: Edit, mayCompose: boolean, origin: LocalEditOrigin): PendingEdit {
-    const addEdit = () => this.#state.addLocalEdit(edit, mayCompose, !origin.isRestoring);
+  #queueEdit(edit: Edit, mayCompose: boolean, origin: EditOrigin): PendingEdit {
+    const addEdit = () => this.#state.addLocalEdit(edit, mayCompose, !origin.isRestoring, origin.insertsFirst);
     return this.#listener.conflicts.trackLocalEdit(edit, origin, addEdit);
   }
 }

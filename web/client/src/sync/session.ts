@@ -18,6 +18,8 @@ import type { Upload } from "./upload.js";
 /** The `SyncState` already includes each event when its method is called. An exception fails the session. */
 export interface SessionListener {
   handleSnapshot?(runs: readonly Op[], checksum: number): void;
+  /** Called before the pending edits are transformed past `logged`. */
+  prepareRemoteEntry?(logged: Edit): void;
   /** `logged` applies to the stored document, and `local` to the local copy. Neither may be modified. */
   handleRemoteEntry?(author: Author, logged: Edit, local: Edit): void;
   /** Called before `logged` acknowledges the oldest pending edit, of which it may be an earlier revision. */
@@ -96,6 +98,7 @@ export class Session implements StreamListener {
       this.sender.handleAcknowledgement(pendingEdit);
       this.#listener.handleOwnEntry(logged, pendingEdit.edit);
     } else {
+      this.#listener.prepareRemoteEntry?.(logged);
       const local = state.transformRemoteEdit(logged);
       this.#listener.handleRemoteEntry?.(author, logged, local);
     }

@@ -9,6 +9,8 @@ import { TypingRun } from "./typing-run.js";
 
 /** Typing is composed while it waits, so only very large edits and `startsEntry` can reach this. */
 const MAX_PENDING_EDIT_COUNT = 1000;
+/** In a longer queue, an edit with `insertsFirst` is composed like any other, and may lose its flag. */
+const MAX_UNCOMPOSED_EDIT_COUNT = 200;
 
 /** A local edit that the stream has not acknowledged. */
 export class PendingEdit {
@@ -56,12 +58,14 @@ export class SyncState {
    * Queues `edit`. With `mayCompose`, it joins the last pending edit if that was never sent.
    *
    * @param isTyped false for undo and redo, which are never continuations
+   * @param insertsFirst makes the edit a continuation, although it follows no typing
    */
-  addLocalEdit(edit: Edit, mayCompose: boolean, isTyped = true): PendingEdit {
+  addLocalEdit(edit: Edit, mayCompose: boolean, isTyped = true, insertsFirst = false): PendingEdit {
     const isContinuation =
-      this.typingRun.recordEdit(edit, isTyped) && this.featureLevel >= FEATURE_LEVELS.continuations;
+      (this.typingRun.recordEdit(edit, isTyped) || insertsFirst) && this.featureLevel >= FEATURE_LEVELS.continuations;
     const last = this.pendingEdits.at(-1);
-    if (mayCompose && last?.sendCount === 0 && canCompose(last, edit, isContinuation)) {
+    const needsOwnFlag = insertsFirst && !last?.isContinuation && this.pendingEdits.length < MAX_UNCOMPOSED_EDIT_COUNT;
+    if (mayCompose && !needsOwnFlag && last?.sendCount === 0 && canCompose(last, edit, isContinuation)) {
       if (last.edit.insertedLength === 0) last.isContinuation = isContinuation;
       last.edit = last.edit.compose(edit);
       last.isComposed = true;

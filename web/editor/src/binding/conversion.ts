@@ -88,6 +88,10 @@ export function convertIndexToPosition(doc: Node, index: number): number {
   return doc.content.size - 1;
 }
 
+export function isLineStart(doc: Node, index: number): boolean {
+  return doc.resolve(convertIndexToPosition(doc, index)).parentOffset === 0;
+}
+
 /** Composes as a balanced tree, because composing from left to right takes quadratic time. */
 export function composeDeltas(deltas: readonly Delta[]): Delta {
   if (deltas.length <= 1) return deltas[0] ?? new Delta();

@@ -1,11 +1,18 @@
 import { type Change, Delta, type LatticeDocument, LatticeError } from "@lattice-docs/client";
 import { keymap } from "prosemirror-keymap";
+import type { Node } from "prosemirror-model";
 import { EditorState, Plugin, TextSelection, type Transaction } from "prosemirror-state";
 import { EditorView } from "prosemirror-view";
 import { watchNewConflicts } from "../conflicts/new-conflicts.js";
-import { composeDeltas, convertDeltaToNode, convertIndexToPosition, convertPositionToIndex } from "./conversion.js";
+import {
+  composeDeltas,
+  convertDeltaToNode,
+  convertIndexToPosition,
+  convertPositionToIndex,
+  getDeltaLength,
+  isLineStart,
+} from "./conversion.js";
 import { applyDelta } from "./delta-to-transaction.js";
-import { LineFormatRepair } from "./line-format-repair.js";
 import { createLineViewPlugin } from "./line-view-plugin.js";
 import { PointerTracker } from "./pointer-tracker.js";
 import { ReadOnlyGuard } from "./read-only-guard.js";
@@ -44,7 +51,6 @@ export class EditorBinding {
   readonly #options: BindingOptions;
   readonly #buffer = new RenderBuffer();
   readonly #undoGrouping = new UndoGrouping();
-  readonly #lineFormatRepair = new LineFormatRepair();
   readonly #pointerTracker: PointerTracker;
   readonly #readOnlyGuard: ReadOnlyGuard;
   readonly #updateListeners = new Set<UpdateListener>();
@@ -56,6 +62,7 @@ export class EditorBinding {
   constructor(container: HTMLElement, liveDocument: LatticeDocument, options: BindingOptions) {
     this.#liveDocument = liveDocument;
     this.#options = options;
+    liveDocument.enableLineFormatRepair();
     this.view = new EditorView(container, {
       state: EditorState.create({
         doc: convertDeltaToNode(liveDocument.getContents()),
@@ -140,24 +147,25 @@ export class EditorBinding {
     const hasEdit = edit.ops.length > 0;
     if (hasEdit && !this.#runEditOperation(() => this.#submitEdit(edit, rootTransaction))) return;
     const hasMovedSelection = !state.selection.eq(this.view.state.selection);
+    const hasChangedLineCount = state.doc.childCount !== this.view.state.doc.childCount;
     this.#updateState(state, transactions);
-    // Other clients derive a typist's cursor from its edits.
-    if (hasEdit ? !isTyping(rootTransaction) : hasMovedSelection) this.#publishSelection();
+    // Other clients put a typist's cursor after its insert, which is on the next line after Enter.
+    if (hasEdit ? !isTyping(rootTransaction) || hasChangedLineCount : hasMovedSelection) this.#publishSelection();
   }
 
   #submitEdit(screenEdit: Delta, transaction: Transaction): void {
+    const { doc } = this.view.state;
     const insertIndex = findFirstInsertIndex(screenEdit);
-    this.#buffer.rebase(screenEdit, insertIndex === null || this.#followsOwnTyping(insertIndex), (rebasedEdit) => {
+    const insertsFirst = insertIndex !== null && insertsWholeLines(doc, screenEdit, insertIndex);
+    const hasPriority = insertIndex === null || insertsFirst || this.#followsOwnTyping(insertIndex);
+    this.#buffer.rebase(doc, screenEdit, hasPriority, (rebasedEdit) => {
       if (rebasedEdit.ops.length === 0) return;
       const edit = this.#liveDocument.prepareEdit(rebasedEdit);
       const undo = this.#undoGrouping.classifyEdit(transaction, !this.view.state.selection.empty);
       const changes = this.#undisplayedChanges ?? [];
       const rebased = changes.length > 0 ? { original: screenEdit, changes } : undefined;
       // The document's "rejected" and "error" events report an edit that is not saved.
-      const completion = this.#liveDocument.submit(edit, { undo, rebased }).catch(() => {});
-      const endTracking = this.#lineFormatRepair.recordLocalEdit(screenEdit, this.view.state.doc);
-      // Concurrent edits that precede the acknowledgement may still await a frame.
-      if (endTracking) void completion.then(() => this.#renderUnlessSelecting()).then(endTracking);
+      this.#liveDocument.submit(edit, { undo, rebased, insertsFirst }).catch(() => {});
     });
     this.#forgetUndisplayedChanges();
   }
@@ -185,10 +193,10 @@ export class EditorBinding {
     this.#runEditOperation(() => {
       const edit = makeEdit();
       if (edit === null || edit.ops.length === 0) return;
-      this.#lineFormatRepair.transformIndexes(edit);
       const transaction = this.view.state.tr;
       applyDelta(transaction, edit);
-      const changeEnd = findCaretAfterUndo(edit, (index) => this.#liveDocument.getText(index, index + 1));
+      const caretIndex = convertPositionToIndex(transaction.before, this.view.state.selection.head);
+      const changeEnd = findCaretAfterUndo(edit, transaction.before, caretIndex);
       transaction.setSelection(
         TextSelection.create(transaction.doc, convertIndexToPosition(transaction.doc, changeEnd)),
       );
@@ -232,18 +240,10 @@ export class EditorBinding {
     this.#applyWithoutSubmitting(createRemoteTransaction(state, delta, (index) => this.#followsOwnTyping(index)));
     // The SDK keeps the published selection before remote inserts, so it must hear of a caret that moved after one.
     if (this.view.state.selection.empty) this.#publishSelection();
-    this.#submitRepair(this.#lineFormatRepair.recordRemoteEdit(delta, state.doc, this.view.state.doc));
   }
 
   #forgetUndisplayedChanges(): void {
     this.#undisplayedChanges = this.#buffer.editCount === 0 ? [] : null;
-  }
-
-  #submitRepair(edit: Delta): void {
-    if (edit.ops.length === 0 || !this.#isEditable()) return;
-    const { tr: transaction, storedMarks } = this.view.state;
-    applyDelta(transaction, edit);
-    this.#handleLocalTransaction(transaction.setStoredMarks(storedMarks));
   }
 
   /** Redrawing the line that an input method is composing in can end or corrupt the composition. */
@@ -281,4 +281,12 @@ export class EditorBinding {
 function findFirstInsertIndex(edit: Delta): number | null {
   const opIndex = edit.ops.findIndex((op) => op.insert !== undefined);
   return opIndex < 0 ? null : new Delta(edit.ops.slice(0, opIndex)).length();
+}
+
+/** Returns whether `edit` only inserts lines at `index`, before a line of `doc` other than an empty last one. */
+function insertsWholeLines(doc: Node, { ops }: Delta, index: number): boolean {
+  const inserts = ops.slice(index > 0 ? 1 : 0);
+  if (!inserts.every(({ insert }) => insert !== undefined)) return false;
+  if (!(inserts.at(-1)!.insert as string).endsWith("\n")) return false;
+  return isLineStart(doc, index) && index < getDeltaLength(doc) - 1;
 }

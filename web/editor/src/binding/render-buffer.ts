@@ -1,5 +1,6 @@
-import { Delta } from "@lattice-docs/client";
-import { composeDeltas } from "./conversion.js";
+import { Delta, repairLineFormats } from "@lattice-docs/client";
+import type { Node } from "prosemirror-model";
+import { composeDeltas, convertNodeToDelta, getDeltaLength } from "./conversion.js";
 
 /** The edits that lead from the content on screen to the SDK's copy. */
 export class RenderBuffer {
@@ -17,12 +18,15 @@ export class RenderBuffer {
    * Transforms `localEdit`, made on screen, and the buffer against each other, and passes the
    * result to `submit`. The buffer stays as it was if `submit` throws.
    *
+   * @param screen the content before `localEdit`
    * @param hasPriority whether the local edit's insert comes first at one index, and its formats win
    */
-  rebase(localEdit: Delta, hasPriority: boolean, submit: (edit: Delta) => void): void {
+  rebase(screen: Node, localEdit: Delta, hasPriority: boolean, submit: (edit: Delta) => void): void {
     const buffered = composeDeltas(this.#edits);
-    submit(buffered.transform(localEdit, !hasPriority));
-    this.#replaceEdits(localEdit.transform(buffered, hasPriority));
+    const readRange = (start: number, end: number) => convertNodeToDelta(screen, start, end).ops;
+    const repair = repairLineFormats({ length: getDeltaLength(screen), readRange }, buffered, localEdit, hasPriority);
+    submit(buffered.transform(localEdit, !hasPriority).compose(repair));
+    this.#replaceEdits(localEdit.transform(buffered, hasPriority).compose(repair));
   }
 
   /** Converts an index on screen to an index in the SDK's copy. */

@@ -9,6 +9,7 @@ import {
   convertPositionToIndex,
   getDeltaLength,
   getLineAttributes,
+  isLineStart,
 } from "./conversion.js";
 import { diffWords, replaceChangedText } from "./word-diff.js";
 
@@ -31,11 +32,39 @@ export function convertTransformToDelta(transform: Transform): Delta {
 function convertStep(step: Step, before: Node, after: Node, diff: typeof diffWords): Delta {
   const positions = findChangedPositions(step, before, after);
   if (positions === null) return new Delta();
-  const { from, oldEnd, newEnd } = convertToIndexes(positions, before, after);
+  const range = convertToIndexes(positions, before, after);
+  if (replacesFollowingLines(range, before, after)) return convertFollowingLines(range, before, after, diff);
+  const { from, oldEnd, newEnd } = range;
   const removed = convertNodeToDelta(before, from, oldEnd);
   const inserted = convertNodeToDelta(after, from, newEnd);
   const delta = new Delta().retain(from).concat(diff(removed, inserted));
   return delta.compose(diffFollowingNewline(before, oldEnd, after, newEnd));
+}
+
+/** Returns whether the range is from the end of a line to the end of a line in both documents, and not of the last line. */
+function replacesFollowingLines({ from, oldEnd, newEnd }: ChangedRange, before: Node, after: Node): boolean {
+  const isLineEnd = (doc: Node, index: number) => isLineStart(doc, index + 1);
+  return (
+    before.childCount !== after.childCount &&
+    oldEnd < getDeltaLength(before) - 1 &&
+    isLineEnd(before, from) &&
+    isLineEnd(before, oldEnd) &&
+    isLineEnd(after, from) &&
+    isLineEnd(after, newEnd)
+  );
+}
+
+/**
+ * Inserts or deletes whole lines after the newline at `from`, so that every line keeps its own. Otherwise Enter would
+ * give that newline to the new line, along with any concurrent or undone format, and any text appended concurrently.
+ */
+function convertFollowingLines(range: ChangedRange, before: Node, after: Node, diff: typeof diffWords): Delta {
+  const { from, oldEnd, newEnd } = range;
+  const lines = diff(convertNodeToDelta(before, from + 1, oldEnd + 1), convertNodeToDelta(after, from + 1, newEnd + 1));
+  return new Delta()
+    .retain(from + 1)
+    .concat(lines)
+    .compose(diffFollowingNewline(before, from, after, from));
 }
 
 function findChangedPositions(step: Step, before: Node, after: Node): ChangedRange | null {

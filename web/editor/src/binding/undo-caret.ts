@@ -1,19 +1,29 @@
 import { Delta } from "@lattice-docs/client";
+import type { Node } from "prosemirror-model";
+import { getDeltaLength, isLineStart } from "./conversion.js";
 
 /**
- * Returns the index of the caret after an undo or redo has applied `edit`: the end of its last change of text, or else
- * of its last change of format. That is on the changed line, although the change may include the line's newline.
+ * Returns the index of the caret after an undo or redo has applied `edit` to `before`: the end of its last change of text,
+ * or else of its last change of format. That is on the changed line, although the change may include the line's newline.
+ *
+ * @param caretIndex the caret in `before`
  */
-export function findCaretAfterUndo(edit: Delta, readCharacter: (index: number) => string): number {
+export function findCaretAfterUndo(edit: Delta, before: Node, caretIndex: number): number {
   let textEnd: number | null = null;
-  let index = 0;
+  let [baseIndex, index] = [0, 0];
   let previousInsert = "";
   for (const operation of edit.ops) {
+    const baseStart = baseIndex;
+    if (operation.insert === undefined) baseIndex += Delta.Op.length(operation);
     if (operation.delete === undefined) index += Delta.Op.length(operation);
     previousInsert = operation.retain === undefined ? previousInsert + ((operation.insert ?? "") as string) : "";
     if (operation.retain !== undefined) continue;
-    // After a restored line break alone, the caret belongs at the start of the second line, where Backspace removed it.
-    textEnd = previousInsert.length > 1 && previousInsert.endsWith("\n") ? index - 1 : index;
+    const changesWholeLines = isLineStart(before, baseStart) && isLineStart(before, baseIndex);
+    // Removed lines return the caret to where Enter was pressed, unless it is at the start of the line that follows them.
+    const removesLines = previousInsert === "" && changesWholeLines && index > 0 && caretIndex !== baseIndex;
+    // After a line break that is restored within a line, the caret belongs where Backspace removed it.
+    const restoresLines = previousInsert.endsWith("\n") && (previousInsert.length > 1 || changesWholeLines);
+    textEnd = removesLines || restoresLines ? index - 1 : index;
   }
-  return textEnd ?? (readCharacter(index - 1) === "\n" ? index - 1 : index);
+  return textEnd ?? (baseIndex === getDeltaLength(before) || isLineStart(before, baseIndex) ? index - 1 : index);
 }

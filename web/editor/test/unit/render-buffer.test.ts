@@ -1,6 +1,7 @@
 import { Delta } from "@lattice-docs/client";
 import fc from "fast-check";
 import { expect, test } from "vitest";
+import { convertDeltaToNode } from "../../src/binding/conversion.js";
 import { RenderBuffer } from "../../src/binding/render-buffer.js";
 import { contents, contentsAndEdit, generateEdit, PROPERTY_OPTIONS } from "../support/arbitraries.js";
 
@@ -16,7 +17,7 @@ test("the screen and the SDK's copy converge after a local edit overtakes a buff
     fc.property(cases, fc.boolean(), ([screen, remoteEdit, localEdit], hasPriority) => {
       const buffer = createBuffer(remoteEdit);
       let copy = screen.compose(remoteEdit);
-      buffer.rebase(localEdit, hasPriority, (edit) => (copy = copy.compose(edit)));
+      buffer.rebase(convertDeltaToNode(screen), localEdit, hasPriority, (edit) => (copy = copy.compose(edit)));
       expect(screen.compose(localEdit).compose(buffer.takeAll())).toEqual(copy);
     }),
     PROPERTY_OPTIONS,
@@ -28,7 +29,9 @@ test("a refused local edit leaves the buffer unchanged", () => {
   const refuse = () => {
     throw new Error("refused");
   };
-  expect(() => buffer.rebase(new Delta().insert("X"), true, refuse)).toThrow("refused");
+  expect(() =>
+    buffer.rebase(convertDeltaToNode(new Delta().insert("\n")), new Delta().insert("X"), true, refuse),
+  ).toThrow("refused");
   expect(buffer.takeAll()).toEqual(new Delta().retain(1).insert("R"));
 });
 

@@ -1,0 +1,216 @@
+// A line's format is stored on its newline, but its users expect it to stay with its text. When one of them splits or joins
+// lines while another formats, splits or joins them, transformation gives some text another line's newline and format.
+import { Delta, type Attributes } from "./delta.js";
+import { Edit, getOpLength, type RangeReader } from "./edit.js";
+import { readEditedRange } from "./edited-range.js";
+import { getHunks } from "./hunks.js";
+import { getRunText } from "./runs.js";
+import { isLineAttribute } from "./schema.js";
+
+const SCAN_LENGTH = 1024;
+/** The index of a character in a version that lacks it. */
+const ABSENT = -2;
+
+export interface Content {
+  readonly length: number;
+  readonly readRange: RangeReader;
+}
+
+/** Two sides' changes to `base`, each also transformed past the other. The remote side is logged first. */
+export interface ConcurrentEdits {
+  readonly base: Content;
+  readonly remote: Edit;
+  readonly local: readonly Edit[];
+  readonly transformedRemote: Edit;
+  readonly transformedLocal: readonly Edit[];
+}
+
+export interface LineFormatRepair {
+  /** Applies to the merged content, and only sets line attributes. It is usually empty. */
+  readonly edit: Edit;
+  /** Whether it sets a value that the local side chose, and not only values of the base or the remote side. */
+  readonly setsLocalValue: boolean;
+}
+
+interface Line {
+  readonly start: number;
+  readonly newlineIndex: number;
+  readonly format: Attributes;
+}
+
+/** Returns whether `edit` inserts, deletes or formats a newline. */
+export function changesLines(edit: Edit, readBase: RangeReader): boolean {
+  const hasLineOp = edit.ops.some(
+    ({ insert, attributes }) =>
+      (insert as string | undefined)?.includes("\n") || (attributes && Object.keys(attributes).some(isLineAttribute)),
+  );
+  if (hasLineOp || edit.deletedLength === 0) return hasLineOp;
+  return getHunks(edit).some(({ from, to }) => getRunText(readBase(from, to)).includes("\n"));
+}
+
+/**
+ * Gives each merged line the format that its text has on the side that changed it.
+ *
+ * @param prefersLocal whether the local value wins if both sides set one attribute of the same newline
+ */
+export function computeLineFormatRepair(edits: ConcurrentEdits, prefersLocal: boolean): LineFormatRepair {
+  const { base, remote, local, transformedRemote, transformedLocal } = edits;
+  const remoteContent = applyEdits(base, [remote]);
+  const remoteLines = readLines(remoteContent, remote.index, remote.index + remote.baseLength + remote.lengthChange);
+  const transformIndex = (start: number, staysBefore: boolean) =>
+    transformedLocal.reduce((index, edit) => edit.transformPosition(index, staysBefore), start);
+  const lines = readLines(
+    applyEdits(remoteContent, transformedLocal),
+    transformIndex(remoteLines[0]!.start, true),
+    transformIndex(remoteLines.at(-1)!.newlineIndex, false),
+  );
+  const merged = { firstIndex: lines[0]!.start - 1, lastIndex: lines.at(-1)!.newlineIndex };
+  const inBase = new Version(base, [remote, ...transformedLocal], merged);
+  const inRemote = new Version(remoteContent, transformedLocal, merged);
+  const inLocal = new Version(applyEdits(base, local), [transformedRemote], merged);
+  const changes: Attributes[] = [];
+  let setsLocalValue = false;
+  let precedesBaseText = false;
+  for (const line of lines.toReversed()) {
+    if (inBase.hasCharacter(line.newlineIndex)) precedesBaseText = false;
+    let textIndex = line.start;
+    while (textIndex < line.newlineIndex && !inBase.hasCharacter(textIndex)) textIndex++;
+    const hasBaseText = textIndex < line.newlineIndex;
+    precedesBaseText ||= hasBaseText;
+    // A line is identified by its first old character. A new one that follows the old text has the newline that opened it.
+    const [baseLine, remoteLine, localLine] = [inBase, inRemote, inLocal].map((version) =>
+      hasBaseText ? version.findLineWith(textIndex) : version.findLineAfter(line.start - 1),
+    );
+    const change: Attributes = {};
+    changes.push(change);
+    if (!hasBaseText && (precedesBaseText || (baseLine && baseLine.start < baseLine.newlineIndex))) continue;
+    // After a remote split or join, the remote value may be a copy that its own repair is about to correct.
+    const localWins =
+      prefersLocal || (baseLine && remote.transformPosition(baseLine.newlineIndex, false) !== remoteLine!.newlineIndex);
+    for (const key of new Set([line, remoteLine, localLine].flatMap((source) => Object.keys(source?.format ?? {})))) {
+      const isChangedIn = (side: Line | undefined) => side && (!baseLine || side.format[key] !== baseLine.format[key]);
+      const takesLocal = isChangedIn(localLine) && (localWins || !isChangedIn(remoteLine));
+      const value = (takesLocal ? localLine : remoteLine)!.format[key];
+      if (value === line.format[key]) continue;
+      change[key] = value ?? null;
+      setsLocalValue ||= takesLocal === true;
+    }
+  }
+  const repair = new Delta().retain(lines[0]!.start);
+  for (const { start, newlineIndex } of lines) repair.retain(newlineIndex - start).retain(1, changes.pop());
+  return { edit: Edit.fromOps(repair.chop().ops), setsLocalValue };
+}
+
+/**
+ * For an editor that transforms a `local` edit past `remote` changes that it has not displayed. Both apply to `base`.
+ * Returns the edit of their merged content that keeps each line's format with its text.
+ *
+ * @param hasPriority whether `local` comes first at one index, and its formats win
+ */
+export function repairLineFormats(base: Content, remote: Delta, local: Delta, hasPriority: boolean): Delta {
+  const toEdit = ({ ops }: Delta) => Edit.fromOps(ops);
+  if (![remote, local].every((delta) => changesLines(toEdit(delta), base.readRange))) return new Delta();
+  const edits = {
+    base,
+    remote: toEdit(remote),
+    local: [toEdit(local)],
+    transformedRemote: toEdit(local.transform(remote, hasPriority)),
+    transformedLocal: [toEdit(remote.transform(local, !hasPriority))],
+  };
+  return computeLineFormatRepair(edits, hasPriority).edit.toDelta();
+}
+
+/** The lines of an earlier version that hold a range of the merged content. Methods take merged indexes. */
+class Version {
+  readonly #firstIndex: number;
+  /** The index in this version of each character of the range. Index -1 stands for a newline before the first line. */
+  readonly #indexes: number[];
+  readonly #lines: Line[];
+
+  /** `edits` lead from `content` to the merged content. */
+  constructor(content: Content, edits: readonly Edit[], range: { firstIndex: number; lastIndex: number }) {
+    const { firstIndex, lastIndex } = range;
+    const mergedIndexes = Array.from({ length: lastIndex - firstIndex + 1 }, (_, offset) => firstIndex + offset);
+    this.#firstIndex = firstIndex;
+    this.#indexes = edits.reduceRight(revertIndexes, mergedIndexes);
+    const present = this.#indexes.filter((index) => index !== ABSENT);
+    this.#lines = present.length === 0 ? [] : readLines(content, Math.max(present[0]!, 0), present.at(-1)! + 1);
+  }
+
+  hasCharacter(mergedIndex: number): boolean {
+    return this.#indexes[mergedIndex - this.#firstIndex] !== ABSENT;
+  }
+
+  findLineWith(mergedIndex: number): Line | undefined {
+    return this.#findLine(this.#indexes[mergedIndex - this.#firstIndex]!);
+  }
+
+  findLineAfter(mergedIndex: number): Line | undefined {
+    return this.hasCharacter(mergedIndex)
+      ? this.#findLine(this.#indexes[mergedIndex - this.#firstIndex]! + 1)
+      : undefined;
+  }
+
+  #findLine(index: number): Line | undefined {
+    let [low, high] = [0, this.#lines.length - 1];
+    while (low < high) {
+      const middle = (low + high) >> 1;
+      if (this.#lines[middle]!.newlineIndex < index) low = middle + 1;
+      else high = middle;
+    }
+    return this.#lines[low];
+  }
+}
+
+/** Maps the ascending `indexes` of characters from after `edit` to before it. An inserted character becomes `ABSENT`. */
+function revertIndexes(indexes: readonly number[], edit: Edit): number[] {
+  let [opIndex, opStart, shift] = [0, edit.index, 0];
+  return indexes.map((index) => {
+    if (index < edit.index) return index;
+    for (let op = edit.ops[opIndex]; op !== undefined; op = edit.ops[++opIndex]) {
+      const length = getOpLength(op);
+      if (op.delete === undefined && index < opStart + length) return op.insert === undefined ? index + shift : ABSENT;
+      if (op.delete === undefined) opStart += length;
+      if (op.retain === undefined) shift += op.delete ?? -length;
+    }
+    return index + shift;
+  });
+}
+
+function applyEdits(content: Content, edits: readonly Edit[]): Content {
+  return edits.reduce(
+    ({ length, readRange }, edit) => ({
+      length: length + edit.lengthChange,
+      readRange: (start: number, end: number) => readEditedRange(edit, readRange, start, end),
+    }),
+    content,
+  );
+}
+
+/** Returns the lines from the one that contains index `from` to the one that contains `to`, or else the last one. */
+function readLines({ length, readRange }: Content, from: number, to: number): Line[] {
+  const lastIndex = Math.min(to, length - 1);
+  let start = Math.min(from, lastIndex);
+  for (let offset = -1; offset < 0 && start > 0; start += offset + 1) {
+    const end = start;
+    start = Math.max(end - SCAN_LENGTH, 0);
+    offset = getRunText(readRange(start, end)).lastIndexOf("\n");
+  }
+  const lines: Line[] = [];
+  for (let index = start; start <= lastIndex;) {
+    const runs = readRange(index, Math.min(Math.max(index, lastIndex) + SCAN_LENGTH, length));
+    for (const { insert, attributes = {} } of runs) {
+      const text = insert as string;
+      for (
+        let offset = text.indexOf("\n");
+        offset >= 0 && start <= lastIndex;
+        offset = text.indexOf("\n", offset + 1)
+      ) {
+        lines.push({ start, newlineIndex: index + offset, format: attributes });
+        start = index + offset + 1;
+      }
+      index += text.length;
+    }
+  }
+  return lines;
+}

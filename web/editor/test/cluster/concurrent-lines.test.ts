@@ -1,0 +1,113 @@
+import type { Delta } from "@lattice-docs/client";
+import type { EditorWindow } from "../support/editor-window.js";
+import { ROUND_TRIP_MILLIS } from "../support/busy-document.js";
+import { FaultyNetwork } from "../support/faulty-network.js";
+import { CLAUSE, createLines, HEADING, SUBCLAUSE } from "../support/lines.js";
+import { test } from "../support/scenario.js";
+
+interface Action {
+  readonly selection: readonly [anchor: number, head?: number];
+  readonly keys?: readonly string[];
+  readonly text?: string;
+}
+
+async function runAction(editor: EditorWindow, { selection, keys = [], text = "" }: Action): Promise<void> {
+  await editor.select(...selection);
+  await editor.press(...keys);
+  await editor.type(text);
+}
+
+const CASES: { name: string; base: Delta; actions: Action[]; expected: Delta[] }[] = [
+  {
+    name: "words appended to a clause stay in it when another clause is added",
+    base: createLines(["Fees", CLAUSE], ["End"]),
+    actions: [
+      { selection: [4], text: " and costs" },
+      { selection: [4], keys: ["Enter"], text: "Term" },
+    ],
+    expected: [createLines(["Fees and costs", CLAUSE], ["Term", CLAUSE], ["End"])],
+  },
+  {
+    name: "words put before a clause stay in it when another clause is added above",
+    base: createLines(["Fees", CLAUSE], ["pay", SUBCLAUSE]),
+    actions: [
+      { selection: [5], text: "If so, " },
+      { selection: [4], keys: ["Enter"], text: "Term" },
+    ],
+    expected: [createLines(["Fees", CLAUSE], ["Term", CLAUSE], ["If so, pay", SUBCLAUSE])],
+  },
+  {
+    name: "a new clause stays apart when the one before it is deleted",
+    base: createLines(["Fees", CLAUSE], ["End", HEADING]),
+    actions: [
+      { selection: [0, 5], keys: ["Backspace"] },
+      { selection: [4], keys: ["Enter"], text: "Term" },
+    ],
+    expected: [createLines(["Term", CLAUSE], ["End", HEADING])],
+  },
+  {
+    name: "two new clauses after the last one keep their levels",
+    base: createLines(["Fees", CLAUSE]),
+    actions: [
+      { selection: [4], keys: ["Enter", "Tab"], text: "sub" },
+      { selection: [4], keys: ["Enter"], text: "Term" },
+    ],
+    expected: [
+      createLines(["Fees", CLAUSE], ["sub", SUBCLAUSE], ["Term", CLAUSE]),
+      createLines(["Fees", CLAUSE], ["Term", CLAUSE], ["sub", SUBCLAUSE]),
+    ],
+  },
+  {
+    name: "a new heading survives a join with the next line",
+    base: createLines(["Fees"], [" due"], ["End"]),
+    actions: [
+      { selection: [2], keys: ["Mod+Alt+1"] },
+      { selection: [4], keys: ["Delete"] },
+    ],
+    expected: [createLines(["Fees due", HEADING], ["End"])],
+  },
+];
+
+test.for(CASES.flatMap((testCase) => [0, 1].map((firstIndex) => ({ ...testCase, firstIndex }))))(
+  "$name, with user $firstIndex logged first",
+  async ({ base, actions, expected, firstIndex }, { scenario }) => {
+    await scenario.createDocument(base);
+    const users = await Promise.all(
+      (["alice", "bob"] as const).map(async (user) => {
+        const network = new FaultyNetwork({ roundTripMillis: ROUND_TRIP_MILLIS });
+        return { network, editor: await scenario.openWindow({ user, network }) };
+      }),
+    );
+    for (const { network } of users) network.holdMessages();
+    await Promise.all(users.map(({ editor }, index) => runAction(editor, actions[index]!)));
+
+    for (const { network, editor } of firstIndex === 0 ? users : users.toReversed()) {
+      network.restore();
+      await editor.waitForStatus("Saved");
+    }
+
+    for (const { editor } of users) await scenario.expectConvergence(editor, expected[firstIndex] ?? expected[0]!);
+  },
+);
+
+test("undoing a level change affects that clause, and not one that another user has added after it", async ({
+  scenario,
+}) => {
+  const { editor } = await scenario.start(createLines(["Fees", CLAUSE], ["End"]));
+  const typist = await scenario.openWindow({ user: "carol" });
+  await runAction(editor, { selection: [2], keys: ["Tab"] });
+  await typist.textbox.locator("[data-indent='1']").waitFor();
+  await runAction(typist, { selection: [4], keys: ["Enter"], text: "Term" });
+  await editor.waitForText("Fees\nTerm\nEnd\n");
+
+  await editor.press("Mod+z");
+
+  await scenario.expectConvergence(editor, createLines(["Fees", CLAUSE], ["Term", SUBCLAUSE], ["End"]));
+});
+
+test("undoing Enter returns the caret to where it was pressed", async ({ scenario }) => {
+  const { editor } = await scenario.start("one\ntwo\nthree\n");
+  await runAction(editor, { selection: [3], keys: ["Enter", "n", "e", "w", "Mod+z"], text: "1" });
+  await runAction(editor, { selection: [5], keys: ["Enter", "Mod+z"], text: "2" });
+  await scenario.expectConvergence(editor, "one1\n2two\nthree\n");
+});
