@@ -26,6 +26,8 @@ export async function startLoadBalancer(kind: LoadBalancerKind, gatewayUrls: rea
 export class OfficeProxy {
   /** What becomes of a WebSocket handshake: forwarded without its Upgrade header, never answered, or passed. */
   upgradePolicy: "strip" | "ignore" | "pass" = "strip";
+  /** If set, a request without this Cookie header gets 401. */
+  requiredCookie: string | undefined;
   /** The target and the status of each answered request. */
   readonly exchanges: { target: string; status: number }[] = [];
   url = "";
@@ -48,6 +50,10 @@ export class OfficeProxy {
     this.#targetUrls = targetUrls;
     this.#server.on("connection", (socket) => this.#sockets.add(socket));
     this.#server.on("request", (request, response) => {
+      if (this.requiredCookie !== undefined && request.headers.cookie !== this.requiredCookie) {
+        response.writeHead(401).end();
+        return;
+      }
       const upstream = this.#forwardHead(request.method, request.url!, request.headers);
       upstream.on("response", (answer) => {
         response.writeHead(answer.statusCode!, answer.headers);

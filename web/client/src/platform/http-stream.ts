@@ -11,6 +11,20 @@ const MAX_BATCH_MESSAGE_COUNT = 256;
 /** Enough to find one of a few gateways behind a load balancer that ignores the route. */
 const MAX_MISDIRECTED_COUNT = 32;
 const MISDIRECTED_STATUS = 421;
+const CONTENT_TYPE = "application/octet-stream";
+
+/**
+ * A browser has six HTTP/1.1 connections to a host for requests with credentials, and six for those without. Streams
+ * take the kind that other requests do not, or six open documents would leave no connection for sending edits.
+ */
+async function requestStream(url: string, signal: AbortSignal): Promise<Response> {
+  const credentials = new URL(url).origin === globalThis.origin ? "omit" : "include";
+  const response = await fetch(url, { method: "POST", credentials, signal }).catch(() => null);
+  if (response && (response.status >= 500 || response.headers.get("content-type") === CONTENT_TYPE)) return response;
+  // A proxy may demand its login cookie, or refuse credentials from other origins.
+  await response?.body?.cancel();
+  return fetch(url, { method: "POST", signal });
+}
 
 /** A `Socket` on plain HTTP: one endless response from the gateway, and one request at a time to it. */
 export class HttpStream implements Socket {
@@ -43,7 +57,7 @@ export class HttpStream implements Socket {
   }
 
   async #receiveFrames(url: string): Promise<void> {
-    const response = await fetch(url, { method: "POST", signal: this.#closure.signal });
+    const response = await requestStream(url, this.#closure.signal);
     if (!response.ok || response.body === null) throw new Error(`status ${response.status}`);
     const reader = response.body.getReader();
     const splitter = new FrameSplitter();
@@ -81,7 +95,7 @@ export class HttpStream implements Socket {
 
   async #postBatch(body: EncodedMessage): Promise<void> {
     const { url, key } = this.#target!;
-    const headers = { authorization: `Bearer ${key}`, "content-type": "application/octet-stream" };
+    const headers = { authorization: `Bearer ${key}`, "content-type": CONTENT_TYPE };
     for (let attemptCount = 1; ; attemptCount++) {
       this.#closure.signal.throwIfAborted();
       const { signal } = (this.#currentRequest = new AbortController());

@@ -43,9 +43,13 @@ final class HttpStream extends ChannelInboundHandlerAdapter {
         var stream = new HttpStream(worker, channel, documentId);
         stream.key = worker.httpStreams().addStream(stream);
         channel.pipeline().addLast("stream", stream);
+        // The gateway reads no credentials. A browser that includes them takes the connection from a separate pool.
+        String corsHeaders = allowedOrigin == null
+                ? ""
+                : "Access-Control-Allow-Origin: " + allowedOrigin + "\r\nAccess-Control-Allow-Credentials: true\r\n";
         String head = "HTTP/1.1 200 OK\r\nContent-Type: application/octet-stream\r\nConnection: close\r\n"
                 + "Cache-Control: no-store, no-transform\r\nX-Accel-Buffering: no\r\nX-Content-Type-Options: nosniff\r\n"
-                + (allowedOrigin == null ? "" : "Access-Control-Allow-Origin: " + allowedOrigin + "\r\n") + "\r\n";
+                + corsHeaders + "\r\n";
         stream.output.sendRaw(head.getBytes(StandardCharsets.US_ASCII));
         stream.output.send(worker.httpStreams().encodeGreeting(stream.key));
     }

@@ -1,0 +1,66 @@
+import { expect, inject } from "vitest";
+import { OfficeProxy } from "../../../test-support/proxies.js";
+import { formatEditorUrl } from "../support/browser.js";
+import { EditorWindow } from "../support/editor-window.js";
+import { openWindowBehind } from "../support/proxied-window.js";
+import { test } from "../support/scenario.js";
+
+/** A browser's limit on HTTP/1.1 connections to one host. */
+const CONNECTION_LIMIT = 6;
+
+test.for(["own", "other"] as const)(
+  "six tabs save through HTTP streams to their %s origin while a seventh waits",
+  async (origin, { scenario }) => {
+    await scenario.createDocument("\n");
+    const profile = await scenario.createProfile();
+    await profile.addInitScript(() => {
+      // The gateway refuses this subprotocol.
+      window.WebSocket = new Proxy(WebSocket, { construct: (Socket, [url]: [string]) => new Socket(url, "unknown") });
+    });
+    const pageUrl = scenario.cluster.gatewayUrls[0]!;
+    const gatewayUrl = scenario.cluster.gatewayUrls[origin === "own" ? 0 : 1]!;
+    const link = formatEditorUrl([gatewayUrl], scenario.documentId, inject("tokens").alice);
+    const editors: EditorWindow[] = [];
+    for (let index = 0; index <= CONNECTION_LIMIT; index++) {
+      const editor = new EditorWindow(await profile.newPage());
+      editors.push(editor);
+      await editor.load(link.replace(gatewayUrl, pageUrl));
+      if (index < CONNECTION_LIMIT) await editor.textbox.waitFor();
+    }
+    const editor = editors[CONNECTION_LIMIT - 1]!;
+    await editor.textbox.click();
+    await editor.page.keyboard.type("Agreed");
+    await scenario.expectConvergence(editor, "Agreed\n");
+    expect(new Set(editor.connectedHosts)).toEqual(new Set([new URL(gatewayUrl).host]));
+
+    await editors[0]!.page.close();
+    await editors[CONNECTION_LIMIT]!.waitForText("Agreed\n");
+  },
+);
+
+test("an HTTP stream passes a proxy that demands its login cookie", async ({ scenario }) => {
+  await scenario.createDocument("\n");
+  const proxy = await OfficeProxy.start(scenario.cluster.gatewayUrls[0]!);
+  proxy.requiredCookie = "login=alice";
+  const profile = await scenario.createProfile();
+  await profile.addCookies([{ name: "login", value: "alice", url: proxy.url }]);
+  const editor = await openWindowBehind(proxy, scenario, profile);
+  await editor.textbox.click();
+  await editor.page.keyboard.type("Agreed");
+  await scenario.expectConvergence(editor, "Agreed\n");
+});
+
+// Firefox holds WebSockets back like this by itself, but only after a minute of failures.
+test("saving resumes after an outage although the WebSocket's handshake hangs", async ({ scenario }) => {
+  await scenario.createDocument("\n");
+  const proxy = await OfficeProxy.start(scenario.cluster.gatewayUrls[0]!);
+  proxy.upgradePolicy = "pass";
+  const editor = await openWindowBehind(proxy, scenario);
+  await editor.textbox.click();
+  proxy.stop();
+  proxy.upgradePolicy = "ignore";
+  await editor.page.keyboard.type("Agreed");
+  await expect.poll(() => editor.connectedHosts.length, { timeout: 20_000 }).toBeGreaterThan(2);
+  await proxy.restart();
+  await scenario.expectConvergence(editor, "Agreed\n");
+});
