@@ -57,6 +57,7 @@ public final class GatewayCore {
                 environment.metrics(),
                 clusterLevel,
                 new ClientRoutes(router, health, identity, loop::getRandom),
+                environment.budget(),
                 uploads));
     }
 

@@ -55,7 +55,7 @@ final class DocumentStream extends TimerWheel.Task implements SubscriptionListen
         this.documentId = documentId;
         cache = new EntryCache(hub.entryBudget);
         fetcher = new EntryFetcher(context, this, cache);
-        snapshots = new SnapshotLoader(context, this, hub.snapshotBudget);
+        snapshots = new SnapshotLoader(context, this, hub.snapshotLoads);
         fanOut = new FanOut(context, this, cache, hub.flushScheduler);
         subscription = context.subscriptions().createSubscription(documentId, this);
         onInterrupted();
@@ -79,6 +79,10 @@ final class DocumentStream extends TimerWheel.Task implements SubscriptionListen
 
     Subscription getSubscription() {
         return subscription;
+    }
+
+    SharedReservations getReservations() {
+        return hub.reservations;
     }
 
     SnapshotLoader getSnapshots() {

@@ -3,6 +3,7 @@ package dev.lattice.gateway.stream;
 import dev.lattice.gateway.common.RefusalException;
 import dev.lattice.protocol.link.DocumentRequest;
 import dev.lattice.protocol.link.DocumentResponse;
+import dev.lattice.runtime.budget.BudgetException;
 import dev.lattice.runtime.budget.Job;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -49,15 +50,25 @@ final class EntryFetcher {
                 .orElseThrow();
         int count = (int) Math.min(cache.findGapEnd(afterSeq, stream.getHeadSeq()) - afterSeq, MAX_FETCH_COUNT);
         fetching = true;
-        // The page goes to the entry cache, which has its own bound.
         String user = firstReader.getSession().getUser();
+        Job job;
+        try {
+            job = context.budget().startJob(user, 0);
+        } catch (BudgetException refusal) {
+            context.loop().execute(() -> handleResponse(user, afterSeq, refusal.toFailure()));
+            return;
+        }
         context.requests()
                 .send(
-                        Job.createUnmetered(user),
+                        job,
                         stream.getDocumentId(),
                         new DocumentRequest.ReadEntries(afterSeq, count),
                         () -> !waitingReaders.isEmpty(),
-                        response -> handleResponse(user, afterSeq, response));
+                        response -> {
+                            // The page goes to the entry cache, which has its own bound.
+                            job.close();
+                            handleResponse(user, afterSeq, response);
+                        });
     }
 
     private void handleResponse(String user, long afterSeq, DocumentResponse response) {

@@ -33,7 +33,7 @@ final class SnapshotLoader extends TimerWheel.Task implements SharedReservations
     private final StreamContext context;
     private final DocumentStream stream;
     private final FairQueue loads;
-    final SharedReservations reservations;
+
     private final Map<ClientSession, Waiter> waiters = new LinkedHashMap<>();
     private @Nullable SharedSnapshot cached;
     private int lastByteCount;
@@ -44,11 +44,10 @@ final class SnapshotLoader extends TimerWheel.Task implements SharedReservations
     /** Set while the load runs. */
     private @Nullable Job job;
 
-    SnapshotLoader(StreamContext context, DocumentStream stream, SnapshotBudget shared) {
+    SnapshotLoader(StreamContext context, DocumentStream stream, FairQueue loads) {
         this.context = context;
         this.stream = stream;
-        this.loads = shared.loads;
-        this.reservations = shared.getReservations(context.uploads().getBudget());
+        this.loads = loads;
     }
 
     /**
@@ -126,7 +125,7 @@ final class SnapshotLoader extends TimerWheel.Task implements SharedReservations
 
     private void startLoad(String user) {
         try {
-            job = context.uploads().getBudget().startJob(user, lastByteCount);
+            job = context.budget().startJob(user, lastByteCount);
         } catch (BudgetException refusal) {
             job = Job.createUnmetered(user);
             context.loop().execute(() -> refuseUser(user, refusal));
@@ -207,8 +206,8 @@ final class SnapshotLoader extends TimerWheel.Task implements SharedReservations
             }
         }
         evictSnapshot();
-        if (context.uploads().getBudget().hasSpareCapacity(lastByteCount)
-                && reservations.tryAddHolder(snapshot, lastByteCount, this)) {
+        if (context.budget().hasSpareCapacity(lastByteCount)
+                && stream.getReservations().tryAddHolder(snapshot, lastByteCount, this)) {
             cached = snapshot;
             context.wheel().schedule(this, context.loop().getNanoTime() + CACHE_LIFETIME_NANOS);
         }
@@ -216,7 +215,7 @@ final class SnapshotLoader extends TimerWheel.Task implements SharedReservations
 
     private void evictSnapshot() {
         if (cached != null) {
-            reservations.removeHolder(cached, this);
+            stream.getReservations().removeHolder(cached, this);
             cached = null;
         }
     }

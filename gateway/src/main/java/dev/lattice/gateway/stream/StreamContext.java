@@ -11,6 +11,7 @@ import dev.lattice.gateway.routing.RequestClient;
 import dev.lattice.gateway.routing.Subscriptions;
 import dev.lattice.runtime.ClusterLevel;
 import dev.lattice.runtime.EventLoop;
+import dev.lattice.runtime.budget.MemoryBudget;
 
 /** What the sessions and documents of one event loop share. */
 public record StreamContext(
@@ -25,4 +26,5 @@ public record StreamContext(
         GatewayMetrics metrics,
         ClusterLevel clusterLevel,
         ClientRoutes routes,
+        MemoryBudget budget,
         UploadStore uploads) {}

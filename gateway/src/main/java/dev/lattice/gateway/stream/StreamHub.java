@@ -4,6 +4,7 @@ import dev.lattice.gateway.auth.RevocationList;
 import dev.lattice.gateway.common.RefusalException;
 import dev.lattice.protocol.ErrorCode;
 import dev.lattice.runtime.EventLoop;
+import dev.lattice.runtime.budget.FairQueue;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -15,7 +16,8 @@ import org.jspecify.annotations.Nullable;
 /** The WebSocket sessions and open documents of one event loop. */
 public final class StreamHub {
     private static final long MAX_ENTRY_CACHE_BYTES = 32 << 20;
-    private static final long MAX_SNAPSHOT_BYTES = 64 << 20;
+    private static final int MAX_SNAPSHOT_LOADS = 64;
+    private static final int MAX_USER_SNAPSHOT_LOADS = 16;
     private static final int ADMISSIONS_PER_TURN = 256;
     private static final long MOVE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
     private static final int CUT_OFF_MOVES_PER_INTERVAL = 100;
@@ -26,7 +28,8 @@ public final class StreamHub {
     private static final long EXTENDED_MOVE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
 
     final EntryCacheBudget entryBudget;
-    final SnapshotBudget snapshotBudget;
+    final FairQueue snapshotLoads = new FairQueue(MAX_SNAPSHOT_LOADS, MAX_USER_SNAPSHOT_LOADS);
+    final SharedReservations reservations;
     final FlushScheduler flushScheduler;
     private final StreamContext context;
     private final PacedQueue admissions;
@@ -43,7 +46,7 @@ public final class StreamHub {
     public StreamHub(StreamContext context) {
         this.context = context;
         entryBudget = new EntryCacheBudget(MAX_ENTRY_CACHE_BYTES, context.metrics());
-        snapshotBudget = new SnapshotBudget(MAX_SNAPSHOT_BYTES, context.metrics());
+        reservations = new SharedReservations(context.budget(), context.metrics());
         flushScheduler = new FlushScheduler(context.loop());
         admissions = new PacedQueue(context.loop(), ADMISSIONS_PER_TURN, EventLoop.YIELD_NANOS);
         moves = new PacedQueue(context.loop(), CUT_OFF_MOVES_PER_INTERVAL, MOVE_INTERVAL_NANOS);

@@ -63,9 +63,7 @@ final class StreamReader {
         cursor = seq;
         snapshot = initialSnapshot;
         if (initialSnapshot == null
-                || stream.getSnapshots()
-                        .reservations
-                        .tryAddHolder(initialSnapshot, initialSnapshot.getByteCount(), session)) {
+                || stream.getReservations().tryAddHolder(initialSnapshot, initialSnapshot.getByteCount(), session)) {
             sendBacklog(opened.toBytes());
         }
     }
@@ -175,9 +173,7 @@ final class StreamReader {
             // Only the page of a single entry has the same bytes on every gateway.
             boolean isSingleEntry = page.lastSeq() == cursor + 1;
             if (isSingleEntry
-                    && !stream.getSnapshots()
-                            .reservations
-                            .tryAddHolder(page.message(), page.message().length, session)) {
+                    && !stream.getReservations().tryAddHolder(page.message(), page.message().length, session)) {
                 return null;
             }
             int offset = isSingleEntry ? partialDownload.getResumeOffset(false, cursor + 1, page.message().length) : 0;
@@ -230,14 +226,14 @@ final class StreamReader {
 
     private void releaseSnapshot() {
         if (snapshot != null) {
-            stream.getSnapshots().reservations.removeHolder(snapshot, session);
+            stream.getReservations().removeHolder(snapshot, session);
             snapshot = null;
         }
     }
 
     private void releaseTransfer() {
         if (transfer != null) {
-            stream.getSnapshots().reservations.removeHolder(transfer.getMessage(), session);
+            stream.getReservations().removeHolder(transfer.getMessage(), session);
             transfer = null;
         }
     }

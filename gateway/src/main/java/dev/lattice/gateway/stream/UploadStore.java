@@ -68,10 +68,6 @@ public final class UploadStore {
         this.budget = budget;
     }
 
-    MemoryBudget getBudget() {
-        return budget;
-    }
-
     /** Also removes uploads without a sender while other work may need their memory. */
     public synchronized void removeExpiredUploads(long nowNanos) {
         removeUploads(entry -> {

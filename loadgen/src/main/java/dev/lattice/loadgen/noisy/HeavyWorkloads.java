@@ -44,7 +44,7 @@ final class HeavyWorkloads {
         cases.put("none", user -> {});
         cases.put(
                 "exports",
-                user -> readLargeDocuments(user, 48, "/export", "/export?format=html", "/export?format=json"));
+                user -> readLargeDocuments(user, 100, "/export", "/export?format=html", "/export?format=json"));
         cases.put("log-reads", user -> readLargeDocuments(user, 100, "/edits"));
         cases.put(
                 "content-reads", user -> readLargeDocuments(user, 100, "", "?seq=1", "?time=9999999999999", "/freeze"));
@@ -101,10 +101,10 @@ final class HeavyWorkloads {
     }
 
     private void stallUploads(HeavyUser user) {
-        BodyPublisher sentBytes = createBody("{\"text\":\"", WIDE_TEXT, 147, "");
+        BodyPublisher sentBytes = createBody("{\"text\":\"", WIDE_TEXT, 149, "");
         BodyPublisher body = BodyPublishers.fromPublisher(
                 subscriber -> sentBytes.subscribe(new EndlessSubscriber(subscriber)), sentBytes.contentLength() + 1);
-        user.repeatRequests(12, index -> new Request("PUT", createId(), body));
+        user.repeatRequests(6, index -> new Request("PUT", createId(), body));
     }
 
     private void stallPastes(HeavyUser user) {

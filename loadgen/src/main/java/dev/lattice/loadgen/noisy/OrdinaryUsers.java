@@ -9,6 +9,10 @@ import dev.lattice.loadgen.http.GatewayApi;
 import dev.lattice.loadgen.http.Target;
 import dev.lattice.ot.Delta;
 import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -23,7 +27,7 @@ import java.util.concurrent.locks.LockSupport;
 import org.HdrHistogram.Histogram;
 import org.HdrHistogram.SynchronizedHistogram;
 
-/** The users beside the heavy one. Typists keep typing, and newcomers each open a cold document and type one key. */
+/** The users beside the heavy one. Typists keep typing, and newcomers each open a cold document, type one key and export it. */
 final class OrdinaryUsers implements AutoCloseable {
     private static final int ROOM_COUNT = 12;
     private static final int KEYS_PER_SECOND = 10 * ROOM_COUNT;
@@ -34,12 +38,13 @@ final class OrdinaryUsers implements AutoCloseable {
     /** How long an unfinished open or keystroke is awaited after the end of a case. */
     private static final Duration FINISH_TIMEOUT = Duration.ofSeconds(10);
 
-    /** An operation that failed or did not finish counts with the time until it was given up. */
+    /** @param unfinishedCount the keystrokes that never arrived, and the newcomers with a failed or unfinished step */
     record Result(long keyP99Millis, long maxOpenMillis, long maxFirstKeyMillis, int unfinishedCount) {}
 
     private record Room(SharedDocument typist, Queue<Long> unseenKeyNanos) {}
 
     private final Target target;
+    private final HttpClient httpClient;
     private final String prefix;
     private final int keyCount;
     private final List<LatticeClient> clients = new ArrayList<>();
@@ -53,6 +58,7 @@ final class OrdinaryUsers implements AutoCloseable {
     OrdinaryUsers(Target target, String prefix, Duration duration) throws IOException {
         this.target = target;
         this.prefix = prefix;
+        httpClient = target.createHttpClient();
         keyCount = (int) duration.toSeconds() * KEYS_PER_SECOND;
         var api = new GatewayApi(target);
         for (int index = 0; index < keyCount / KEYS_PER_NEWCOMER; index++) {
@@ -106,12 +112,33 @@ final class OrdinaryUsers implements AutoCloseable {
     }
 
     private CompletableFuture<?> visitColdDocument(int index, long dueNanos) {
-        return newcomers.get(index).openDocument(getColdId(index)).thenCompose(copy -> {
-            recordMillis(openMillis, dueNanos);
-            long openedNanos = System.nanoTime();
-            return copy.edit(content -> Delta.insertAt(0, "x"))
-                    .thenRun(() -> recordMillis(firstKeyMillis, openedNanos));
-        });
+        return newcomers
+                .get(index)
+                .openDocument(getColdId(index))
+                .thenCompose(copy -> {
+                    recordMillis(openMillis, dueNanos);
+                    long openedNanos = System.nanoTime();
+                    return copy.edit(content -> Delta.insertAt(0, "x"))
+                            .thenRun(() -> recordMillis(firstKeyMillis, openedNanos));
+                })
+                .thenCompose(saved -> exportDocument(index));
+    }
+
+    private CompletableFuture<?> exportDocument(int index) {
+        String documentId = getColdId(index);
+        URI url = target.gatewayUrls()
+                .get(index / COLD_LENGTHS.size() % target.gatewayUrls().size())
+                .resolve("/v1/documents/" + documentId + "/export");
+        HttpRequest request = HttpRequest.newBuilder(url)
+                .header("Authorization", "Bearer " + target.tokens().issueEditorToken(documentId, documentId))
+                .build();
+        return httpClient
+                .sendAsync(request, HttpResponse.BodyHandlers.discarding())
+                .thenAccept(response -> {
+                    if (response.statusCode() != 200) {
+                        throw new IllegalStateException(url + " answered status=" + response.statusCode());
+                    }
+                });
     }
 
     private Room openRoom(String documentId) {
