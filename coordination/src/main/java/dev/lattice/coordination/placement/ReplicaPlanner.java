@@ -42,7 +42,7 @@ final class ReplicaPlanner {
         this.settings = settings;
         List<String> homeCells = HomeCells.assignShards(
                 cluster.nodes().values().stream()
-                        .filter(node -> node.action() == Action.ACTIVE)
+                        .filter(node -> node.action() == Action.ACTIVE && !isLostWithoutCell(cluster, node))
                         .map(NodeView::record)
                         .toList(),
                 cluster.shards().size());
@@ -63,6 +63,13 @@ final class ReplicaPlanner {
         planner.visitMovableShards(shard -> planner.replaceReplica(shard, node -> node.action() != Action.ACTIVE));
         planner.visitMovableShards(planner::improveLayout);
         return planner.targets;
+    }
+
+    /** Such a node will never be restarted with a cell, and must not hold up a conversion. */
+    private static boolean isLostWithoutCell(ClusterView cluster, NodeView node) {
+        return node.record().cell().isEmpty()
+                && !node.isLive()
+                && cluster.shards().stream().noneMatch(shard -> shard.hasMember(node.getId()));
     }
 
     private static boolean isLost(NodeView node) {

@@ -36,6 +36,19 @@ class CellPlacementTest {
     }
 
     @Test
+    void convertsClusterThatHasLostASequencer() {
+        var cluster = new ModelCluster(64, List.of("a", "b", "c", "a", "b", "c", "a"));
+        cluster.stopNode("n6");
+        for (int index = 0; index < TWO_CELLS.size(); index++) {
+            cluster.startNode("n" + index, TWO_CELLS.get(index));
+        }
+        cluster.runSeconds(ModelCluster.REPLACE_AFTER.toSeconds() + 200);
+
+        assertThat(cluster.countShardsByCells()).isEqualTo(Map.of("x", 32L, "y", 32L));
+        assertSteady(cluster);
+    }
+
+    @Test
     void givesNewCellItsShareAndMovesLittleElse() {
         var cluster = new ModelCluster(240, TWO_CELLS);
 

@@ -78,6 +78,7 @@ final class ClientSession extends TimerWheel.Task implements ConnectionListener,
     private boolean hasPresence;
     private boolean moving;
     private boolean routed;
+    private boolean lacksRoute;
 
     ClientSession(
             StreamContext context, StreamHub hub, ClientConnection connection, long connectionId, String documentId) {
@@ -225,12 +226,17 @@ final class ClientSession extends TimerWheel.Task implements ConnectionListener,
         sendRoute(false);
     }
 
+    boolean lacksRoute() {
+        return lacksRoute;
+    }
+
     private void sendRoute(boolean isRouted) {
         if (state != State.OPEN || Objects.requireNonNull(reader).isSendingSnapshot()) {
             return;
         }
         ServerMessage.Route route = context.routes()
                 .findRoute(documentId, isRouted, Objects.requireNonNull(stream).countSessions());
+        lacksRoute = route == null;
         if (route != null) {
             context.metrics().redirects.increment(route.redirects() ? 1 : 0);
             sendControl(route.toBytes());

@@ -69,6 +69,11 @@ public final class StreamHub {
                 .forEach(session -> session.fail(RevocationList.createRefusal()));
     }
 
+    /** Tries again to advise the clients for which there was no route. */
+    public void sendMissingRoutes() {
+        sessions.stream().filter(ClientSession::lacksRoute).forEach(this::requestRoute);
+    }
+
     public boolean isDraining() {
         return draining;
     }

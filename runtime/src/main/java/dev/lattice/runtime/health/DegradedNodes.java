@@ -63,7 +63,10 @@ public final class DegradedNodes {
                     .filter(nodeId -> cell.equals(cellsByNode.get(nodeId)))
                     .toList();
             int cellSize = Collections.frequency(cellsByNode.values(), cell);
-            int maxCount = cellCandidates.size() == cellSize ? 0 : Math.max(1, cellSize / MAX_SHARE_DIVISOR);
+            // The peers of a cell's only node are in the other cells.
+            boolean hasHealthyPeer =
+                    cellSize == 1 ? candidates.size() < group.size() : cellCandidates.size() < cellSize;
+            int maxCount = hasHealthyPeer ? Math.max(1, cellSize / MAX_SHARE_DIVISOR) : 0;
             cellCandidates.stream().limit(maxCount).forEach(degraded::add);
         }
         for (String nodeId : degraded) {

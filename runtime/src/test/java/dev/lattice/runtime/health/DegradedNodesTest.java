@@ -93,6 +93,12 @@ class DegradedNodesTest {
         assertThat(judge("abcABC", "abA")).isEqualTo("Aa");
     }
 
+    @Test
+    void degradesOnlyNodeOfCellWhileAnotherCellHasHealthyNode() {
+        assertThat(judge("aA", "aA")).isEmpty();
+        assertThat(judge("aA", "A")).isEqualTo("A");
+    }
+
     /** Advances by one second, and returns the degraded nodes. */
     private String judge(String group, String... reports) {
         List<String> before = nodes.listNodeIds();
