@@ -17,7 +17,9 @@ import dev.lattice.protocol.link.DocumentRequest.ReadContent;
 import dev.lattice.protocol.link.DocumentRequest.ReadEntries;
 import dev.lattice.protocol.link.DocumentResponse;
 import dev.lattice.protocol.link.DocumentResponse.Committed;
+import dev.lattice.protocol.link.GatewayMessage;
 import dev.lattice.protocol.link.OwnerMessage;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -186,6 +188,30 @@ class RequestTest {
         assertThat(gateway.call(DOCUMENT_ID, createEdit("importer", 2, 5, Delta.insertAt(0, "M"))))
                 .isEqualTo(new Committed(6));
         assertThat(gateway.readText(DOCUMENT_ID)).isEqualTo("MxxxaLb\n");
+    }
+
+    @Test
+    void answersResendOfStreamEditThatWasAContinuationOrPipelined() {
+        assertThat(gateway.call(DOCUMENT_ID, createEdit("other", 1, 1, Delta.insertAt(1, "O"))))
+                .isEqualTo(new Committed(2));
+        int subscriptionId = gateway.subscribe(DOCUMENT_ID).subscriptionId();
+        byte[] continuation = DeltaCodec.encode(Delta.insertAt(1, "C"));
+        gateway.sendMessage(
+                new GatewayMessage.Submit(subscriptionId, 1, "user", "typist", 1, 1, 7, continuation, true));
+        gateway.sendMessage(new GatewayMessage.Submit(
+                subscriptionId, 1, "user", "typist", 2, 1, 7, DeltaCodec.encode(Delta.insertAt(2, "P")), true));
+        fixture.simulation.runFor(Duration.ofSeconds(1));
+
+        assertThat(gateway.call(DOCUMENT_ID, createEdit("typist", 1, 1, Delta.insertAt(1, "C"))))
+                .isEqualTo(new Committed(3));
+        assertThat(gateway.call(DOCUMENT_ID, createEdit("typist", 2, 1, Delta.insertAt(2, "P"))))
+                .isEqualTo(new Committed(4));
+        assertThat(List.of(
+                        createEdit("typist", 1, 1, Delta.insertAt(0, "C")),
+                        createEdit("typist", 2, 1, Delta.insertAt(2, "Q"))))
+                .extracting(other -> getErrorCode(gateway.call(DOCUMENT_ID, other)))
+                .containsOnly(ErrorCode.CLIENT_SEQ_REUSED);
+        assertThat(gateway.readText(DOCUMENT_ID)).isEqualTo("aCPOb\n");
     }
 
     @Test

@@ -40,8 +40,9 @@ public final class Edits {
      * Transforms an encoded edit past the entries in {@code (baseSeq, lastSeq]}, one by one. An invalid edit is returned
      * unchanged, for its sequencer to reject. The result is empty if the transformation would take too long.
      */
-    public static Optional<byte[]> rebaseEdit(DocumentReader reader, byte[] encodedEdit, long baseSeq, long lastSeq) {
-        return rebaseEdit(reader, encodedEdit, false, baseSeq, lastSeq, MAX_REBASE_COST);
+    public static Optional<byte[]> rebaseEdit(
+            DocumentReader reader, byte[] encodedEdit, boolean continuation, long baseSeq, long lastSeq) {
+        return rebaseEdit(reader, encodedEdit, continuation, baseSeq, lastSeq, MAX_REBASE_COST);
     }
 
     static Optional<byte[]> rebaseEdit(

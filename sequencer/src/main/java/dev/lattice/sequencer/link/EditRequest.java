@@ -1,7 +1,9 @@
 package dev.lattice.sequencer.link;
 
+import dev.lattice.ot.InvalidDeltaException;
 import dev.lattice.protocol.ErrorCode;
 import dev.lattice.protocol.RestoreClientId;
+import dev.lattice.protocol.codec.DeltaCodec;
 import dev.lattice.protocol.link.DocumentRequest;
 import dev.lattice.protocol.link.DocumentResponse;
 import dev.lattice.protocol.link.DocumentResponse.Failure;
@@ -17,6 +19,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /**
  * An edit that is answered with its number. Its sender cannot rebase it, so an edit that is too far behind is transformed
@@ -134,7 +137,7 @@ final class EditRequest implements Submission.Listener {
     private DocumentResponse answerDuplicate(DocumentReader reader, ClientRecord record) {
         long seq = clientSeq == record.lastClientSeq() ? record.lastSeq() : findOriginal(reader, record.lastSeq());
         // The clientId of a restore names the whole request.
-        if (RestoreClientId.isRestore(client.clientId()) || !differsFromEntry(reader, seq)) {
+        if (RestoreClientId.isRestore(client.clientId()) || matchesEntry(reader, seq)) {
             return new DocumentResponse.Committed(seq);
         }
         return Failures.createPermanent(
@@ -154,17 +157,34 @@ final class EditRequest implements Submission.Listener {
         return seq;
     }
 
-    /** The log holds only transformed deltas, so this one is transformed as far. Returns false if that is too costly. */
-    private boolean differsFromEntry(DocumentReader reader, long seq) {
-        Optional<byte[]> transformed = baseSeq >= 1 && baseSeq < seq - 1
-                ? Edits.rebaseEdit(reader, delta, baseSeq, seq - 1)
-                : Optional.of(delta);
-        boolean[] differs = {false};
-        transformed.ifPresent(expected -> reader.visitEntries(seq - 1, seq, (entrySeq, entry) -> {
-            differs[0] = !Arrays.equals(entry.delta(), expected);
+    /**
+     * Returns whether this edit may be the one that was logged as {@code seq}. The original may have come over a stream,
+     * as a continuation or pipelined. A wrong refusal would make its sender apply it a second time.
+     */
+    private boolean matchesEntry(DocumentReader reader, long seq) {
+        var loggedDeltas = new ArrayList<byte[]>(1);
+        reader.visitEntries(seq - 1, seq, (entrySeq, entry) -> loggedDeltas.add(entry.delta()));
+        byte[] logged = loggedDeltas.get(0);
+        if (baseSeq < 1 || baseSeq >= seq - 1) {
+            return Arrays.equals(logged, delta);
+        }
+        if (clientSeq > 1 && reader.findEdit(client, clientSeq - 1, baseSeq, seq - 1) != 0) {
+            // Transforming a pipelined edit needs its predecessors as they were sent, but never changes what it
+            // inserts.
+            return insertsText(DeltaCodec.decode(logged).getInsertedText());
+        }
+        return Stream.of(false, true)
+                .anyMatch(continuation -> Edits.rebaseEdit(reader, delta, continuation, baseSeq, seq - 1)
+                        .map(expected -> Arrays.equals(logged, expected))
+                        .orElse(true));
+    }
+
+    private boolean insertsText(String text) {
+        try {
+            return DeltaCodec.decode(delta).getInsertedText().equals(text);
+        } catch (InvalidDeltaException exception) {
             return false;
-        }));
-        return differs[0];
+        }
     }
 
     private void refuseConcurrentRestore() {
@@ -213,7 +233,7 @@ final class EditRequest implements Submission.Listener {
                 .readCommitted(
                         respond.job(),
                         TaskClass.HISTORY,
-                        reader -> Edits.rebaseEdit(reader, delta, baseSeq, newBaseSeq),
+                        reader -> Edits.rebaseEdit(reader, delta, false, baseSeq, newBaseSeq),
                         rebased -> {
                             if (rebased.isEmpty()) {
                                 onFailure(Failures.createPermanent(
