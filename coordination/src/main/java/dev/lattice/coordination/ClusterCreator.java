@@ -1,6 +1,7 @@
 package dev.lattice.coordination;
 
 import dev.lattice.coordination.placement.InitialLayout;
+import dev.lattice.protocol.FeatureLevel;
 import dev.lattice.protocol.cluster.ClusterConfig;
 import dev.lattice.protocol.cluster.MetadataTable;
 import dev.lattice.protocol.cluster.NodeRecord;
@@ -47,6 +48,11 @@ public final class ClusterCreator {
 
     /** Prepares a cluster that starts on all registered sequencers, of which there must be {@code sequencerCount}. */
     public ClusterCreator(EventLoop loop, MetadataStore store, int sequencerCount, int shardCount) {
+        this(loop, store, sequencerCount, shardCount, FeatureLevel.HIGHEST);
+    }
+
+    /** Prepares a cluster at {@code featureLevel}, such as an earlier release would have left. */
+    public ClusterCreator(EventLoop loop, MetadataStore store, int sequencerCount, int shardCount, int featureLevel) {
         if (sequencerCount < 1) {
             throw new IllegalArgumentException("sequencerCount=" + sequencerCount + " must be at least 1");
         }
@@ -57,7 +63,7 @@ public final class ClusterCreator {
         this.store = store;
         this.sequencerCount = sequencerCount;
         // 53 bits, so that JSON readers with floating-point numbers keep the value.
-        config = new ClusterConfig(loop.getRandom().nextLong(1, 1L << 53), shardCount);
+        config = new ClusterConfig(loop.getRandom().nextLong(1, 1L << 53), shardCount, featureLevel);
     }
 
     /** Retries until the cluster exists or {@code timeout} has passed, then calls {@code resultCallback} once. */

@@ -6,6 +6,7 @@ import dev.lattice.simulation.cluster.SimulatedCluster;
 import dev.lattice.simulation.cluster.StoredReplicas;
 import dev.lattice.simulation.fault.Fault;
 import dev.lattice.simulation.fault.FaultInjector;
+import dev.lattice.simulation.workload.Editor;
 import dev.lattice.simulation.workload.Workload;
 import java.time.Duration;
 import java.util.List;
@@ -20,6 +21,9 @@ final class ClusterRun {
 
     /** Covers the replacement of a lost machine, and the copies that follow. */
     private static final Duration REPAIR_TIMEOUT = Duration.ofSeconds(60);
+
+    /** A client returns to its preferred gateway within 60 s, and may be redirected from there. */
+    private static final Duration ROUTING_TIMEOUT = Duration.ofSeconds(65);
 
     private static final Duration CONVERGENCE_TIME = Duration.ofSeconds(2);
     private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
@@ -46,13 +50,13 @@ final class ClusterRun {
         cluster.getSequencers().forEach(SequencerHost::takeBackup);
     }
 
-    /** Ends all faults, and requires progress, repair, convergence, identical replicas and no abandoned part, in that order. */
+    /** Ends all faults, and requires progress, repair, convergence, identical replicas, no abandoned part and routing by document, in that order. */
     void finish() {
         faults.endFaults();
         context.traceEvent("All faults have ended");
         waitForUsers();
         workload.stopRequests();
-        waitUntil("the repair of the cluster", REPAIR_TIMEOUT, this::scrubCluster);
+        waitUntil("the repair of the cluster", REPAIR_TIMEOUT, () -> scrubCluster() && cluster.areShardsInCells());
         waitForUsers();
         workload.stopTyping();
         runFor(CONVERGENCE_TIME);
@@ -63,7 +67,12 @@ final class ClusterRun {
             listReplicas(history).forEach(replicas -> replicas.checkDocument(history));
         }
         waitUntil("the expiry of abandoned uploads", REPAIR_TIMEOUT, this::areUploadsExpired);
+        waitUntil("every editor's move to its cell", ROUTING_TIMEOUT, this::areEditorsRouted);
         checkBackgroundFailures();
+    }
+
+    private boolean areEditorsRouted() {
+        return !cluster.usesCells() || workload.getEditors().stream().allMatch(Editor::isRouted);
     }
 
     void runFor(Duration duration) {

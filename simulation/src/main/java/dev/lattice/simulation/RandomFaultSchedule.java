@@ -44,11 +44,19 @@ final class RandomFaultSchedule {
         int faultCount = random.nextInt(6, 32);
         int creationIndex = random.nextInt(2 * faultCount);
 
+        int raiseIndex = random.nextInt(2 * faultCount);
+        int conversionIndex = random.nextInt(2 * faultCount);
         run.start();
         for (int index = 0; index < faultCount; index++) {
             SequencerHost target = waitForNextTarget(run);
             if (index == creationIndex) {
                 run.workload.createContendedDocument();
+            }
+            if (index == raiseIndex) {
+                run.cluster.raiseFeatureLevel();
+            }
+            if (index == conversionIndex) {
+                run.cluster.convertToCells();
             }
             if (random.nextInt(3) == 0) {
                 run.workload.startUnreliableUpload();

@@ -28,16 +28,19 @@ record ScheduleResult(
         RandomGenerator random = context.getRandom();
         boolean singleFault = seed % SEEDS_PER_SINGLE_FAULT_SCHEDULE == 0;
         boolean rollback = seed % SEEDS_PER_ROLLBACK_SCHEDULE == SEEDS_PER_ROLLBACK_SCHEDULE - 1;
+        List<Fault> faults = Fault.listTimeBoundedFaults();
+        Fault fault = singleFault
+                ? faults.get(Math.floorMod(seed / SEEDS_PER_SINGLE_FAULT_SCHEDULE, faults.size()))
+                : Fault.NONE;
+        Deployment deployment = Deployment.pickDeployment(random, fault);
         var run = new ClusterRun(
                 context,
                 singleFault || rollback
-                        ? ScheduleSettings.pickRealisticSettings(random)
-                        : ScheduleSettings.pickStressSettings(random));
+                        ? ScheduleSettings.pickRealisticSettings(random, deployment)
+                        : ScheduleSettings.pickStressSettings(random, deployment));
         Throwable failure = null;
         try {
             if (singleFault) {
-                List<Fault> faults = Fault.listTimeBoundedFaults();
-                Fault fault = faults.get(Math.floorMod(seed / SEEDS_PER_SINGLE_FAULT_SCHEDULE, faults.size()));
                 // Some faults outlast the 10 s within which the cluster must work around them.
                 new SingleFaultSchedule(run, fault).runSchedule(Duration.ofMillis(random.nextInt(15_000)));
             } else if (rollback) {

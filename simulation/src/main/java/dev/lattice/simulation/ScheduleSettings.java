@@ -30,7 +30,8 @@ public record ScheduleSettings(
         LogSettings log,
         SequencerSettings sequencer,
         PlacementSettings placement,
-        UserLimits userLimits) {
+        UserLimits userLimits,
+        Deployment deployment) {
     private static final SequencerSettings SMALL_SEQUENCER = new SequencerSettings(1, 100, 24, 150, 12, 1 << 16, 120);
 
     public Duration getUploadTimeout() {
@@ -38,10 +39,10 @@ public record ScheduleSettings(
     }
 
     /** Returns fast links and disks with the production limits but for the upload timeout, under which the time bounds apply. */
-    static ScheduleSettings pickRealisticSettings(RandomGenerator random) {
+    static ScheduleSettings pickRealisticSettings(RandomGenerator random, Deployment deployment) {
         return new ScheduleSettings(
                 random.nextInt(3, 6),
-                random.nextInt(2, 4),
+                random.nextInt(deployment.cellCount() > 1 ? 1 : 2, 4),
                 random.nextInt(1, 5),
                 random.nextInt(1, 3),
                 4,
@@ -54,11 +55,16 @@ public record ScheduleSettings(
                 pickLogSettings(random, 4096),
                 SequencerSettings.DEFAULT.withUploadTimeout(pickUploadTimeout(random)),
                 PlacementSettings.DEFAULTS.withReplaceAfter(Duration.ofSeconds(12)),
-                UserLimits.DEFAULT);
+                UserLimits.DEFAULT,
+                deployment);
+    }
+
+    static ScheduleSettings pickRealisticSettings(RandomGenerator random) {
+        return pickRealisticSettings(random, Deployment.DEFAULT);
     }
 
     /** Returns slow links and disks, and limits so small that eviction, refusals and shard copies are frequent. */
-    static ScheduleSettings pickStressSettings(RandomGenerator random) {
+    static ScheduleSettings pickStressSettings(RandomGenerator random, Deployment deployment) {
         return new ScheduleSettings(
                 Math.max(3, random.nextInt(2, 6)),
                 random.nextInt(1, 4),
@@ -75,7 +81,8 @@ public record ScheduleSettings(
                 (random.nextBoolean() ? SMALL_SEQUENCER : SequencerSettings.DEFAULT)
                         .withUploadTimeout(pickUploadTimeout(random)),
                 new PlacementSettings(Duration.ofSeconds(random.nextInt(6, 10)), Duration.ofSeconds(1), 64, 8, 8),
-                random.nextInt(8) == 0 ? new UserLimits(100, 25) : UserLimits.DEFAULT);
+                random.nextInt(8) == 0 ? new UserLimits(100, 25) : UserLimits.DEFAULT,
+                deployment);
     }
 
     /** Shorter than many faults, so that expiries race with uploads that are still in progress. */

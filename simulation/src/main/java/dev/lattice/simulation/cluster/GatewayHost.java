@@ -12,6 +12,7 @@ import dev.lattice.protocol.link.DocumentResponse;
 import dev.lattice.protocol.link.GatewayIdentity;
 import dev.lattice.runtime.budget.MemoryBudget;
 import dev.lattice.testkit.SimulatedProcess;
+import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
@@ -28,8 +29,12 @@ public final class GatewayHost extends Host {
 
     private @Nullable GatewayCore core;
 
-    GatewayHost(SimulatedCluster cluster, String name) {
-        super(cluster, name);
+    GatewayHost(SimulatedCluster cluster, String name, String cell) {
+        super(cluster, name, cell);
+    }
+
+    public URI getUrl() {
+        return URI.create("ws://" + getName());
     }
 
     public boolean isReady() {
@@ -64,7 +69,9 @@ public final class GatewayHost extends Host {
                         budget,
                         new UploadStore(budget)),
                 new GatewaySettings(
-                        new GatewayIdentity(getName()),
+                        cluster.usesCells()
+                                ? new GatewayIdentity(getName(), getCell(), getUrl().toString())
+                                : new GatewayIdentity(getName()),
                         cluster.getSequencers().stream().map(Host::getName).toList(),
                         user -> new Grant(user, user, Grant.ALL_DOCUMENTS, Role.EDITOR, false, Long.MAX_VALUE, 0),
                         RESUME_SECRET,

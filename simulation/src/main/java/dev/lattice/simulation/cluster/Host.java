@@ -13,14 +13,16 @@ public abstract class Host {
 
     final SimulatedCluster cluster;
     private final String name;
+    private final String cell;
     private @Nullable SimulatedProcess process;
     private boolean stopping;
     private boolean restartRequested;
     private boolean destroyed;
 
-    Host(SimulatedCluster cluster, String name) {
+    Host(SimulatedCluster cluster, String name, String cell) {
         this.cluster = cluster;
         this.name = name;
+        this.cell = cell;
     }
 
     abstract void startProgram(SimulatedProcess newProcess);
@@ -31,8 +33,17 @@ public abstract class Host {
         return name;
     }
 
+    /** Returns the cell that the operator has chosen. Processes are told it only once the cluster uses cells. */
+    public final String getCell() {
+        return cell;
+    }
+
     public final boolean isRunning() {
         return process != null;
+    }
+
+    final boolean isStopping() {
+        return stopping;
     }
 
     /** Starts a process, at once or when the one that is stopping has exited. */

@@ -23,8 +23,8 @@ public final class SequencerHost extends Host {
     private @Nullable Program program;
     private boolean restartAllowed;
 
-    SequencerHost(SimulatedCluster cluster, String name) {
-        super(cluster, name);
+    SequencerHost(SimulatedCluster cluster, String name, String cell) {
+        super(cluster, name, cell);
         disk = createDisk();
         disk.setMaxDelay(cluster.getSettings().maxDiskDelay());
         backup = createDisk();
@@ -122,7 +122,7 @@ public final class SequencerHost extends Host {
                 getName(),
                 getName(),
                 getName(),
-                "",
+                cluster.usesCells() ? getCell() : "",
                 process,
                 cluster.getNetwork().attachProcess(process),
                 cluster.getCoordinator().attachProcess(process),

@@ -1,5 +1,6 @@
 package dev.lattice.simulation.cluster;
 
+import dev.lattice.protocol.FeatureLevel;
 import dev.lattice.protocol.cluster.ClusterConfig;
 import dev.lattice.protocol.cluster.MetadataTable;
 import dev.lattice.protocol.cluster.NodeIntent;
@@ -11,6 +12,7 @@ import dev.lattice.testkit.SimulatedCoordinator;
 import dev.lattice.testkit.SimulatedNetwork;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -18,6 +20,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /** The machines of one schedule, and the network between them. */
 public final class SimulatedCluster {
@@ -35,7 +38,10 @@ public final class SimulatedCluster {
     private final List<GatewayHost> gateways = new ArrayList<>();
     private final Map<Integer, ShardRecord> records = new TreeMap<>();
     private final Set<String> drainedNodeIds = new HashSet<>();
+    private final RollingRestart rollingRestart = new RollingRestart(this);
     private int createdSequencerCount;
+    private int cellCount;
+    private boolean usesCells;
 
     public SimulatedCluster(ScheduleContext context, ScheduleSettings settings) {
         this.context = context;
@@ -43,6 +49,7 @@ public final class SimulatedCluster {
         network = new SimulatedNetwork(context.getSimulation());
         coordinator = new SimulatedCoordinator(context.getSimulation(), network);
         commitCheck = new CommitCheck(context, settings.getUploadTimeout());
+        usesCells = settings.deployment().usesCells();
         placement = new PlacementHost(this);
     }
 
@@ -53,13 +60,9 @@ public final class SimulatedCluster {
         coordinator.enableLateWrites();
         coordinator.addWriteListener(MetadataTable.SHARDS, record -> records.put(record.shard(), record));
         coordinator.addWriteListener(MetadataTable.SHARDS, commitCheck::recordShardRecord);
-        for (int index = 0; index < settings.sequencerCount(); index++) {
-            addSequencer();
+        while (cellCount < settings.deployment().cellCount()) {
+            addCell(settings.sequencerCount());
         }
-        for (int index = 0; index < settings.gatewayCount(); index++) {
-            gateways.add(new GatewayHost(this, "gateway-" + index));
-        }
-        gateways.forEach(Host::start);
         placement.start();
     }
 
@@ -122,8 +125,46 @@ public final class SimulatedCluster {
         network.setDelayRange(MIN_NETWORK_DELAY, maxDelay);
     }
 
-    public void addSequencer() {
-        var host = new SequencerHost(this, "sequencer-" + createdSequencerCount++);
+    public boolean usesCells() {
+        return usesCells;
+    }
+
+    /** Starts a rolling restart that gives each sequencer, and then each gateway, its cell. */
+    public void convertToCells() {
+        if (!usesCells) {
+            usesCells = true;
+            context.countPath("cluster.converted");
+            rollingRestart.restartHosts(sequencers);
+            rollingRestart.restartHosts(gateways);
+        }
+    }
+
+    public void raiseFeatureLevel() {
+        ClusterConfig config = Objects.requireNonNull(
+                        coordinator.getRecords(MetadataTable.CLUSTER).get(ClusterConfig.KEY))
+                .value();
+        if (config.featureLevel() < FeatureLevel.HIGHEST) {
+            context.countPath("cluster.level-raised");
+            context.traceEvent("Raising the feature level");
+            coordinator.putRecord(
+                    MetadataTable.CLUSTER, ClusterConfig.KEY, config.withFeatureLevel(FeatureLevel.HIGHEST));
+        }
+    }
+
+    public void addCell(int sequencerCount) {
+        String cell = "cell-" + cellCount++;
+        for (int index = 0; index < sequencerCount; index++) {
+            addSequencer(cell);
+        }
+        for (int index = 0; index < settings.gatewayCount(); index++) {
+            var host = new GatewayHost(this, "gateway-" + gateways.size(), cell);
+            gateways.add(host);
+            host.start();
+        }
+    }
+
+    public void addSequencer(String cell) {
+        var host = new SequencerHost(this, "sequencer-" + createdSequencerCount++, cell);
         sequencers.add(host);
         host.start();
     }
@@ -140,9 +181,43 @@ public final class SimulatedCluster {
         sequencers.remove(host);
     }
 
-    /** Returns whether every node is ready or on probation, and every shard is served with all its replicas on active nodes. */
+    /** Returns whether no restart remains, and {@link #areNodesHealthy}. */
     public boolean isHealthy() {
+        return rollingRestart.isFinished() && areNodesHealthy();
+    }
+
+    /** Returns whether each shard's replicas share a cell, unless one of their cells is too small for that. */
+    public boolean areShardsInCells() {
+        List<String> activeCells =
+                listActiveSequencers().stream().map(Host::getCell).toList();
+        return !usesCells
+                || records.values().stream()
+                        .map(this::listCells)
+                        .allMatch(cells -> cells.size() == 1
+                                || cells.stream()
+                                        .anyMatch(cell -> Collections.frequency(activeCells, cell) < REPLICA_COUNT));
+    }
+
+    /** Returns the cells that hold a replica of {@code record}. */
+    public List<String> listCells(ShardRecord record) {
+        return sequencers.stream()
+                .filter(host -> record.replicas().contains(host.getName()))
+                .map(Host::getCell)
+                .distinct()
+                .toList();
+    }
+
+    /** Returns the gateways in the cell of the document's owner. */
+    public List<GatewayHost> listCellGateways(String documentId) {
+        String cell =
+                findSequencer(getRecord(documentId).owner()).map(Host::getCell).orElse("");
+        return gateways.stream().filter(host -> host.getCell().equals(cell)).toList();
+    }
+
+    /** Returns whether every node is ready or on probation, and every shard is served with all its replicas on active nodes. */
+    boolean areNodesHealthy() {
         return records.size() == settings.shardCount()
+                && Stream.concat(sequencers.stream(), gateways.stream()).noneMatch(Host::isStopping)
                 && sequencers.stream().allMatch(SequencerHost::isReady)
                 && gateways.stream().allMatch(gateway -> gateway.isReady() || gateway.isDegraded())
                 && records.values().stream().allMatch(this::isShardHealthy);
@@ -156,9 +231,9 @@ public final class SimulatedCluster {
                 .getRecords(MetadataTable.PLANS)
                 .values()
                 .forEach(plan -> lines.add(plan.value().toString()));
-        sequencers.forEach(host -> lines.add("%s ready=%b drained=%b"
-                .formatted(host.getName(), host.isReady(), drainedNodeIds.contains(host.getName()))));
-        gateways.forEach(host -> lines.add(host.getName() + " ready=" + host.isReady()));
+        sequencers.forEach(host -> lines.add("%s cell=%s ready=%b drained=%b"
+                .formatted(host.getName(), host.getCell(), host.isReady(), drainedNodeIds.contains(host.getName()))));
+        gateways.forEach(host -> lines.add(host.getName() + " cell=" + host.getCell() + " ready=" + host.isReady()));
         return String.join("\n", lines);
     }
 

@@ -23,6 +23,10 @@ public enum Fault {
     SEQUENCER_ADDITION(Damage.NONE, 200, MembershipFaults::addSequencer),
     SEQUENCER_DRAIN(Damage.NONE, 200, MembershipFaults::drainSequencer),
     SHARD_MOVE(Damage.NONE, 200, MembershipFaults::moveShard),
+    LEVEL_RAISE(Damage.NONE, 200, MembershipFaults::raiseFeatureLevel),
+    CELL_CONVERSION(Damage.NONE, 200, CellFaults::convertCluster),
+    CELL_ADDITION(Damage.NONE, 200, CellFaults::addCell),
+    CELL_REMOVAL(Damage.NONE, 200, CellFaults::removeCell),
     PARTITION_FROM_ONE_PEER(Damage.NONE, 200, NetworkFaults::partitionSequencerFromOnePeer),
     GATEWAY_DRAIN(Damage.NONE, 200, target -> ProcessFaults.stopHost(target.gateway())),
 
@@ -33,6 +37,8 @@ public enum Fault {
     SEQUENCER_RESTART(Damage.RESTART, 1_000, ProcessFaults::restartSequencer),
     CONNECTION_RESET(Damage.NONE, 1_000, NetworkFaults::resetConnections),
     GATEWAY_KILL(Damage.NONE, 1_000, target -> ProcessFaults.killHost(target.gateway())),
+
+    CELL_GATEWAYS_KILL(Damage.NONE, 1_000, CellFaults::killGateways),
 
     SEQUENCER_PAUSE(Damage.NONE, 3_000, target -> ProcessFaults.pauseHost(target.sequencer())),
     SEQUENCER_ISOLATION(Damage.NONE, 3_000, NetworkFaults::isolateSequencer),
@@ -52,6 +58,8 @@ public enum Fault {
     BLOCKED_EDITOR_ROUTE(Damage.NONE, 10_000, NetworkFaults::blockEditorRoute),
     GATEWAY_PAUSE(Damage.NONE, 10_000, target -> ProcessFaults.pauseHost(target.gateway())),
     GATEWAY_PARTITION(Damage.NONE, 10_000, NetworkFaults::partitionGatewayFromSequencers),
+    CELL_GATEWAYS_POWER_LOSS(Damage.NONE, 10_000, CellFaults::cutGatewayPower),
+    CELL_GATEWAYS_PARTITION(Damage.NONE, 10_000, CellFaults::partitionGatewaysFromSequencers),
 
     COORDINATOR_DELAY(Damage.NONE, 200, target -> SlowFaults.delayHost(target, SimulatedCoordinator.HOST)),
     SEQUENCER_STARVATION(Damage.SLOWNESS, 3_000, target -> SlowFaults.starveHost(target, target.sequencer())),

@@ -49,7 +49,8 @@ public final class FaultInjector {
                         .filter(host -> host != sequencer)
                         .toList()),
                 context.pickElement(cluster.getGateways()),
-                context.pickElement(workload.getEditors()));
+                context.pickElement(workload.getEditors()),
+                workload.getEditors());
         context.countPath("fault." + fault.getName());
         context.traceEvent("FAULT " + fault.getName() + " for " + duration.toMillis() + " ms: " + target);
         var activeFault = new ActiveFault(fault, target, fault.injection.apply(target));

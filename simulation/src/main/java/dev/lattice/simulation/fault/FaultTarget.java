@@ -14,9 +14,15 @@ import java.util.stream.Stream;
  * The machines that one fault may affect.
  *
  * @param peer a sequencer other than {@code sequencer}
+ * @param editors all editors, of which {@code editor} is one
  */
 public record FaultTarget(
-        SimulatedCluster cluster, SequencerHost sequencer, SequencerHost peer, GatewayHost gateway, Editor editor) {
+        SimulatedCluster cluster,
+        SequencerHost sequencer,
+        SequencerHost peer,
+        GatewayHost gateway,
+        Editor editor,
+        List<Editor> editors) {
     RandomGenerator getRandom() {
         return cluster.getContext().getRandom();
     }

@@ -7,12 +7,12 @@ import dev.lattice.simulation.cluster.SimulatedCluster;
 import java.util.ArrayList;
 import java.util.List;
 
-/** Changes to the set of sequencers, their shards and their documents. None of them is undone. */
+/** Changes to the set of sequencers, their shards and their feature level. None of them is undone. */
 final class MembershipFaults {
     private MembershipFaults() {}
 
     static Runnable addSequencer(FaultTarget target) {
-        target.cluster().addSequencer();
+        target.cluster().addSequencer(target.sequencer().getCell());
         return () -> {};
     }
 
@@ -25,6 +25,11 @@ final class MembershipFaults {
         NetworkFaults.isolateSequencer(target);
         target.cluster().destroySequencer(target.sequencer());
         return addSequencerIfShort(target);
+    }
+
+    static Runnable raiseFeatureLevel(FaultTarget target) {
+        target.cluster().raiseFeatureLevel();
+        return () -> {};
     }
 
     /** Writes a random plan, as a second placement instance with another view might. */
@@ -43,7 +48,7 @@ final class MembershipFaults {
 
     private static Runnable addSequencerIfShort(FaultTarget target) {
         if (target.cluster().listActiveSequencers().size() < SimulatedCluster.REPLICA_COUNT) {
-            target.cluster().addSequencer();
+            target.cluster().addSequencer(target.sequencer().getCell());
         }
         return () -> {};
     }

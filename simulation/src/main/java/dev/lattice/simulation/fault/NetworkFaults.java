@@ -116,7 +116,7 @@ final class NetworkFaults {
         return partitionHosts(target, List.of(host), otherHosts);
     }
 
-    private static Runnable partitionHosts(FaultTarget target, List<String> hosts, List<String> otherHosts) {
+    static Runnable partitionHosts(FaultTarget target, List<String> hosts, List<String> otherHosts) {
         Runnable unblockOutput = blockRoutes(target, hosts, otherHosts);
         Runnable unblockInput = blockRoutes(target, otherHosts, hosts);
         return () -> {

@@ -7,6 +7,7 @@ import dev.lattice.ot.Document;
 import dev.lattice.simulation.ScheduleContext;
 import dev.lattice.simulation.ScheduleSettings;
 import dev.lattice.simulation.check.DocumentHistory;
+import dev.lattice.simulation.cluster.GatewayHost;
 import dev.lattice.simulation.cluster.SimulatedCluster;
 import dev.lattice.simulation.cluster.SimulatedWebSockets;
 import dev.lattice.testkit.SimulatedProcess;
@@ -22,28 +23,41 @@ public final class Editor {
     private final EditGenerator generator;
     private final DocumentHistory history;
     private final SimulatedProcess process;
-    private final ClientEnvironment environment;
+    private final SimulatedCluster cluster;
     private EditorSession session;
     private boolean typing = true;
     private boolean readingPaused;
     private long readingResumedNanos;
 
     Editor(SimulatedCluster cluster, EditGenerator generator, DocumentHistory history, String name) {
+        this.cluster = cluster;
         this.context = cluster.getContext();
         this.settings = cluster.getSettings();
         this.generator = generator;
         this.history = history;
         process = new SimulatedProcess(context.getSimulation(), name);
-        List<URI> gatewayUrls = cluster.getGateways().stream()
-                .map(host -> URI.create("ws://" + host.getName()))
-                .toList();
-        environment = new ClientEnvironment(
+        session = new EditorSession(context, createEnvironment(cluster, process), history, name);
+    }
+
+    /** A session knows the gateways that exist when it opens. */
+    private static ClientEnvironment createEnvironment(SimulatedCluster cluster, SimulatedProcess process) {
+        List<URI> gatewayUrls =
+                cluster.getGateways().stream().map(GatewayHost::getUrl).toList();
+        return new ClientEnvironment(
                 process,
                 new SimulatedWebSockets(cluster.getNetwork(), process),
                 ClientSettings.forGateways(gatewayUrls)
-                        .withWindowSize(settings.windowSize())
+                        .withWindowSize(cluster.getSettings().windowSize())
                         .withPresenceTracking());
-        session = new EditorSession(context, environment, history, name);
+    }
+
+    /** Returns whether the editor uses a gateway in the cell of its document's owner, or knows no healthy one there. */
+    public boolean isRouted() {
+        List<String> gatewayNames = cluster.listCellGateways(history.getDocumentId()).stream()
+                .filter(gateway -> gateway.isReady() && session.knowsGateway(gateway.getUrl()))
+                .map(GatewayHost::getName)
+                .toList();
+        return gatewayNames.isEmpty() || gatewayNames.contains(getGatewayName());
     }
 
     public String getName() {
@@ -141,7 +155,7 @@ public final class Editor {
     /** Closes the document, whatever is unsaved, and opens it again. */
     public void reopenDocument() {
         session.client.close();
-        session = new EditorSession(context, environment, history, getName());
+        session = new EditorSession(context, createEnvironment(cluster, process), history, getName());
         session.client.setReadingPaused(readingPaused);
         session.client.open();
     }

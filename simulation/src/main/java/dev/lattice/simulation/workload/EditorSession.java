@@ -13,7 +13,9 @@ import dev.lattice.sequencer.store.ClientKey;
 import dev.lattice.simulation.ScheduleContext;
 import dev.lattice.simulation.check.DocumentHistory;
 import dev.lattice.simulation.check.EditId;
+import java.net.URI;
 import java.util.ArrayDeque;
+import java.util.List;
 
 /** One {@link DocumentClient}, whose every event is checked against the document's history. */
 final class EditorSession implements DocumentListener {
@@ -25,6 +27,7 @@ final class EditorSession implements DocumentListener {
     private final ScheduleContext context;
     private final DocumentHistory history;
     private final String user;
+    private final List<URI> gatewayUrls;
     private final long openNanos;
     private final ArrayDeque<PendingEdit> pendingEdits = new ArrayDeque<>();
     private long appliedSeq;
@@ -36,6 +39,7 @@ final class EditorSession implements DocumentListener {
         this.context = context;
         this.history = history;
         this.user = user;
+        this.gatewayUrls = environment.settings().gatewayUrls();
         this.openNanos = context.getNanoTime();
         client = new DocumentClient(
                 environment, history.getDocumentId(), TokenProvider.fromConstant(user), new LenientCopy(copy), this);
@@ -53,6 +57,10 @@ final class EditorSession implements DocumentListener {
         }
         context.countPath(pendingEdits.isEmpty() ? "client.edit.first-in-flight" : "client.edit.pipelined");
         pendingEdits.add(new PendingEdit(clientSeq, context.getNanoTime()));
+    }
+
+    boolean knowsGateway(URI url) {
+        return gatewayUrls.contains(url);
     }
 
     /** Returns the index after the last edit. */

@@ -1,5 +1,6 @@
 package dev.lattice.simulation.workload;
 
+import dev.lattice.protocol.Feature;
 import dev.lattice.simulation.ScheduleContext;
 import dev.lattice.simulation.ScheduleSettings;
 import dev.lattice.simulation.check.DocumentHistory;
@@ -35,7 +36,8 @@ public final class Workload {
         ScheduleSettings settings = cluster.getSettings();
         for (int documentIndex = 0; documentIndex < settings.documentCount(); documentIndex++) {
             DocumentHistory history = cluster.getCommitCheck().getHistory(getDocumentId(documentIndex));
-            if (cluster.getContext().getRandom().nextInt(4) == 0) {
+            if (cluster.getContext().getRandom().nextInt(4) == 0
+                    && Feature.CONTINUATIONS.isEnabledAt(settings.deployment().featureLevel())) {
                 generator.restrictToRuns(history);
             }
             var documentEditors = new ArrayList<Editor>();

@@ -1,0 +1,42 @@
+package dev.lattice.simulation.cluster;
+
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Queue;
+
+/** Restarts hosts in turn, each once the cluster is healthy, as docs/runbook.md prescribes. */
+final class RollingRestart {
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
+
+    private final SimulatedCluster cluster;
+    private final Queue<Host> remainingHosts = new ArrayDeque<>();
+
+    RollingRestart(SimulatedCluster cluster) {
+        this.cluster = cluster;
+    }
+
+    boolean isFinished() {
+        return remainingHosts.isEmpty();
+    }
+
+    void restartHosts(List<? extends Host> hosts) {
+        boolean wasFinished = isFinished();
+        remainingHosts.addAll(hosts);
+        if (wasFinished) {
+            restartNextHost();
+        }
+    }
+
+    private void restartNextHost() {
+        if (cluster.areNodesHealthy()) {
+            Host host = remainingHosts.remove();
+            cluster.getContext().traceEvent("Restarting " + host.getName());
+            host.stop();
+            host.start();
+        }
+        if (!isFinished()) {
+            cluster.getContext().getSimulation().schedule(POLL_INTERVAL.toNanos(), this::restartNextHost);
+        }
+    }
+}
