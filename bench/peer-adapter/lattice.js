@@ -1,6 +1,6 @@
 // The Lattice adapter for the peer-bench harness. Every client is the SDK with a full copy of its document.
 // Options: gateways (default 2); basePort (default 13000); routing ("random", or "document" to give each document's
-// clients one gateway, as the in-memory peers have); jitWarmup, commitTick and pollInterval (the nodes' options).
+// clients one gateway, as the in-memory peers have); jitWarmup (the nodes' option).
 import { Delta, LatticeClient } from "../../web/client/dist/node.js";
 import { createToken, startCluster } from "./cluster.js";
 
@@ -21,8 +21,6 @@ export async function startServers({ cores, dataDirectory, logDirectory, options
     basePort,
     nodeVariables: {
       LATTICE_JIT_WARMUP: options.jitWarmup,
-      LATTICE_COMMIT_TICK: options.commitTick,
-      LATTICE_POLL_INTERVAL: options.pollInterval,
     },
   });
   return { endpoint: { urls, credentials, routing }, ...servers };

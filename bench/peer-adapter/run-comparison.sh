@@ -48,8 +48,6 @@ for scenario in "${scenarios[@]}"; do
       run_harness hot-room 300 --adapter hocuspocus --option flushDelay=20
       run_harness hot-room 300 --adapter hocuspocus --option flushDelay=50
       run_harness hot-room 300 "${lattice[@]}"
-      run_harness hot-room 300 "${lattice[@]}" --option jitWarmup=15s --option routing=document \
-        --option commitTick=50ms --option pollInterval=5ms
       ;;
     largest-room)
       run_harness hot-room 400,500,600 --adapter hocuspocus --option flushDelay=50

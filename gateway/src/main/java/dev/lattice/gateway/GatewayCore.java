@@ -61,6 +61,7 @@ public final class GatewayCore {
                 environment.metrics(),
                 clusterLevel,
                 new ClientRoutes(router, health, identity, loop::getRandom),
+                health.getBatchDelay(),
                 environment.budget(),
                 uploads));
     }

@@ -13,8 +13,6 @@ import java.time.Duration;
  * @param maxWaitingEdits the most edits that may wait for one document
  * @param maxWaitingBytes the most bytes of small edits that may wait on the node
  * @param maxLiveFrameBytes the most entry bytes in one frame of a live link; gateways read the rest with requests
- * @param commitTickNanos how often the edits of a hot document are sequenced, or 0 to let its gateway count decide
- *     (journal/flush-tick.md)
  * @param uploadTimeoutMillis how long the staged parts of an unfinished creation are kept after the latest one, at least;
  *     under one owner they expire within twice this time
  */
@@ -26,16 +24,7 @@ public record SequencerSettings(
         int maxWaitingEdits,
         long maxWaitingBytes,
         int maxLiveFrameBytes,
-        long commitTickNanos,
         long uploadTimeoutMillis) {
-    /** Longer than a gateway's flush interval for a room, so that the gateway flushes each commit on arrival. */
-    private static final long SHORT_COMMIT_TICK_NANOS = 10_000_000;
-
-    /** Each commit costs the owner one packet per gateway. */
-    private static final long LONG_COMMIT_TICK_NANOS = 15_000_000;
-
-    private static final int MAX_GATEWAYS_FOR_SHORT_TICK = 8;
-    private static final long MAX_COMMIT_TICK_NANOS = 100_000_000;
 
     /** Five times as long as a gateway waits for the answer to a part. */
     private static final long DEFAULT_UPLOAD_TIMEOUT_MILLIS = 300_000;
@@ -44,14 +33,7 @@ public record SequencerSettings(
     public static final SequencerSettings DEFAULT =
             new SequencerSettings(384L << 20, 60_000, 16_384, 50_000, 8192, 128L << 20, 256 << 10);
 
-    public SequencerSettings {
-        if (commitTickNanos < 0 || commitTickNanos > MAX_COMMIT_TICK_NANOS) {
-            throw new IllegalArgumentException(
-                    "The commit tick must be at most 100 ms, not commitTickNanos=" + commitTickNanos);
-        }
-    }
-
-    /** Takes the default commit tick and upload timeout. */
+    /** Takes the default upload timeout. */
     public SequencerSettings(
             long cacheBytes,
             long idleTimeoutMillis,
@@ -68,7 +50,6 @@ public record SequencerSettings(
                 maxWaitingEdits,
                 maxWaitingBytes,
                 maxLiveFrameBytes,
-                0,
                 DEFAULT_UPLOAD_TIMEOUT_MILLIS);
     }
 
@@ -77,27 +58,15 @@ public record SequencerSettings(
         return Math.max(cacheBytes, DEFAULT.cacheBytes) / 3 * 2;
     }
 
-    /** Returns the commit tick of a hot document to which {@code gatewayCount} gateway event loops subscribe. */
-    public long getCommitTickNanos(int gatewayCount) {
-        if (commitTickNanos > 0) {
-            return commitTickNanos;
-        }
-        return gatewayCount <= MAX_GATEWAYS_FOR_SHORT_TICK ? SHORT_COMMIT_TICK_NANOS : LONG_COMMIT_TICK_NANOS;
-    }
-
     public SequencerSettings withCacheBytes(long newCacheBytes) {
-        return withTuning(newCacheBytes, commitTickNanos, uploadTimeoutMillis);
-    }
-
-    public SequencerSettings withCommitTick(Duration commitTick) {
-        return withTuning(cacheBytes, commitTick.toNanos(), uploadTimeoutMillis);
+        return withTuning(newCacheBytes, uploadTimeoutMillis);
     }
 
     public SequencerSettings withUploadTimeout(Duration uploadTimeout) {
-        return withTuning(cacheBytes, commitTickNanos, uploadTimeout.toMillis());
+        return withTuning(cacheBytes, uploadTimeout.toMillis());
     }
 
-    private SequencerSettings withTuning(long newCacheBytes, long newCommitTickNanos, long newUploadTimeoutMillis) {
+    private SequencerSettings withTuning(long newCacheBytes, long newUploadTimeoutMillis) {
         return new SequencerSettings(
                 newCacheBytes,
                 idleTimeoutMillis,
@@ -106,7 +75,6 @@ public record SequencerSettings(
                 maxWaitingEdits,
                 maxWaitingBytes,
                 maxLiveFrameBytes,
-                newCommitTickNanos,
                 newUploadTimeoutMillis);
     }
 }

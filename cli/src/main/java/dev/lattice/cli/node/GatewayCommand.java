@@ -94,13 +94,9 @@ public final class GatewayCommand implements Callable<Integer> {
             description = "Threads that serve connections; at most one per core.")
     private int eventLoopCount;
 
-    /** Off by default, because it adds latency. Turn it on where CPU costs more; see journal/wakeup-cost.md. */
-    @Option(
-            names = "--poll-interval",
-            paramLabel = "DURATION",
-            defaultValue = "0ms",
-            description = "Lets input collect this long between wakeups, which saves CPU on gateways and sequencers.")
-    private Duration pollInterval = Duration.ZERO;
+    /** Accepted and ignored, so that a command line of 0.1.0 still starts. */
+    @Option(names = "--poll-interval", hidden = true)
+    private Duration unusedPollInterval = Duration.ZERO;
 
     @Option(
             names = "--max-user-connections",
@@ -131,7 +127,6 @@ public final class GatewayCommand implements Callable<Integer> {
                         readResumeSecret(credentials))
                 .route(cell.getName(), getAdvertisedUrl())
                 .eventLoopCount(eventLoopCount)
-                .pollInterval(pollInterval)
                 .gatewayUrls(gatewayUrls)
                 .allowedOrigins(allowedOrigins)
                 .userLimits(new UserLimits(maxUserConnections, maxUserEditRate));

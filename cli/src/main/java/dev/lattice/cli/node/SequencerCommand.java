@@ -67,14 +67,9 @@ public final class SequencerCommand implements Callable<Integer> {
     @Option(names = "--zone", description = "The failure domain. Default: the advertised host.")
     private @Nullable String zone;
 
-    @Option(
-            names = "--commit-tick",
-            paramLabel = "DURATION",
-            defaultValue = "0ms",
-            description =
-                    "How often a hot document commits. A longer tick adds latency, and saves CPU on every gateway."
-                            + " 0ms means 10ms, or 15ms for a document on more than 8 gateways.")
-    private Duration commitTick = Duration.ZERO;
+    /** Accepted and ignored, so that a command line of 0.1.0 still starts. */
+    @Option(names = "--commit-tick", hidden = true)
+    private Duration unusedCommitTick = Duration.ZERO;
 
     @Option(
             names = "--flush-interval",
@@ -127,9 +122,7 @@ public final class SequencerCommand implements Callable<Integer> {
                         environment,
                         LogSettings.DEFAULT.withFlushInterval(flushInterval.toNanos()),
                         new DocumentApplier()),
-                SequencerSettings.DEFAULT
-                        .withCacheBytes(Runtime.getRuntime().maxMemory() * 3 / 8)
-                        .withCommitTick(commitTick)));
+                SequencerSettings.DEFAULT.withCacheBytes(Runtime.getRuntime().maxMemory() * 3 / 8)));
         network.bind(options.bindHost, port);
         loop.execute(node::start);
         process.runUntilSignal(() -> loop.callAndWait(node::isReady), () -> {

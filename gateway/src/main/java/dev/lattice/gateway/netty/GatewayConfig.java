@@ -23,9 +23,7 @@ public record GatewayConfig(
         List<URI> gatewayUrls,
         List<String> allowedOrigins,
         @Nullable Supplier<String> metricsSupplier,
-        Duration drainDuration,
-        Duration pollInterval) {
-    private static final Duration MAX_POLL_INTERVAL = Duration.ofMillis(20);
+        Duration drainDuration) {
 
     /** PEM files; the key is in PKCS #8 form. */
     public record TlsFiles(Path certificateChain, Path privateKey) {}
@@ -64,7 +62,6 @@ public record GatewayConfig(
         private List<String> allowedOrigins = List.of();
         private @Nullable Supplier<String> metricsSupplier;
         private Duration drainDuration = Duration.ofSeconds(3);
-        private Duration pollInterval = Duration.ZERO;
 
         private Builder(GatewaySettings settings, InetSocketAddress bindAddress) {
             this.settings = settings;
@@ -128,16 +125,6 @@ public record GatewayConfig(
             return this;
         }
 
-        /** The shortest time between two wakeups of an idle event loop. */
-        public Builder pollInterval(Duration value) {
-            if (value.compareTo(MAX_POLL_INTERVAL) > 0) {
-                throw new IllegalArgumentException("pollInterval=%d ms exceeds the limit of %d ms"
-                        .formatted(value.toMillis(), MAX_POLL_INTERVAL.toMillis()));
-            }
-            pollInterval = value;
-            return this;
-        }
-
         /** The longest time over which a stopping gateway spreads its MOVE messages. */
         public Builder drainDuration(Duration value) {
             drainDuration = value;
@@ -154,8 +141,7 @@ public record GatewayConfig(
                     gatewayUrls,
                     allowedOrigins,
                     metricsSupplier,
-                    drainDuration,
-                    pollInterval);
+                    drainDuration);
         }
     }
 }

@@ -108,7 +108,7 @@ public final class GatewayServer implements AutoCloseable {
         var resources =
                 new PublicResources(this::isReady, config.metricsSupplier(), origins.getContentSecurityPolicy());
         for (int index = 0; index < config.eventLoopCount(); index++) {
-            var loop = new NettyEventLoop("gateway-" + index, config.pollInterval());
+            var loop = new NettyEventLoop("gateway-" + index);
             // Separate threads, so that a slow identity provider and a large document do not delay each other.
             BackgroundExecutor tokenExecutor = loop.createExecutor("gateway-tokens-" + index, TOKEN_THREAD_COUNT);
             ConversionQueues conversions = conversionPermits.createQueues(

@@ -4,6 +4,7 @@ import dev.lattice.protocol.link.GatewayIdentity;
 import dev.lattice.protocol.link.GatewayMessage;
 import dev.lattice.protocol.link.OwnerMessage;
 import dev.lattice.runtime.EventLoop;
+import dev.lattice.runtime.health.BatchDelay;
 import dev.lattice.runtime.health.DegradedNodes;
 import dev.lattice.runtime.health.LatencyMeter;
 import dev.lattice.runtime.health.LossMeter;
@@ -44,6 +45,7 @@ public final class HealthMonitor {
     private final Consumer<Boolean> degradationListener;
     private final Map<SequencerLink, SequencerState> sequencers = new LinkedHashMap<>();
     private final OutlierDetector sequencerOutliers = new OutlierDetector();
+    private final BatchDelay batchDelay = BatchDelay.createForFanOut();
     private final DegradedNodes degradedGateways = new DegradedNodes();
     private final Map<String, GatewayIdentity> liveGateways = new TreeMap<>();
     private Map<String, String> cellsByGateway = Map.of();
@@ -58,6 +60,10 @@ public final class HealthMonitor {
         this.identity = identity;
         this.degradationListener = degradationListener;
         router.addListener(new RouterEvents());
+    }
+
+    public BatchDelay getBatchDelay() {
+        return batchDelay;
     }
 
     public boolean isDegraded() {
@@ -111,6 +117,9 @@ public final class HealthMonitor {
                 latencies.merge(link.getNodeId(), sequencer.meter.getLatencyNanos(nowNanos), Math::min);
             }
         });
+        batchDelay.recordRound(sequencers.values().stream()
+                .mapToLong(sequencer -> sequencer.meter.getQueueingNanos())
+                .toArray());
         var probe = new GatewayMessage.Probe(
                 sequencerOutliers.updateOutliers(nowNanos, latencies), degradedGateways.listNodeIds());
         for (SequencerLink link : router.listConnectedLinks()) {

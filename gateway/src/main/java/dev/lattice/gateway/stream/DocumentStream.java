@@ -160,7 +160,7 @@ final class DocumentStream extends TimerWheel.Task implements SubscriptionListen
     }
 
     byte[] encodeHeartbeat(long seq) {
-        return fanOut.encodeHeartbeat(seq, context.loop().getNanoTime());
+        return fanOut.encodeHeartbeat(seq);
     }
 
     void updatePresence(Participant participant) {

@@ -10,8 +10,12 @@ import java.util.concurrent.TimeUnit;
 /** Sends one document's entries, presence and heartbeats to its readers, each as one message that they all share. */
 final class FanOut extends TimerWheel.Task {
     private static final int ACTIVE_HEARTBEAT_MILLIS = 500;
-    private static final int IDLE_HEARTBEAT_MILLIS = 4_000;
-    private static final long ACTIVE_PERIOD_NANOS = TimeUnit.SECONDS.toNanos(5);
+    /** With the client's margin of 1.5 s and one failed attempt of 3 s, an idle reader still resumes within 10 s. */
+    private static final int IDLE_HEARTBEAT_MILLIS = 5_250;
+
+    /** Spreads the writes of documents that were opened together. */
+    private static final int HEARTBEAT_JITTER_MILLIS = 250;
+
     private static final long PRESENCE_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
     private static final long NEVER = Long.MIN_VALUE / 2;
 
@@ -60,7 +64,7 @@ final class FanOut extends TimerWheel.Task {
     void addReader(StreamReader reader) {
         if (readers.isEmpty()) {
             flushedSeq = stream.getHeadSeq();
-            scheduleHeartbeat(context.loop().getNanoTime());
+            scheduleIdleHeartbeat(context.loop().getNanoTime());
         }
         reader.index = readers.size();
         readers.add(reader);
@@ -96,7 +100,8 @@ final class FanOut extends TimerWheel.Task {
                 sendPage(page);
             }
         }
-        scheduleHeartbeat(nowNanos);
+        // EDITS promises the next message within this time.
+        scheduleHeartbeat(nowNanos, ACTIVE_HEARTBEAT_MILLIS);
         context.metrics()
                 .fanOutLatency
                 .record(context.loop().getNanoTime() - firstUnflushedNanos, TimeUnit.NANOSECONDS);
@@ -116,9 +121,9 @@ final class FanOut extends TimerWheel.Task {
         return presence;
     }
 
-    byte[] encodeHeartbeat(long seq, long nowNanos) {
+    byte[] encodeHeartbeat(long seq) {
         boolean hasChecksum = seq == checksumSeq;
-        return new ServerMessage.Heartbeat(seq, getHeartbeatMillis(nowNanos), hasChecksum, hasChecksum ? checksum : 0)
+        return new ServerMessage.Heartbeat(seq, IDLE_HEARTBEAT_MILLIS, hasChecksum, hasChecksum ? checksum : 0)
                 .toBytes();
     }
 
@@ -134,9 +139,9 @@ final class FanOut extends TimerWheel.Task {
         } else if (nowNanos >= nextHeartbeatNanos) {
             // Silence makes the clients of a gateway that is cut off leave, even if MOVE does not reach them.
             if (!stream.isCutOff()) {
-                sendHeartbeats(nowNanos);
+                sendHeartbeats();
             }
-            scheduleHeartbeat(nowNanos);
+            scheduleIdleHeartbeat(nowNanos);
         }
         if (!readers.isEmpty() || !presence.isEmpty()) {
             context.wheel().schedule(this, Math.min(nextHeartbeatNanos, presenceDueNanos));
@@ -165,11 +170,11 @@ final class FanOut extends TimerWheel.Task {
         context.metrics().deliveries.increment((double) sentCount * (flushedSeq - afterSeq));
     }
 
-    private void sendHeartbeats(long nowNanos) {
-        byte[] shared = encodeHeartbeat(flushedSeq, nowNanos);
+    private void sendHeartbeats() {
+        byte[] shared = encodeHeartbeat(flushedSeq);
         for (StreamReader reader : readers) {
             long cursor = reader.getCursor();
-            reader.offerMessage(cursor == flushedSeq ? shared : encodeHeartbeat(cursor, nowNanos));
+            reader.offerMessage(cursor == flushedSeq ? shared : encodeHeartbeat(cursor));
         }
     }
 
@@ -178,18 +183,13 @@ final class FanOut extends TimerWheel.Task {
         return presence.drain(stream.getSubscription());
     }
 
-    private int getHeartbeatMillis(long nowNanos) {
-        return nowNanos - lastFlushNanos < ACTIVE_PERIOD_NANOS ? ACTIVE_HEARTBEAT_MILLIS : IDLE_HEARTBEAT_MILLIS;
+    private void scheduleIdleHeartbeat(long nowNanos) {
+        scheduleHeartbeat(
+                nowNanos, IDLE_HEARTBEAT_MILLIS - context.loop().getRandom().nextInt(HEARTBEAT_JITTER_MILLIS));
     }
 
-    private void scheduleHeartbeat(long nowNanos) {
-        int intervalMillis = getHeartbeatMillis(nowNanos);
-        // Jitter spreads the writes of documents that were opened together.
-        int jitterMillis = intervalMillis == IDLE_HEARTBEAT_MILLIS
-                ? context.loop().getRandom().nextInt(1_000)
-                : 0;
-        nextHeartbeatNanos =
-                nowNanos + TimeUnit.MILLISECONDS.toNanos(intervalMillis - jitterMillis) - TimerWheel.SLOT_NANOS;
+    private void scheduleHeartbeat(long nowNanos, int delayMillis) {
+        nextHeartbeatNanos = nowNanos + TimeUnit.MILLISECONDS.toNanos(delayMillis) - TimerWheel.SLOT_NANOS;
         context.wheel().schedule(this, nextHeartbeatNanos);
     }
 }

@@ -1,6 +1,7 @@
 package dev.lattice.gateway.stream;
 
 import dev.lattice.runtime.EventLoop;
+import dev.lattice.runtime.health.BatchDelay;
 import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.PriorityQueue;
@@ -9,24 +10,18 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Decides when each document's new entries are written to its readers. A socket write costs far more than the entries
- * in it, so a document waits longer between flushes the more readers it has and the busier the event loop is. Unless the
- * loop is busy, the first entry after a pause is flushed at once.
+ * in it, so all documents are flushed on one tick, whose length is the {@link BatchDelay}. The first entry after a pause
+ * is flushed at once.
  */
 final class FlushScheduler {
 
     private static final int MAX_WRITES_PER_TURN = 256;
 
-    private static final int UNBATCHED_READER_COUNT = 8;
-    private static final long INTERVAL_PER_READER_NANOS = TimeUnit.MICROSECONDS.toNanos(100);
-    /** Half the tick on which an owner commits a hot document, so that even a late commit does not delay the next. */
-    private static final long ROOM_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
-    /** Limits one very large room to about a third of the loop's time. */
-    private static final long LARGE_ROOM_INTERVAL_PER_READER_NANOS = TimeUnit.MICROSECONDS.toNanos(30);
-
-    private static final long MAX_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(80);
+    /** Limits one room to about a third of the loop's time, even if nothing else is waiting. */
+    private static final long INTERVAL_PER_READER_NANOS = TimeUnit.MICROSECONDS.toNanos(30);
 
     private final EventLoop loop;
-    private final LoadDelay loadDelay = new LoadDelay();
+    private final BatchDelay batchDelay;
     private final ArrayDeque<FanOut> dueFlushes = new ArrayDeque<>();
     private final PriorityQueue<FanOut> delayedFlushes =
             new PriorityQueue<>(Comparator.comparingLong(fanOut -> fanOut.dueNanos));
@@ -34,8 +29,10 @@ final class FlushScheduler {
     private boolean turnQueued;
     private EventLoop.@Nullable Timer timer;
     private long timerNanos;
+    private long tickNanos;
 
-    FlushScheduler(EventLoop loop) {
+    FlushScheduler(EventLoop loop, BatchDelay batchDelay) {
+        this.batchDelay = batchDelay;
         this.loop = loop;
     }
 
@@ -55,16 +52,10 @@ final class FlushScheduler {
     }
 
     private long computeDueNanos(FanOut fanOut, long nowNanos) {
-        int readerCount = fanOut.getReaderCount();
-        if (readerCount <= UNBATCHED_READER_COUNT) {
-            // Entries are sparse here. For the same longest wait, counting from the first one saves a third of the
-            // writes.
-            return nowNanos + loadDelay.getNanos();
+        if (tickNanos < nowNanos) {
+            tickNanos = Math.max(nowNanos, tickNanos + batchDelay.getNanos());
         }
-        long roomNanos = Math.max(
-                Math.min(readerCount * INTERVAL_PER_READER_NANOS, ROOM_INTERVAL_NANOS),
-                readerCount * LARGE_ROOM_INTERVAL_PER_READER_NANOS);
-        return fanOut.getLastFlushNanos() + Math.min(Math.max(roomNanos, loadDelay.getNanos()), MAX_INTERVAL_NANOS);
+        return Math.max(tickNanos, fanOut.getLastFlushNanos() + fanOut.getReaderCount() * INTERVAL_PER_READER_NANOS);
     }
 
     private void runQueuedTurn() {
@@ -85,7 +76,7 @@ final class FlushScheduler {
             fanOut.flush(startNanos);
         }
         long endNanos = loop.getNanoTime();
-        loadDelay.recordWriteTime(endNanos - startNanos, endNanos);
+
         if (!dueFlushes.isEmpty()) {
             armTimer(endNanos + EventLoop.YIELD_NANOS, endNanos);
         } else if (!delayedFlushes.isEmpty()) {

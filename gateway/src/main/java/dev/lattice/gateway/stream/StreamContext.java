@@ -12,6 +12,7 @@ import dev.lattice.gateway.routing.Subscriptions;
 import dev.lattice.runtime.ClusterLevel;
 import dev.lattice.runtime.EventLoop;
 import dev.lattice.runtime.budget.MemoryBudget;
+import dev.lattice.runtime.health.BatchDelay;
 
 /** What the sessions and documents of one event loop share. */
 public record StreamContext(
@@ -26,5 +27,6 @@ public record StreamContext(
         GatewayMetrics metrics,
         ClusterLevel clusterLevel,
         ClientRoutes routes,
+        BatchDelay batchDelay,
         MemoryBudget budget,
         UploadStore uploads) {}

@@ -47,7 +47,7 @@ public final class StreamHub {
         this.context = context;
         entryBudget = new EntryCacheBudget(MAX_ENTRY_CACHE_BYTES, context.metrics());
         reservations = new SharedReservations(context.budget(), context.metrics());
-        flushScheduler = new FlushScheduler(context.loop());
+        flushScheduler = new FlushScheduler(context.loop(), context.batchDelay());
         admissions = new PacedQueue(context.loop(), ADMISSIONS_PER_TURN, EventLoop.YIELD_NANOS);
         moves = new PacedQueue(context.loop(), CUT_OFF_MOVES_PER_INTERVAL, MOVE_INTERVAL_NANOS);
     }

@@ -36,6 +36,12 @@ public final class CommitLatency {
                 .toArray();
         latencyNanos = syncMeter.getLatencyNanos(loop.getNanoTime())
                 + (roundTrips.length == 0 ? 0 : roundTrips[(roundTrips.length - 1) / 2]);
+        groupCommit
+                .getBatchDelay()
+                .recordRound(network.listPeers().stream()
+                        .filter(Peer::isReachable)
+                        .mapToLong(Peer::getQueueingNanos)
+                        .toArray());
         if (!syncPending) {
             syncPending = true;
             syncMeter.recordProbe(loop.getNanoTime());

@@ -3,6 +3,7 @@ package dev.lattice.log.storage;
 import dev.lattice.log.NodeContext;
 import dev.lattice.protocol.codec.ByteWriter;
 import dev.lattice.runtime.EventLoop;
+import dev.lattice.runtime.health.BatchDelay;
 import dev.lattice.runtime.storage.Journal;
 import dev.lattice.runtime.storage.StorageException;
 import io.micrometer.core.instrument.Timer;
@@ -14,25 +15,19 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Collects the writes of all shards into one journal record per flush. A quiet node flushes at once; a busy one at most
- * once per flush interval, with one record in flight.
+ * once per flush interval or {@link BatchDelay}, with one record in flight. A peer's entries are synced at once.
  */
 public final class GroupCommit {
     private static final Logger LOGGER = LoggerFactory.getLogger(GroupCommit.class);
     private static final int INITIAL_BUFFER_BYTES = 16 << 10;
     private static final int MAX_REUSED_BUFFER_BYTES = 1 << 20;
 
-    /**
-     * Each operation of a flush delays the next flush by this much, within limits. Above 20,000 operations per second the
-     * interval therefore grows to its maximum, which saves a third of the CPU (journal/log-flush-interval.md).
-     */
-    private static final long DELAY_PER_OPERATION_NANOS = 50_000;
-
-    private static final int MAX_FLUSH_INTERVALS = 3;
-
     private final NodeContext context;
     private final EventLoop loop;
     private final Timer syncTimer;
+    private final BatchDelay batchDelay = BatchDelay.createForCommits();
     private final Runnable flushTask = this::flushGroup;
+    private final Runnable syncTask = this::writeOpenRecord;
     private Runnable flushListener = () -> {};
     private ByteWriter openRecord = ByteWriter.createGathering(INITIAL_BUFFER_BYTES);
 
@@ -46,9 +41,9 @@ public final class GroupCommit {
     private long incarnation;
     private long writtenBytes;
     private long nextFlushNanos;
-    private int operationCount;
     private long writeStartNanos;
     private boolean flushRequested;
+    private boolean syncRequested;
     private boolean writing;
     private boolean failing;
     private boolean closed;
@@ -59,6 +54,10 @@ public final class GroupCommit {
         this.syncTimer = context.environment().metrics().timer("lattice.log.journal.sync");
         this.lastRecordNumber = writeCounter;
         this.writeCounter = writeCounter;
+    }
+
+    public BatchDelay getBatchDelay() {
+        return batchDelay;
     }
 
     /** Sets the task that runs at the start of each flush. What it writes joins that flush. */
@@ -82,6 +81,14 @@ public final class GroupCommit {
             loop.schedule(delayNanos, flushTask);
         } else {
             loop.execute(flushTask);
+        }
+    }
+
+    /** Writes the open record without waiting for the flush interval. A peer's entries have waited at their owner. */
+    public void requestSync() {
+        if (!syncRequested) {
+            syncRequested = true;
+            loop.execute(syncTask);
         }
     }
 
@@ -111,7 +118,6 @@ public final class GroupCommit {
 
     /** Returns the writer for the next operation, and requests its flush. */
     ByteWriter beginOperation() {
-        operationCount++;
         requestFlush();
         return openRecord.size() == 0
                 ? openRecord.writeByte(context.environment().getClusterLevel().getLevel())
@@ -145,16 +151,18 @@ public final class GroupCommit {
         if (closed) {
             return;
         }
-        long minIntervalNanos = context.settings().flushIntervalNanos();
-        long intervalNanos =
-                Math.min(operationCount * DELAY_PER_OPERATION_NANOS, MAX_FLUSH_INTERVALS * minIntervalNanos);
-        nextFlushNanos = loop.getNanoTime() + Math.max(minIntervalNanos, intervalNanos);
-        operationCount = 0;
+        nextFlushNanos = loop.getNanoTime() + Math.max(context.settings().flushIntervalNanos(), batchDelay.getNanos());
         flushListener.run();
         flushRequested = false;
-        if (writing) {
+        syncRequested = true;
+        writeOpenRecord();
+    }
+
+    private void writeOpenRecord() {
+        if (closed || writing || !syncRequested) {
             return;
         }
+        syncRequested = false;
         List<Runnable> callbacks = openCallbacks;
         openCallbacks = new ArrayList<>();
         groupNumber++;
@@ -211,8 +219,6 @@ public final class GroupCommit {
             context.environment().crashMarker().writePosition(incarnation, recordNumber);
         }
         callbacks.forEach(Runnable::run);
-        if (openRecord.size() > 0 || !openCallbacks.isEmpty()) {
-            requestFlush();
-        }
+        writeOpenRecord();
     }
 }

@@ -74,6 +74,7 @@ public final class InboundLink implements LinkListener {
                         new PeerResponse.Observations(network.getWitness().createReport(getNodeId())));
                 responses.sendFrame(link);
             });
+            groupCommit.requestSync();
         }
         deferredResponses.addMessage(response);
     }

@@ -70,6 +70,10 @@ public final class Peer {
     }
 
     /** Returns the worst recent round trip of a heartbeat. */
+    public long getQueueingNanos() {
+        return heartbeatMeter.getQueueingNanos();
+    }
+
     public long getRoundTripNanos() {
         return heartbeatMeter.getLatencyNanos(context.getLoop().getNanoTime());
     }

@@ -11,6 +11,9 @@ public final class LatencyMeter {
     /** A node that stalls at least this often is continuously slow. One stall is forgotten after this time. */
     static final long WINDOW_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+    /** The shortest round trip rises this much per probe, so that a longer route stops counting as queueing. */
+    private static final long MIN_DRIFT_NANOS = TimeUnit.MICROSECONDS.toNanos(20);
+
     private record Sample(long timeNanos, long latencyNanos) {}
 
     /** In ascending order of time and descending order of latency. */
@@ -20,6 +23,8 @@ public final class LatencyMeter {
     private long replyCount;
     private long timedProbeNumber;
     private long timedProbeStartNanos;
+    private long lastRoundTripNanos;
+    private long minRoundTripNanos = Long.MAX_VALUE;
 
     public void recordProbe(long nowNanos) {
         probeCount++;
@@ -32,13 +37,20 @@ public final class LatencyMeter {
     /** Records the reply to the oldest unanswered probe. {@code extraNanos} is added to its round trip. */
     public void recordReply(long nowNanos, long extraNanos) {
         if (replyCount < probeCount && ++replyCount == timedProbeNumber) {
-            long latencyNanos = nowNanos - timedProbeStartNanos + extraNanos;
+            lastRoundTripNanos = nowNanos - timedProbeStartNanos;
+            minRoundTripNanos = Math.min(minRoundTripNanos, lastRoundTripNanos - MIN_DRIFT_NANOS) + MIN_DRIFT_NANOS;
+            long latencyNanos = lastRoundTripNanos + extraNanos;
             while (!samples.isEmpty() && samples.getLast().latencyNanos() <= latencyNanos) {
                 samples.removeLast();
             }
             samples.add(new Sample(nowNanos, latencyNanos));
             removeExpiredSamples(nowNanos);
         }
+    }
+
+    /** Returns by how much the latest round trip exceeded the shortest one. */
+    public long getQueueingNanos() {
+        return Math.max(0, lastRoundTripNanos - minRoundTripNanos);
     }
 
     public boolean hasReply() {

@@ -5,7 +5,6 @@ import dev.lattice.runtime.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.util.concurrent.DefaultThreadFactory;
-import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -31,13 +30,8 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
     private final List<ExecutorService> threadPools = new CopyOnWriteArrayList<>();
 
     public NettyEventLoop(String threadName) {
-        this(threadName, Duration.ZERO);
-    }
-
-    /** @param pollInterval the shortest time between two wakeups of an idle loop; input and timers wait that long at most */
-    public NettyEventLoop(String threadName, Duration pollInterval) {
         group = new MultiThreadIoEventLoopGroup(
-                1, new DefaultThreadFactory(threadName, true), NettyTransport.createIoHandlerFactory(pollInterval));
+                1, new DefaultThreadFactory(threadName, true), NettyTransport.createIoHandlerFactory());
         nettyLoop = group.next();
     }
 

@@ -2,9 +2,7 @@ package dev.lattice.runtime.netty;
 
 import dev.lattice.runtime.Link.SegmentCounts;
 import io.netty.channel.Channel;
-import io.netty.channel.DefaultSelectStrategyFactory;
 import io.netty.channel.IoHandlerFactory;
-import io.netty.channel.SelectStrategyFactory;
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.channel.epoll.EpollIoHandler;
@@ -18,8 +16,6 @@ import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.channel.unix.RawUnixChannelOption;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
-import java.nio.channels.spi.SelectorProvider;
-import java.time.Duration;
 
 /** The socket implementation: epoll on Linux, NIO elsewhere. */
 public final class NettyTransport {
@@ -56,13 +52,8 @@ public final class NettyTransport {
                 info.getInt(TOTAL_RETRANS_OFFSET) - info.getInt(DSACK_DUPS_OFFSET));
     }
 
-    static IoHandlerFactory createIoHandlerFactory(Duration pollInterval) {
-        SelectStrategyFactory strategies = pollInterval.isZero()
-                ? DefaultSelectStrategyFactory.INSTANCE
-                : () -> new PacedSelectStrategy(pollInterval.toNanos());
-        return isEpoll()
-                ? EpollIoHandler.newFactory(0, strategies)
-                : NioIoHandler.newFactory(SelectorProvider.provider(), strategies);
+    static IoHandlerFactory createIoHandlerFactory() {
+        return isEpoll() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();
     }
 
     /**

@@ -10,7 +10,8 @@ import org.jspecify.annotations.Nullable;
 
 /** A {@link DocumentSequencer} in the cache, with its timers: the checksum after a pause, trimming, and idle eviction. */
 final class ActiveDocument implements DocumentLog.Listener {
-    private static final long CHECKSUM_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+    /** In time for the one heartbeat that a gateway sends 500 ms after a document's last entry. */
+    private static final long CHECKSUM_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
 
     /** Deltas stay available for transformation for one to two intervals. */
     private static final long TRIM_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(4);

@@ -42,10 +42,6 @@ final class ClientTable {
         bridgeBytes += estimateBridgeBytes(client.bridge);
     }
 
-    int getClientCount() {
-        return clients.size();
-    }
-
     long estimateHeapBytes() {
         return (long) clients.size() * HEAP_BYTES_PER_CLIENT + bridgeBytes;
     }

@@ -45,12 +45,10 @@ final class DocumentSequencer {
     private final LateEditRebaser rebaser;
     private final Runnable onGrowth;
     private final ClientTable clients = new ClientTable();
-    private final CommitTick commitTick = new CommitTick();
     private final RecentEntries recentEntries;
     private @Nullable BufferedDocument content;
     private boolean paused = true;
     private boolean draining;
-    private boolean tickScheduled;
     private long costSinceYield;
 
     /** The latest restore that this object has appended, or 0. An edit that precedes earlier ones is too far behind. */
@@ -109,17 +107,7 @@ final class DocumentSequencer {
             submission.listener().onFailure(Failures.createOverloaded("too many edits are waiting"));
             return;
         }
-        long delayNanos = commitTick.recordEdit(
-                loop.getNanoTime(), clients.getClientCount(), settings.getCommitTickNanos(log.getGatewayCount()));
-        if (delayNanos == 0) {
-            drainQueue();
-        } else if (!tickScheduled) {
-            tickScheduled = true;
-            loop.schedule(delayNanos, () -> {
-                tickScheduled = false;
-                drainQueue();
-            });
-        }
+        drainQueue();
     }
 
     /** Fails the queued submissions. Those that wait for a background task fail when it returns. */

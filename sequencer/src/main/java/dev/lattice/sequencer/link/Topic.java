@@ -25,11 +25,6 @@ final class Topic implements DocumentLog.Listener {
     }
 
     @Override
-    public int getGatewayCount() {
-        return subscriptions.size();
-    }
-
-    @Override
     public void onCommitted() {
         for (Subscription subscription : subscriptions) {
             advanceSubscription(subscription);

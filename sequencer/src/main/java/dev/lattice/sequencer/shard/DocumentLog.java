@@ -26,11 +26,6 @@ public final class DocumentLog {
 
     /** Observes a document, and keeps it open. */
     public interface Listener {
-        /** Returns how many gateways this listener sends each commit to. */
-        default int getGatewayCount() {
-            return 0;
-        }
-
         /** {@link #getCommittedSeq} may have advanced. */
         default void onCommitted() {}
 
@@ -151,14 +146,6 @@ public final class DocumentLog {
 
     public boolean isApplied(long recordPosition) {
         return recordPosition <= overlay.getAppliedCount();
-    }
-
-    public int getGatewayCount() {
-        int gatewayCount = 0;
-        for (Listener listener : listeners) {
-            gatewayCount += listener.getGatewayCount();
-        }
-        return gatewayCount;
     }
 
     public void addListener(Listener listener) {

@@ -1,0 +1,55 @@
+package dev.lattice.runtime.health;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class BatchDelayTest {
+    private final BatchDelay delay = BatchDelay.createForFanOut();
+    private final List<LatencyMeter> meters = List.of(new LatencyMeter(), new LatencyMeter(), new LatencyMeter());
+    private long nowNanos;
+
+    @Test
+    void ignoresDistanceOneSlowPeerAndOnePause() {
+        probePeers(10, 80, 80, 80);
+        probePeers(10, 80, 80, 500);
+        probePeers(2, 400, 400, 400);
+
+        assertThat(delay.getNanos()).isZero();
+    }
+
+    @Test
+    void followsQueueingUpToItsLimitAndBack() {
+        probePeers(10, 2, 2, 2);
+
+        probePeers(4, 10, 10, 10);
+        assertThat(MILLISECONDS.toNanos(24) - delay.getNanos()).isBetween(0L, MILLISECONDS.toNanos(1));
+        probePeers(4, 900, 900, 900);
+        assertThat(delay.getNanos()).isEqualTo(BatchDelay.MAX_NANOS);
+        probePeers(4, 2, 2, 2);
+        assertThat(delay.getNanos()).isZero();
+    }
+
+    @Test
+    void acceptsLongerRouteAfterSomeMinutes() {
+        probePeers(10, 2, 2, 2);
+
+        probePeers(1_100, 22, 22, 22);
+
+        assertThat(delay.getNanos()).isZero();
+    }
+
+    private void probePeers(int roundCount, long... roundTripMillis) {
+        for (int round = 0; round < roundCount; round++) {
+            nowNanos += MILLISECONDS.toNanos(1_000);
+            for (int index = 0; index < meters.size(); index++) {
+                meters.get(index).recordProbe(nowNanos);
+                meters.get(index).recordReply(nowNanos + MILLISECONDS.toNanos(roundTripMillis[index]), 0);
+            }
+            delay.recordRound(
+                    meters.stream().mapToLong(LatencyMeter::getQueueingNanos).toArray());
+        }
+    }
+}
