@@ -43,8 +43,8 @@ class RoutingByDocumentTest {
     }
 
     @Test
-    void spreadsLargeRoomOverTheCell() {
-        announceGateways(SELF, PEER);
+    void spreadsGrowingRoomOverItsCellAndThenOverAll() {
+        announceGateways(SELF, PEER, FOREIGN);
         String documentId = IntStream.range(0, 100)
                 .mapToObj(index -> "room-" + index)
                 .filter(id -> {
@@ -58,8 +58,14 @@ class RoutingByDocumentTest {
                 .mapToObj(index -> openDocument(documentId, true))
                 .toList();
 
-        assertThat(routes.subList(0, 7)).noneMatch(Route::redirects);
-        assertThat(routes.stream().filter(Route::redirects).count()).isBetween(35L, 65L);
+        List<String> targets = routes.stream().map(route -> route.urls().get(0)).toList();
+        assertThat(targets.subList(0, 7)).containsOnly(SELF.url());
+        assertThat(targets.subList(7, 11)).doesNotContain(FOREIGN.url());
+        for (GatewayIdentity gateway : List.of(SELF, PEER, FOREIGN)) {
+            assertThat(targets.subList(11, 107))
+                    .filteredOn(gateway.url()::equals)
+                    .hasSizeBetween(20, 44);
+        }
     }
 
     @Test
@@ -93,7 +99,7 @@ class RoutingByDocumentTest {
         var colocated = new GatewayIdentity("colocated", "own", "http://s1:1");
         announceGateways(SELF, PEER, colocated);
 
-        Route route = openDocument(GatewayFixture.DOCUMENT, true);
+        Route route = openDocument(GatewayFixture.DOCUMENT, false);
 
         assertThat(route.redirects()).isTrue();
         assertThat(route.urls()).hasSize(3).startsWith(colocated.url());

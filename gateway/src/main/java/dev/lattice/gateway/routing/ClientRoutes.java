@@ -14,11 +14,17 @@ import org.jspecify.annotations.Nullable;
 /**
  * Tells clients which gateway suits their document. Its <em>pool</em> is the healthy gateways on its owner's machine or,
  * if there is none, in its owner's cell. Every gateway ranks them alike for a document. Its first few clients share the
- * first, and later ones spread over the pool. Any gateway serves any document, so a wrong route costs only time.
+ * first, and later ones spread over the pool, and those of a large room over all cells. Any gateway serves any document, so a wrong route costs only time.
  */
 public final class ClientRoutes {
     /** With more clients of a document on one gateway, busy documents would load the gateways unevenly. */
     static final int MAX_SHARING_CLIENT_COUNT = 8;
+
+    /** Beyond this on its first gateway, a room spreads over all cells. A few such rooms would overload one cell. */
+    static final int MAX_POOLED_CLIENT_COUNT = 12;
+
+    /** Each costs the room's owner a packet per commit. */
+    private static final int MAX_ROOM_GATEWAY_COUNT = 48;
 
     private final ShardRouter router;
     private final HealthMonitor health;
@@ -50,10 +56,7 @@ public final class ClientRoutes {
         if (owner == null) {
             return null;
         }
-        List<GatewayIdentity> gateways = listCellGateways(owner);
-        gateways.sort(Comparator.comparingLong(gateway -> new SplittableRandom(((long) documentId.hashCode() << 32)
-                        ^ gateway.gatewayId().hashCode())
-                .nextLong()));
+        List<GatewayIdentity> gateways = rankGateways(documentId, listCellGateways(owner));
         List<GatewayIdentity> pool = selectPool(gateways, owner);
         if (pool.isEmpty()) {
             return null;
@@ -62,9 +65,12 @@ public final class ClientRoutes {
         boolean isCrowded = clientCount > MAX_SHARING_CLIENT_COUNT;
         GatewayIdentity target;
         if (rank == 0 && isCrowded) {
-            target = pool.get(getRandom.get().nextInt(pool.size()));
+            // This gateway keeps its share of the clients that it spreads, so its own count tells the room's size.
+            List<GatewayIdentity> candidates =
+                    clientCount > MAX_POOLED_CLIENT_COUNT ? rankGateways(documentId, listGateways()) : pool;
+            target = candidates.get(getRandom.get().nextInt(Math.min(candidates.size(), MAX_ROOM_GATEWAY_COUNT)));
         } else {
-            target = rank >= 0 && (isRouted || isCrowded) ? identity : pool.get(0);
+            target = isRouted || (rank >= 0 && isCrowded) ? identity : pool.get(0);
         }
         gateways.remove(target);
         gateways.add(0, target);
@@ -78,9 +84,23 @@ public final class ClientRoutes {
     }
 
     private List<GatewayIdentity> listCellGateways(SequencerLink owner) {
-        var gateways = new ArrayList<>(health.listHealthyGateways());
-        gateways.removeIf(gateway -> gateway.url().isEmpty() || !gateway.cell().equals(owner.getCell()));
-        return gateways;
+        return listGateways().stream()
+                .filter(gateway -> gateway.cell().equals(owner.getCell()))
+                .toList();
+    }
+
+    private List<GatewayIdentity> listGateways() {
+        return health.listHealthyGateways().stream()
+                .filter(gateway -> !gateway.url().isEmpty())
+                .toList();
+    }
+
+    private static List<GatewayIdentity> rankGateways(String documentId, List<GatewayIdentity> gateways) {
+        var ranking = new ArrayList<>(gateways);
+        ranking.sort(Comparator.comparingLong(gateway -> new SplittableRandom(((long) documentId.hashCode() << 32)
+                        ^ gateway.gatewayId().hashCode())
+                .nextLong()));
+        return ranking;
     }
 
     private static List<GatewayIdentity> selectPool(List<GatewayIdentity> gateways, SequencerLink owner) {
