@@ -85,7 +85,7 @@ export class SegmentList {
   tryEditBaseText(edit: Edit): boolean {
     // Every method that moves a gap replaces `items`.
     if (this.#gapIndex?.items !== this.items) this.#gapIndex = new GapIndex(this.items);
-    return this.#gapIndex.tryResizeGap(edit) || this.#tryEditUnchangedText(edit);
+    return this.#gapIndex.tryResizeGaps(edit) || this.#tryEditUnchangedText(edit);
   }
 
   /** Replaces the gaps in the lines of `[from, to]` by their text, with the newlines on both sides. */

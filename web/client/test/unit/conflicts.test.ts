@@ -1,5 +1,5 @@
 import { describe, expect, it } from "vitest";
-import { joinText } from "../../src/conflicts/segment.js";
+import { isVisible, joinText } from "../../src/conflicts/segment.js";
 import { Delta } from "../../src/delta/delta.js";
 import { LiveDocument } from "../../src/document/live-document.js";
 import type { LatticeDocument } from "../../src/types.js";
@@ -284,6 +284,40 @@ it.for(["pasting", "deleting"])("retains little text while a user types after %s
   const segments = document instanceof LiveDocument ? document.conflicts.detector.copySegments() : [];
   expect(joinText(segments)).toContain("ab");
   expect(joinText(segments).length).toBeLessThan(10_000);
+});
+
+it("follows distant edits without new segments, and still detects a later conflict", async () => {
+  const filler = "word ".repeat(100);
+  const { alice, bob } = await openPair(`${filler}\n${filler}Pay 250 in full now ${filler}\n${filler}\n`);
+  const getSegments = () => (alice instanceof LiveDocument ? alice.conflicts.detector.copySegments() : []);
+  applyChange(alice, "[now|today]");
+  await advanceTime(SETTLE_MILLIS);
+  const segmentCount = getSegments().length;
+  const random = new RandomEdits(1);
+  for (let editIndex = 0; editIndex < 50; editIndex++) {
+    const text = bob.getText();
+    const [lineStart, offset] = [text.indexOf("\n") + 1, 2 + random.drawInteger(200)];
+    void bob.submit(insertAt(lineStart + offset, "xy"), { startsEntry: true });
+    void bob.submit(new Delta().retain(text.lastIndexOf("\n", text.length - 2) - offset).delete(1), {
+      startsEntry: true,
+    });
+    void bob.submit(
+      insertAt(offset, "z")
+        .retain(text.length - 2 * offset)
+        .delete(1),
+      { startsEntry: true },
+    );
+    await advanceTime(200);
+  }
+  const text = alice.getText();
+  expect(getSegments()).toHaveLength(segmentCount);
+  expect(getSegments()[0]!.length).toBe(text.indexOf("\n"));
+  expect(joinText(getSegments().filter(isVisible))).toBe(`\n${text.split("\n")[1]}\n`);
+
+  applyChange(bob, "[250|300]");
+  applyChange(alice, "[250|500]");
+  await advanceTime(SETTLE_MILLIS);
+  expect(describeConflicts(alice)).toEqual([{ text: "300500", alice: "500", bob: "300" }]);
 });
 
 it("reports a conflict once the server is available again", async () => {
