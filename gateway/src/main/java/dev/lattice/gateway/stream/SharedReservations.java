@@ -39,7 +39,7 @@ final class SharedReservations {
 
     private final MemoryBudget budget;
     private final GatewayMetrics metrics;
-    private final Map<Object, Reservation> reservations = new IdentityHashMap<>();
+    private final IdentityHashMap<Object, Reservation> reservations = new IdentityHashMap<>();
 
     SharedReservations(MemoryBudget budget, GatewayMetrics metrics) {
         this.budget = budget;

@@ -40,7 +40,7 @@ final class HeavyUser implements AutoCloseable {
     }
 
     /** @param outcomeCounts by HTTP status, or by the error code of a stream */
-    record Result(SortedMap<String, Integer> outcomeCounts, long maxRefusalMillis) {}
+    record Result(SortedMap<String, Integer> outcomeCounts, long maxRefusalMillis, int userCount) {}
 
     private final List<URI> gatewayUrls;
     private final String user;
@@ -100,7 +100,7 @@ final class HeavyUser implements AutoCloseable {
     }
 
     synchronized Result getResult() {
-        return new Result(new TreeMap<>(outcomeCounts), maxRefusalMillis);
+        return new Result(new TreeMap<>(outcomeCounts), maxRefusalMillis, tokens.size());
     }
 
     /** Disconnects without waiting for answers. */

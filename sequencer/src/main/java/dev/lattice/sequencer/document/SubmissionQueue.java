@@ -8,7 +8,6 @@ import dev.lattice.sequencer.store.ClientKey;
 import java.util.ArrayDeque;
 import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -24,7 +23,7 @@ final class SubmissionQueue {
     private final ArrayDeque<Submission> submissions = new ArrayDeque<>(2);
     private final ByteBudget nodeBudget;
     private final MemoryBudget sharedBudget;
-    private final Map<Submission, Job> largeEditJobs = new IdentityHashMap<>(1);
+    private final IdentityHashMap<Submission, Job> largeEditJobs = new IdentityHashMap<>(1);
     private final int maxCount;
     private int admittedCount;
 
