@@ -5,9 +5,14 @@
   <parent>
     <groupId>dev.lattice</groupId>
     <artifactId>lattice-parent</artifactId>
-    <version>0.1.0</version>
+    <version>0.2.0</version>
   </parent>
   <artifactId>lattice-cli</artifactId>
+
+  <properties>
+    <!-- scripts/build.sh sets it to +COMMIT in a git checkout. -->
+    <lattice.versionSuffix/>
+  </properties>
 
   <dependencies>
     <dependency>
@@ -118,7 +123,7 @@
                   <manifestEntries>
                     <Multi-Release>true</Multi-Release>
                     <Enable-Native-Access>ALL-UNNAMED</Enable-Native-Access>
-                    <Implementation-Version>${project.version}</Implementation-Version>
+                    <Implementation-Version>${project.version}${lattice.versionSuffix}</Implementation-Version>
                   </manifestEntries>
                 </transformer>
               </transformers>

@@ -50,7 +50,10 @@ if is_outdated lib/lattice.jar pom.xml ./*/pom.xml ./*/src/main web/editor/dist;
   require_command mvn "Apache Maven 3.8 or newer"
   require_command "${JAVA_HOME:+$JAVA_HOME/bin/}javac" "JDK 17 or newer"
   echo "Building lattice.jar..."
-  run_build_step mvn -B -q -T 1C -Dmaven.test.skip -pl cli -am package
+  commit=
+  # Without the test for .git, an archive that is unpacked inside another repository would report that one's commit.
+  [[ ! -e .git ]] || commit=$(git describe --always --dirty --exclude '*' 2>/dev/null) || true
+  run_build_step mvn -B -q -T 1C -Dmaven.test.skip "-Dlattice.versionSuffix=${commit:++$commit}" -pl cli -am package
   # A rename leaves the previous jar intact for the nodes that are running from it.
   mkdir -p lib
   mv cli/target/lattice.jar lib/lattice.jar

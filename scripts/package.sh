@@ -5,7 +5,7 @@ mkdir -p "${1:-dist}"
 output_directory=$(realpath "${1:-dist}")
 cd "$(dirname "${BASH_SOURCE[0]}")/.."
 
-release_name=$(./lattice --version | tr ' ' -)
+release_name=$(./lattice --version | sed 's/ /-/; s/+.*//')
 staging_directory=$(mktemp -d)
 trap 'rm -rf "$staging_directory"' EXIT
 mkdir "$staging_directory/$release_name"
