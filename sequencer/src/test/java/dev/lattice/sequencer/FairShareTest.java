@@ -3,6 +3,7 @@ package dev.lattice.sequencer;
 import static dev.lattice.sequencer.FakeGateway.createEdit;
 import static dev.lattice.sequencer.FakeGateway.getErrorCode;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.lattice.ot.Delta;
 import dev.lattice.protocol.ErrorCode;
@@ -10,7 +11,11 @@ import dev.lattice.protocol.codec.ByteChunks;
 import dev.lattice.protocol.codec.DeltaCodec;
 import dev.lattice.protocol.link.DocumentRequest;
 import dev.lattice.protocol.link.DocumentResponse;
+import dev.lattice.runtime.budget.BudgetException;
+import dev.lattice.runtime.budget.Job;
+import dev.lattice.sequencer.store.DocumentReader;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -84,6 +89,23 @@ class FairShareTest {
         assertThat(requestIds).noneMatch(gateway::hasResponse);
         assertThat(fixture.getMetric("snapshot.reads")).isEqualTo(snapshotReadCount);
         assertThat(fixture.getMetric("budget.bytes")).isZero();
+    }
+
+    @Test
+    void stopsRunningReadAtNextEntryOnceCancelled() {
+        IntStream.rangeClosed(1, 5).forEach(seq -> gateway.call("other", createEdit("typist", seq, seq, KEYSTROKE)));
+        fixture.runForMillis(5_000);
+        Job job = Job.createUnmetered("heavy");
+        var reader = new DocumentReader(fixture.disk.getStore(), 0, "other", List.of(), job);
+        List<Long> visitedSeqs = new ArrayList<>();
+
+        assertThatThrownBy(() -> reader.visitEntries(1, 6, (seq, entry) -> {
+                    job.cancel();
+                    return visitedSeqs.add(seq);
+                }))
+                .isInstanceOf(BudgetException.class);
+
+        assertThat(visitedSeqs).containsExactly(2L);
     }
 
     @Test
