@@ -62,8 +62,9 @@ public final class DocumentBuilder implements Utf8RunVisitor {
                 Arrays.copyOf(runEnds, runCount),
                 Arrays.copyOf(runAttributes, runCount),
                 scanner.takeChecksum());
-        // Only the last leaf can be short, and only a RopeLeaf can be merged into its neighbour.
-        leaves.add(leaf.length < RopeLeaf.MIN_LENGTH ? leaf.unpack() : leaf);
+        // A short last leaf must be a RopeLeaf to merge into its neighbour. Caches count two bytes per unit, and CJK
+        // text has three.
+        leaves.add(leaf.length < RopeLeaf.MIN_LENGTH || byteCount > 2 * leaf.length ? leaf.unpack() : leaf);
         leafStartIndex = scanner.getLength();
         byteCount = 0;
         runCount = 0;

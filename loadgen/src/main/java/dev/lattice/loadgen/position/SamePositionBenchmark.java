@@ -14,10 +14,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Lets the typists of each room type at one index over delayed links, and checks that every run stays contiguous. */
@@ -96,7 +94,7 @@ public final class SamePositionBenchmark implements AutoCloseable {
                     ClientSettings.forGateways(target.gatewayUrls()));
             String token = target.tokens().issueEditorToken(documentId + "-" + typists.size(), documentId);
             SplittableRandom typistRandom = random.split();
-            typists.add(callOnLoop(() -> {
+            typists.add(loop.callAndWait(() -> {
                 var typist = new RunTypist(environment, documentId, token, firstLetter, typistRandom);
                 typist.client.open();
                 return typist;
@@ -140,7 +138,7 @@ public final class SamePositionBenchmark implements AutoCloseable {
         waitForTypists(
                 "seq=" + stored.seq() + " of document=" + room.documentId(),
                 typist -> !room.typists().contains(typist) || typist.client.getSeq() >= stored.seq());
-        return callOnLoop(() -> {
+        return loop.callAndWait(() -> {
             for (RunTypist typist : room.typists()) {
                 if (typist.getFailure() != null) {
                     addProblem.accept("a client failed: " + typist.getFailure());
@@ -163,7 +161,7 @@ public final class SamePositionBenchmark implements AutoCloseable {
     /** Waits until each typist has failed or meets {@code condition}. */
     private void waitForTypists(String description, Predicate<RunTypist> condition) throws InterruptedException {
         long deadlineNanos = System.nanoTime() + TIMEOUT.toNanos();
-        while (!callOnLoop(() -> rooms.stream()
+        while (!loop.callAndWait(() -> rooms.stream()
                 .flatMap(room -> room.typists().stream())
                 .allMatch(typist -> typist.getFailure() != null || condition.test(typist)))) {
             if (System.nanoTime() > deadlineNanos) {
@@ -171,9 +169,5 @@ public final class SamePositionBenchmark implements AutoCloseable {
             }
             Thread.sleep(POLL_INTERVAL.toMillis());
         }
-    }
-
-    private <T> T callOnLoop(Supplier<T> task) {
-        return CompletableFuture.supplyAsync(task, loop::execute).join();
     }
 }

@@ -5,6 +5,7 @@ import dev.lattice.protocol.link.DocumentResponse.Failure;
 import dev.lattice.runtime.EventLoop;
 import dev.lattice.sequencer.SequencerSettings;
 import dev.lattice.sequencer.shard.DocumentLog;
+import dev.lattice.sequencer.store.DocumentVersion;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -46,9 +47,9 @@ final class ActiveDocument implements DocumentLog.Listener {
         trimTimer = loop.schedule(TRIM_INTERVAL_NANOS, this::trimState);
     }
 
-    void startLoading() {
+    void startLoading(@Nullable DocumentVersion base) {
         log.addListener(this);
-        sequencer.loadContent(this::onClosed);
+        sequencer.loadContent(base, this::onClosed);
     }
 
     @Override

@@ -53,23 +53,21 @@ public final class ActiveDocuments {
         } else {
             document = addDocument(log);
             document.sequencer.submitEdit(submission);
-            document.startLoading();
+            document.startLoading(log.findStandbyVersion());
         }
     }
 
     /** Starts to load an existing document whose edits are expected, if the cache has room. */
     public void preloadDocument(DocumentLog log) {
         if (canPreload(log)) {
-            addDocument(log).startLoading();
+            addDocument(log).startLoading(log.findStandbyVersion());
         }
     }
 
     /** Activates a document from a committed {@code version} that was costly to build, if the cache has room. */
     public void keepVersion(DocumentLog log, DocumentVersion version) {
         if (canPreload(log)) {
-            ActiveDocument document = addDocument(log);
-            log.addListener(document);
-            document.sequencer.loadContent(version, document::onClosed);
+            addDocument(log).startLoading(version);
         }
     }
 

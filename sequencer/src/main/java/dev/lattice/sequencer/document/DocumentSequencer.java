@@ -66,12 +66,10 @@ final class DocumentSequencer {
         this.recentEntries = new RecentEntries(log.getAssignedSeq(), settings.maxTransformEntries());
     }
 
-    /** Loads the content. The log must have no uncommitted edit. After a failure the sequencer must be discarded. */
-    void loadContent(Consumer<Failure> onFailure) {
-        loadContent(log.findStandbyVersion(), onFailure);
-    }
-
-    /** Like {@link #loadContent(Consumer)}, from {@code base} instead of a snapshot if there is one. */
+    /**
+     * Loads the content, from {@code base} instead of a snapshot if there is one. The log must have no uncommitted edit.
+     * After a failure the sequencer must be discarded.
+     */
     void loadContent(@Nullable DocumentVersion base, Consumer<Failure> onFailure) {
         record Loaded(Document content, Map<ClientKey, ClientRecord> clients) {}
         long seq = log.getCommittedSeq();
