@@ -54,6 +54,8 @@ import picocli.CommandLine.Option;
             GenerateCommand.class,
             MergeCommand.class,
             ProbeCommand.class,
+            FloorCommand.class,
+            RelayCommand.class,
             DocumentCostCommand.class,
             SlowLinksCommand.class,
             NoisyNeighborCommand.class,
@@ -63,7 +65,7 @@ public final class BenchCommand implements Callable<Integer> {
     /** Leaves room under the common limit of 20,000 open files for clients that move, and so hold two sockets. */
     private static final int MAX_CONNECTIONS_PER_PROCESS = 14_000;
 
-    private static final long START_DELAY_MILLIS = 1_000;
+    static final long START_DELAY_MILLIS = 1_000;
 
     @Mixin
     private WorkloadOptions workloadOptions;

@@ -1,5 +1,7 @@
 package dev.lattice.cli.bench;
 
+import dev.lattice.loadgen.floor.FloorGenerator;
+import dev.lattice.loadgen.floor.FloorTopology;
 import dev.lattice.loadgen.generator.LoadGenerator;
 import dev.lattice.loadgen.http.Target;
 import dev.lattice.loadgen.measure.RunClock;
@@ -8,6 +10,7 @@ import java.net.InetSocketAddress;
 import java.util.concurrent.Callable;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -18,6 +21,9 @@ import picocli.CommandLine.Option;
 final class JoinCommand implements Callable<Integer> {
     @Mixin
     private TargetOptions targetOptions;
+
+    @ArgGroup(exclusive = false, heading = "For `bench floor`, instead of a cluster:%n")
+    private @Nullable RelayOptions relayOptions;
 
     @Option(
             names = "--leader",
@@ -35,6 +41,10 @@ final class JoinCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException, InterruptedException {
+        if (relayOptions != null) {
+            joinFloorRun(relayOptions.createTopology());
+            return 0;
+        }
         Target target = targetOptions.createTarget(targetOptions.openLocalCluster());
         try (var link = RunLink.connectToLeader(leaderAddress)) {
             RunLink.Assignment assignment = link.receiveAssignment();
@@ -50,5 +60,18 @@ final class JoinCommand implements Callable<Integer> {
             }
         }
         return 0;
+    }
+
+    private void joinFloorRun(FloorTopology topology) throws IOException, InterruptedException {
+        try (var link = RunLink.connectToLeader(leaderAddress)) {
+            RunLink.Assignment assignment = link.receiveAssignment();
+            try (var generator =
+                    new FloorGenerator(assignment.plan(), assignment.generatorIndex(), topology, threadCount)) {
+                generator.openClients();
+                link.sendResult(generator
+                        .runWorkload(new RunClock(link.exchangeStartTime()))
+                        .toBytes());
+            }
+        }
     }
 }

@@ -12,6 +12,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -57,6 +58,11 @@ final class ReportOptions {
 
     /** Returns the exit code. */
     int publishReport(ResultMerger merger, @Nullable ServerUsage serverUsage) throws IOException {
+        return publishReport(merger, serverUsage, ReportFormatter::formatReport);
+    }
+
+    int publishReport(ResultMerger merger, @Nullable ServerUsage serverUsage, Function<Report, String> formatReport)
+            throws IOException {
         for (FaultEvent fault : declaredFaults) {
             double offsetSeconds = fault.startSecond() < MIN_EPOCH_SECONDS ? 0 : merger.getStartEpochMillis() / 1000.0;
             merger.addFault(new FaultEvent(
@@ -66,7 +72,7 @@ final class ReportOptions {
                     fault.endSecond() - offsetSeconds));
         }
         Report report = merger.buildReport(serverUsage, ignoresTiming);
-        System.out.print(ReportFormatter.formatReport(report));
+        System.out.print(formatReport.apply(report));
         if (jsonFile != null) {
             BenchJson.MAPPER.writeValue(jsonFile.toFile(), report);
         }

@@ -6,6 +6,7 @@ import dev.lattice.loadgen.measure.Counter;
 import dev.lattice.loadgen.measure.LatencySummary;
 import dev.lattice.loadgen.workload.DocumentGroup;
 import dev.lattice.loadgen.workload.RunPlan;
+import dev.lattice.loadgen.workload.Workload;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -33,6 +34,28 @@ public final class ReportFormatter {
         formatter.appendFaults();
         formatter.appendResources();
         formatter.appendChecks();
+        return formatter.text.toString();
+    }
+
+    /** Leaves out the checks of text and logs, which a run through relays does not make. */
+    public static String formatFloorReport(Report report) {
+        var formatter = new ReportFormatter(report);
+        Workload workload = report.plan().workload();
+        formatter.appendLine(
+                "%nFloor of %s, seed %d: %,d connections; per second %,d keystrokes, %,d deliveries",
+                workload.name(),
+                report.plan().seed(),
+                formatter.getCount(Counter.CONNECTIONS),
+                formatter.getCount(Counter.KEYSTROKES) / workload.durationSeconds(),
+                formatter.getCount(Counter.DELIVERIES) / workload.durationSeconds());
+        formatter.appendLatencies();
+        formatter.appendResources();
+        report.violations()
+                .getFailures()
+                .values()
+                .forEach(failures ->
+                        formatter.appendLine("  FAILED  %s", failures.examples().get(0)));
+        formatter.appendVerdict();
         return formatter.text.toString();
     }
 
@@ -202,6 +225,10 @@ public final class ReportFormatter {
                 failures.examples().forEach(example -> appendLine("            %s", example));
             }
         }
+        appendVerdict();
+    }
+
+    private void appendVerdict() {
         report.invalidReasons().forEach(reason -> appendLine("  INVALID %s", reason));
         appendLine("%nVerdict: %s", report.verdict());
     }
