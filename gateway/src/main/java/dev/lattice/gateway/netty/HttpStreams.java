@@ -42,7 +42,7 @@ final class HttpStreams {
         return new ByteWriter().writeString(key).writeString(gatewayId).toByteArray();
     }
 
-    /** Returns whether the {@code route} parameter of a request names another gateway. */
+    /** Returns whether {@code routes}, the values of a request's route hint, name only other gateways. */
     boolean isMisdirected(List<String> routes) {
         return !routes.isEmpty() && !routes.contains(gatewayId);
     }

@@ -42,7 +42,7 @@ class HttpStreamTest {
             int requestIndex = 1;
             for (int length : new int[] {1, 200, 70_000, 2_000_000}) {
                 String text = "é".repeat(length / 2) + "x";
-                long expectedSeq = requestIndex + 1;
+                long expectedSeq = requestIndex + 1L;
                 assertThat(alice.post(requestIndex++, createInsert(text))).startsWith("HTTP/1.1 204");
                 expectedText.insert(0, text);
                 bob.readUntil(() -> bob.received.getSeq() == expectedSeq);

@@ -12,6 +12,7 @@ import java.net.http.HttpResponse;
 import java.net.http.WebSocket;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -48,7 +49,7 @@ final class HeavyUser implements AutoCloseable {
     private final List<String> tokens = new CopyOnWriteArrayList<>();
     private final HttpClient client;
     private final AtomicInteger requestCount = new AtomicInteger();
-    private final Set<CompletableFuture<?>> pendingRequests = ConcurrentHashMap.newKeySet();
+    private final Map<Integer, CompletableFuture<?>> pendingRequests = new ConcurrentHashMap<>();
     private final Set<WebSocket> streams = ConcurrentHashMap.newKeySet();
     private final SortedMap<String, Integer> outcomeCounts = new TreeMap<>();
     private long maxRefusalMillis;
@@ -109,7 +110,7 @@ final class HeavyUser implements AutoCloseable {
         synchronized (this) {
             closed = true;
         }
-        pendingRequests.forEach(request -> request.cancel(true));
+        pendingRequests.values().forEach(request -> request.cancel(true));
         streams.forEach(WebSocket::abort);
     }
 
@@ -126,9 +127,9 @@ final class HeavyUser implements AutoCloseable {
                         .method(request.method(), request.body())
                         .build(),
                 HttpResponse.BodyHandlers.discarding());
-        pendingRequests.add(pending);
+        pendingRequests.put(index, pending);
         var unused = pending.whenComplete((response, failure) -> {
-            pendingRequests.remove(pending);
+            pendingRequests.remove(index);
             boolean isRefusal = failure == null && (response.statusCode() == 429 || response.statusCode() == 503);
             recordOutcome(
                     failure == null ? Integer.toString(response.statusCode()) : NO_RESPONSE,
