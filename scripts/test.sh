@@ -40,6 +40,7 @@ run_suite() {
       require_commands nginx haproxy
       npm --prefix conformance test
       conformance/run.sh
+      conformance/run.sh --cells
       conformance/run.sh --load-balancer nginx
       conformance/run.sh --load-balancer haproxy
       ;;

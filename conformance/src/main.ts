@@ -4,7 +4,7 @@ import { join } from "node:path";
 import { monitorEventLoopDelay } from "node:perf_hooks";
 import { parseArgs } from "node:util";
 import type { DocumentRecord, Violation } from "./check/record.js";
-import { Cluster } from "./cluster/cluster.js";
+import { CELL_SIZE, Cluster } from "./cluster/cluster.js";
 import { FAULTS } from "./cluster/faults.js";
 import { LOAD_BALANCER_KINDS } from "./cluster/load-balancer.js";
 import { Random } from "./random.js";
@@ -12,6 +12,7 @@ import { printProgress, Run } from "./run.js";
 
 const SHORT_FORM_FAULTS = ["pause-owner", "empty-owner-disk", "kill-everything"];
 const GATEWAY_FAULTS = ["pause-gateway", "kill-gateway", "restart-gateway", "starve-gateway"];
+const CELL_FAULTS = ["kill-cell-gateways", "pause-cell-gateways", "kill-owner"];
 const MAX_PRINTED_VIOLATIONS_PER_RULE = 5;
 
 const USAGE = `Usage: conformance/run.sh [OPTION]...
@@ -25,10 +26,14 @@ Starts a cluster, injects faults under load, and checks what clients saw. Exits 
   --faults NAME,...    Default: all in the long form, otherwise ${SHORT_FORM_FAULTS.join(",")}
   --load-balancer NAME Puts the configuration of deploy/ for ${LOAD_BALANCER_KINDS.join(" or ")} in front of the gateways. The short form then
                        injects ${GATEWAY_FAULTS.join(",")}, and enforces the 10 s bound on edits
+  --cells              Converts the cluster to cells under load, and adds a second cell, for six sequencers in all. The short form then
+                       injects ${CELL_FAULTS.join(",")}, and enforces the 10 s bound on edits
   --typists COUNT      Typists in the hot document. Default: 20 in the long form, otherwise 5
   --sequencers COUNT   Default: 3. A fourth adds replica moves
 
-Faults: ${Object.keys(FAULTS).join(", ")}`;
+Faults: ${Object.keys(FAULTS)
+  .filter((name) => !FAULTS[name]!.isCellSetup)
+  .join(", ")}`;
 
 function parseCount(option: string, text: string, minimum: number): number {
   if (!/^\d+$/.test(text) || Number(text) < minimum) {
@@ -45,17 +50,24 @@ function parseOptions() {
       namespaces: { type: "boolean", default: false },
       faults: { type: "string" },
       "load-balancer": { type: "string" },
+      cells: { type: "boolean", default: false },
       typists: { type: "string" },
-      sequencers: { type: "string", default: "3" },
+      sequencers: { type: "string" },
       help: { type: "boolean", default: false },
     },
   });
   const isLongForm = values.duration !== undefined;
-  const sequencerCount = parseCount("sequencers", values.sequencers, 3);
+  if (values.cells && values.sequencers !== undefined) {
+    throw new Error("--cells sets the number of sequencers, so --sequencers must be omitted");
+  }
+  const sequencerCount = values.cells ? 2 * CELL_SIZE : parseCount("sequencers", values.sequencers ?? "3", 3);
   const availableNames = Object.entries(FAULTS)
     .filter(
       ([, fault]) =>
-        (values.namespaces || !fault.needsNamespaces) && (sequencerCount > 3 || !fault.needsFourthSequencer),
+        !fault.isCellSetup &&
+        (values.cells || !fault.needsCells) &&
+        (values.namespaces || !fault.needsNamespaces) &&
+        (sequencerCount > 3 || !fault.needsFourthSequencer),
     )
     .map(([name]) => name);
   const loadBalancerKind = LOAD_BALANCER_KINDS.find((kind) => kind === values["load-balancer"]);
@@ -64,16 +76,21 @@ function parseOptions() {
       `--load-balancer must be ${LOAD_BALANCER_KINDS.join(" or ")}, but is "${values["load-balancer"]!}"`,
     );
   }
-  const shortFormNames = loadBalancerKind === undefined ? SHORT_FORM_FAULTS : GATEWAY_FAULTS;
+  const shortFormNames = values.cells
+    ? CELL_FAULTS
+    : loadBalancerKind === undefined
+      ? SHORT_FORM_FAULTS
+      : GATEWAY_FAULTS;
   const faultNames = values.faults?.split(",") ?? (isLongForm ? availableNames : shortFormNames);
   const unavailableName = faultNames.find((name) => !availableNames.includes(name));
   if (unavailableName !== undefined) {
-    throw new Error(`The fault "${unavailableName}" is unknown, or needs --namespaces or --sequencers 4`);
+    throw new Error(`The fault "${unavailableName}" is unknown, or needs --namespaces, --cells or --sequencers 4`);
   }
   return {
     seed: values.seed,
     isHelpRequested: values.help,
     hasNamespaces: values.namespaces,
+    hasCells: values.cells,
     loadBalancerKind,
     faultNames,
     durationMillis: values.duration === undefined ? undefined : 1000 * parseCount("duration", values.duration, 0),

@@ -1,14 +1,15 @@
-import type { FaultInterval, Violation } from "./check/record.js";
+import type { DocumentRecord, FaultInterval, Violation } from "./check/record.js";
 import { checkSafety } from "./check/safety.js";
 import { checkTiming, EDIT_WAIT_RULE, RECOVERY_BOUND_MILLIS } from "./check/timing.js";
 import type { ClusterNode } from "./cluster/cluster-node.js";
 import type { Cluster } from "./cluster/cluster.js";
 import { FAULTS } from "./cluster/faults.js";
 import type { Random } from "./random.js";
-import { formatSeconds, getNowMillis, sleep } from "./time.js";
+import { formatSeconds, getNowMillis, sleep, waitUntil } from "./time.js";
 import { Workload, type WorkloadSize } from "./workload/workload.js";
 
 const STEADY_STATE_MILLIS = 10_000;
+const ROUTING_TIMEOUT_MILLIS = 120_000;
 
 export interface RunOptions extends WorkloadSize {
   faultNames: string[];
@@ -63,9 +64,10 @@ export class Run {
 
     const timing = checkTiming(workload.records, this.faults, convergenceMillis);
     timing.summaryLines.forEach((line) => console.log(`  ${line}`));
-    // A load balancer that keeps choosing a paused gateway breaks nothing but this bound.
+    // A load balancer or a route that keeps choosing a paused gateway breaks nothing but this bound.
+    const { loadBalancerKind, hasCells } = this.cluster.options;
     const isEnforced = ({ rule }: Violation) =>
-      isLongForm || (rule === EDIT_WAIT_RULE && this.cluster.options.loadBalancerKind !== undefined);
+      isLongForm || (rule === EDIT_WAIT_RULE && (loadBalancerKind !== undefined || hasCells));
     return [
       ...workload.records.flatMap(checkSafety),
       ...this.#listClusterViolations(),
@@ -85,6 +87,9 @@ export class Run {
 
   *#scheduleFaults(): Generator<string> {
     const { faultNames, durationMillis } = this.options;
+    if (this.cluster.options.hasCells) {
+      yield* Object.keys(FAULTS).filter((name) => FAULTS[name]!.isCellSetup);
+    }
     if (durationMillis === undefined) {
       yield* faultNames;
       return;
@@ -97,13 +102,47 @@ export class Run {
     }
   }
 
+  /** Waits until each document's replicas share one of `cellCount` cells, and the clients of `record` use its gateways. */
+  async #waitUntilRouted(record: DocumentRecord, cellCount: number): Promise<void> {
+    const { cluster, workload } = this;
+    const readReplicas = async (document: DocumentRecord) => {
+      const { replicas } = await workload.admin.readPlacement(document);
+      return cluster.sequencers.filter(({ id }) => replicas.includes(id));
+    };
+    const records = workload.records.filter(({ id }) => !id.startsWith("new-"));
+    await waitUntil(
+      `the documents are divided among cellCount=${cellCount} cells`,
+      ROUTING_TIMEOUT_MILLIS,
+      async () => {
+        const cellSets = (await Promise.all(records.map(readReplicas))).map((replicas) => [
+          ...new Set(replicas.map((node) => cluster.getCell(node))),
+        ]);
+        return cellSets.every((cells) => cells.length === 1) && new Set(cellSets.flat()).size === cellCount;
+      },
+    );
+    await waitUntil(`the clients of ${record.id} use its cell`, ROUTING_TIMEOUT_MILLIS, async () => {
+      const urls = cluster
+        .listCellGateways((await readReplicas(record))[0]!)
+        .map((node) => cluster.getAdvertisedUrl(node));
+      // Behind a load balancer, a client that was not redirected has reached its cell without a route.
+      return workload
+        .listGatewayUrls(record)
+        .every((url) => url !== undefined && urls.some((cellUrl) => cellUrl === url || cellUrl.startsWith(`${url}/?`)));
+    });
+  }
+
   async #injectFault(name: string): Promise<void> {
     const { cluster } = this;
     const fault = FAULTS[name]!;
     const random = this.random.fork(`fault-${this.faults.length}`);
-    await cluster.waitUntilHealthy();
+    await cluster.waitUntilHealthy(this.faults.length);
     const { admin, hotRecord, busyRecord } = this.workload;
-    const record = this.options.busyTypistCount > 0 && this.faults.length % 2 === 1 ? busyRecord : hotRecord;
+    let record = this.options.busyTypistCount > 0 && this.faults.length % 2 === 1 ? busyRecord : hotRecord;
+    if (name === "add-cell" || fault.needsCells) {
+      // The clients of a large room spread over all cells.
+      record = this.workload.records.find(({ id }) => id === "small-0")!;
+      await this.#waitUntilRouted(record, name === "add-cell" ? 1 : 2);
+    }
     const placement = await admin.readPlacement(record);
     const replicas = cluster.sequencers.filter(({ id }) => placement.replicas.includes(id));
     const owner = replicas.find(({ id }) => id === placement.owner)!;
@@ -118,7 +157,7 @@ export class Run {
     };
 
     printProgress(`${name} (the owner of ${record.id} is ${owner.id})`);
-    const interval = {
+    const interval: FaultInterval = {
       name,
       isOutage: fault.isOutage ?? false,
       slowRole: fault.slowRole,
@@ -127,7 +166,8 @@ export class Run {
       endedAt: Infinity,
     };
     this.faults.push(interval);
-    await fault.inject({ cluster, random, owner, followers, expectNewOwner });
+    const reportSlowGateway = (gateway: ClusterNode) => (interval.slowGatewayUrl = `http://${gateway.getAddress()}`);
+    await fault.inject({ cluster, random, owner, followers, expectNewOwner, reportSlowGateway });
     interval.removedAt = getNowMillis();
     await cluster.waitUntilReady();
     interval.endedAt = getNowMillis();

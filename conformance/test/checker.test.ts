@@ -167,18 +167,28 @@ await test("reports a delivery over 12 s after a fault that left a quorum, howev
 });
 
 await test("reports slow deliveries from 5 s after a node became slow, and not before", () => {
-  const listRules = (delayMillis: number, faultAgeMillis: number) => {
+  const listRules = (delayMillis: number, faultAgeMillis: number, pinnedUrl = "http://healthy") => {
     const record = createCorrectRecord();
+    record.sentEdits.forEach(({ clientId }) => record.pinnedRoutes.add(`${clientId}@${pinnedUrl}`));
     const lateRecord = createCorrectRecord();
     record.sentEdits.forEach((edit) => (edit.typedAt = START_MILLIS));
     record.streams[0]!.batches[0]!.at = START_MILLIS + delayMillis;
     lateRecord.sentEdits.forEach((edit) => (edit.typedAt = START_MILLIS + 1000));
     lateRecord.streams[0]!.batches[0]!.at = START_MILLIS + 1010;
     const [startedAt, removedAt] = [START_MILLIS - faultAgeMillis, START_MILLIS + 2000];
-    const fault = { name: "starve", isOutage: false, slowRole: "gateway", startedAt, removedAt, endedAt: removedAt };
+    const fault = {
+      name: "starve",
+      isOutage: false,
+      slowRole: "gateway",
+      slowGatewayUrl: "http://slow",
+      startedAt,
+      removedAt,
+      endedAt: removedAt,
+    };
     return checkTiming([record, lateRecord], [fault], 0).violations.map(({ rule }) => rule);
   };
   assert.deepEqual(listRules(199, 5000), []);
   assert.deepEqual(listRules(900, 4999), []);
+  assert.deepEqual(listRules(900, 5000, "http://slow"), []);
   assert.deepEqual(listRules(200, 5000), ["p99 is under 200 ms from 5 s after a node becomes slow"]);
 });

@@ -12,8 +12,6 @@ export interface SentEdit extends EditId {
   isForbidden?: boolean;
   /** The sender delays its own traffic on purpose, so no time bound applies. */
   isDelayed?: boolean;
-  /** The sender does not choose its gateway by health, and cannot be moved to another. */
-  isPinned?: boolean;
 }
 
 export interface Acknowledgement extends EditId {
@@ -83,6 +81,8 @@ export class DocumentRecord {
   readonly streams: Stream[] = [];
   /** The clients that never type, and stay connected throughout the run. */
   readonly readerClientIds: string[] = [];
+  /** Where the clients that choose gateways without regard to their health have sent edits, as `clientId@gatewayUrl`. */
+  readonly pinnedRoutes = new Set<string>();
   /** Responses that the documentation rules out, whatever the log contains. */
   readonly unexpectedResponses: string[] = [];
   /** The stored log, read after the run. */
@@ -97,6 +97,8 @@ export interface FaultInterval {
   isOutage: boolean;
   /** The role of the one node that is slow until `removedAt`. */
   slowRole?: string | undefined;
+  /** That node's own URL, if it is a gateway. */
+  slowGatewayUrl?: string;
   startedAt: number;
   /** When the injection ended: processes were started or resumed, and links were restored. */
   removedAt: number;

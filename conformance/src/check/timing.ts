@@ -191,7 +191,7 @@ function collectLatencies(records: DocumentRecord[], faults: FaultInterval[]) {
             );
             (isExcluded ? excluded : steady).push(at - edit.typedAt);
             for (const [fault, latencies] of slowdowns) {
-              const isExempt = edit.isPinned === true && fault.slowRole === "gateway";
+              const isExempt = record.pinnedRoutes.has(`${edit.clientId}@${fault.slowGatewayUrl ?? ""}`);
               if (
                 !isExempt &&
                 edit.typedAt >= fault.startedAt + SLOWDOWN_BOUND_MILLIS &&

@@ -18,7 +18,9 @@ const SILENCE_TOLERANCE_MILLIS = 1500;
 const PING_INTERVAL_MILLIS = 20_000;
 
 export interface ConnectionOptions {
+  /** With the query of its route, if any. */
   gatewayUrl: string;
+  isRouted?: boolean;
   token: string;
   clientId: string;
   resumePoint: ResumePoint;
@@ -31,7 +33,7 @@ export interface ConnectionListener {
   /** `OPENED` has arrived, and the snapshot if there is one. */
   onReady?(resumePoint: ResumePoint, headSeq: number, snapshot: Delta | undefined): void;
   onEntry?(seq: number, entry: Entry): void;
-  onControl?(message: Extract<ServerMessage, { type: "RESEND" | "RESET" | "REJECTED" | "MOVE" }>): void;
+  onControl?(message: Extract<ServerMessage, { type: "RESEND" | "RESET" | "REJECTED" | "MOVE" | "ROUTE" }>): void;
   /** The connection failed or fell silent. Not called after `close`. */
   onFailure?(retryAfterMillis: number): void;
 }
@@ -54,11 +56,19 @@ export class Connection {
     private readonly options: ConnectionOptions,
     private readonly listener: ConnectionListener,
   ) {
-    this.#socket = new WebSocket(`${options.gatewayUrl}/v1/documents/${record.id}/stream`, "lattice.v1")
-      .on("open", () => this.#socket.send(encodeOpen(options.token, options.clientId, options.resumePoint)))
+    const url = new URL(options.gatewayUrl);
+    url.pathname = `/v1/documents/${record.id}/stream`;
+    this.#socket = new WebSocket(url, "lattice.v1")
+      .on("open", () =>
+        this.#socket.send(encodeOpen(options.token, options.clientId, options.resumePoint, options.isRouted ?? false)),
+      )
       .on("message", (frame: Buffer) => this.#handleFrame(frame))
       .on("error", () => this.#fail(0))
       .on("close", () => this.#fail(0));
+  }
+
+  getGatewayUrl(): string {
+    return this.options.gatewayUrl;
   }
 
   isReady(): boolean {

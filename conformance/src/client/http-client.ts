@@ -23,6 +23,11 @@ export interface HttpResponse {
   startedAt: number;
 }
 
+interface RepeatedResponse extends HttpResponse {
+  /** The gateway of each transmission. */
+  gatewayUrls: string[];
+}
+
 /** The HTTP API of docs/http-api.md for one user. It records every result. */
 export class HttpClient {
   readonly #token: string;
@@ -35,14 +40,15 @@ export class HttpClient {
     this.#token = signToken(service, claims);
   }
 
-  /** Sends one request, to the gateway after the previous one. Returns the cause if the outcome is unknown. */
+  /** Sends one request. Returns the cause if the outcome is unknown. */
   async #trySendRequest(
+    gatewayUrl: string,
     record: DocumentRecord,
     method: string,
     suffix: string,
     body?: string,
   ): Promise<HttpResponse | string> {
-    const url = `${getGatewayUrl(this.service, this.gatewayIndex++)}/v1/documents/${record.id}${suffix}`;
+    const url = `${gatewayUrl}/v1/documents/${record.id}${suffix}`;
     const headers = { authorization: `Bearer ${this.#token}` };
     const startedAt = getNowMillis();
     let status, text;
@@ -62,20 +68,23 @@ export class HttpClient {
       : { status, body: JSON.parse(text) as ResponseBody, startedAt };
   }
 
-  /** Repeats a request until its outcome is known, and calls `onUnknownOutcome` after each other transmission. */
+  /** Repeats a request at the next gateway until its outcome is known, and calls `onUnknownOutcome` after each other transmission. */
   async #repeatRequest(
     record: DocumentRecord,
     method: string,
     suffix: string,
     body?: string,
     onUnknownOutcome?: () => void,
-  ): Promise<HttpResponse> {
+  ): Promise<RepeatedResponse> {
     const description = `${method} ${record.id}${suffix}`;
     const startedAt = getNowMillis();
     const causes = new Set<string>();
+    const gatewayUrls: string[] = [];
     let response: HttpResponse | undefined;
     await waitUntil(`${description} is answered`, RETRY_TIMEOUT_MILLIS, async () => {
-      const result = await this.#trySendRequest(record, method, suffix, body);
+      const gatewayUrl = getGatewayUrl(this.service, this.gatewayIndex++);
+      gatewayUrls.push(gatewayUrl);
+      const result = await this.#trySendRequest(gatewayUrl, record, method, suffix, body);
       if (typeof result === "string") {
         causes.add(result);
         onUnknownOutcome?.();
@@ -87,7 +96,7 @@ export class HttpClient {
       throw new Error(`${(error as Error).message}, from ${formatSeconds(startedAt)}. Got ${[...causes].join("; ")}`);
     });
     record.answeredRequests.push({ description, startedAt, at: getNowMillis() });
-    return response!;
+    return { ...response!, gatewayUrls };
   }
 
   /** Repeats a request until its outcome is known. `expectedOutcomes` holds statuses and error codes. */
@@ -97,7 +106,7 @@ export class HttpClient {
     method: string,
     suffix: string,
     body?: string,
-  ): Promise<HttpResponse> {
+  ): Promise<RepeatedResponse> {
     const response = await this.#repeatRequest(record, method, suffix, body);
     const { status, body: result, startedAt } = response;
     if (!expectedOutcomes.includes(result.code ?? status)) {
@@ -143,7 +152,8 @@ export class HttpClient {
   ): Promise<number | undefined> {
     const { user, clientId, clientSeq, baseSeq, delta } = edit;
     const request = JSON.stringify({ clientId, clientSeq, baseSeq, delta });
-    const { status, body } = await this.sendRequest(record, [expectedOutcome], "POST", "/edits", request);
+    const { status, body, gatewayUrls } = await this.sendRequest(record, [expectedOutcome], "POST", "/edits", request);
+    gatewayUrls.forEach((gatewayUrl) => record.pinnedRoutes.add(`${clientId}@${gatewayUrl}`));
     if (status !== 200) {
       return undefined;
     }

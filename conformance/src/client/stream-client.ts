@@ -2,7 +2,7 @@ import type { DocumentRecord } from "../check/record.js";
 import { computeDigest, type Delta, transformThroughPending } from "../protocol/delta.js";
 import { encodeSubmit, type Entry, FIRST_OPEN, type ResumePoint } from "../protocol/messages.js";
 import { getNowMillis } from "../time.js";
-import { Connection, type ConnectionListener } from "./connection.js";
+import { Connection, type ConnectionListener, type ConnectionOptions } from "./connection.js";
 import { LocalCopy } from "./local-copy.js";
 import { getGatewayUrl, type Service, signToken } from "./service.js";
 
@@ -11,6 +11,8 @@ const COMPOSE_AGE_MILLIS = 250;
 const MIN_TIMEOUT_MILLIS = 1000;
 const MAX_TIMEOUT_MILLIS = 4000;
 const RECONNECT_DELAY_MILLIS = 100;
+/** How long a client follows no redirect after a connection has failed or was asked to move. */
+const REDIRECT_PAUSE_MILLIS = 10_000;
 
 export interface StreamClientOptions {
   user: string;
@@ -37,6 +39,10 @@ export class StreamClient {
   #position = FIRST_OPEN;
   #activeConnection: Connection | undefined;
   #openingConnection: Connection | undefined;
+  /** The attempt to follow a redirect, whose failure changes nothing. */
+  #redirectConnection: Connection | undefined;
+  #redirectUrl: string | undefined;
+  #redirectAt = 0;
   #gatewayIndex: number;
   #connectAt: number | undefined = 0;
   #lastClientSeq = 0;
@@ -55,6 +61,11 @@ export class StreamClient {
 
   getSeq(): number {
     return this.#position.seq;
+  }
+
+  /** Returns undefined while the client is offline. */
+  getGatewayUrl(): string | undefined {
+    return this.#activeConnection?.isReady() ? this.#activeConnection.getGatewayUrl() : undefined;
   }
 
   isSaved(): boolean {
@@ -80,7 +91,7 @@ export class StreamClient {
 
   /** Resumes the same `clientId` on the next gateway, beside the client's own connection. */
   openSecondConnection(): Connection {
-    return this.#createConnection(this.#gatewayIndex + 1, false, {});
+    return this.#createConnection({ gatewayUrl: getGatewayUrl(this.service, this.#gatewayIndex + 1) }, {});
   }
 
   /** Records the copy for comparison with the log. With pending edits, it corresponds to no version. */
@@ -100,52 +111,69 @@ export class StreamClient {
     clearInterval(this.#timer);
     this.#activeConnection?.close();
     this.#openingConnection?.close();
+    this.#redirectConnection?.close();
   }
 
   #scheduleConnect(delayMillis: number): void {
+    this.#redirectConnection?.close();
+    this.#redirectConnection = this.#redirectUrl = undefined;
     if (this.#connectAt === undefined && !this.#openingConnection) {
       this.#gatewayIndex++;
       this.#connectAt = getNowMillis() + delayMillis;
     }
   }
 
-  #createConnection(gatewayIndex: number, isTimed: boolean, listener: ConnectionListener): Connection {
+  #createConnection(
+    target: Pick<ConnectionOptions, "gatewayUrl" | "isTimed" | "isRouted">,
+    listener: ConnectionListener,
+  ): Connection {
     const { user, clientId } = this.options;
-    const gatewayUrl = getGatewayUrl(this.service, gatewayIndex);
+
     const token = signToken(this.service, { sub: user, doc: this.record.id });
-    return new Connection(this.record, { gatewayUrl, token, clientId, resumePoint: this.#position, isTimed }, listener);
+    return new Connection(this.record, { ...target, token, clientId, resumePoint: this.#position }, listener);
   }
 
-  #connect(): void {
-    this.#connectAt = undefined;
-    const connection = this.#createConnection(this.#gatewayIndex, !this.options.isDelayed, {
-      onReady: (resumePoint, headSeq, snapshot) => this.#handleReady(connection, resumePoint, headSeq, snapshot),
-      onEntry: (seq, entry) => this.#handleEntry(seq, entry),
-      onControl: (message) => {
-        if (message.type === "MOVE") {
-          this.#scheduleConnect(0);
-        } else if (message.type === "RESET") {
-          this.#scheduleResend(message.headSeq, 0);
-        } else if (message.type === "REJECTED") {
-          this.record.unexpectedResponses.push(`a valid edit got ${JSON.stringify(message)}`);
-        } else if (message.attempt === this.#attempt) {
-          this.#scheduleResend(message.minBaseSeq, message.retryAfterMillis);
-        }
+  #connect(gatewayUrl: string, isRouted: boolean): Connection {
+    const connection = this.#createConnection(
+      { gatewayUrl, isRouted, isTimed: !this.options.isDelayed },
+      {
+        onReady: (resumePoint, headSeq, snapshot) => this.#handleReady(connection, resumePoint, headSeq, snapshot),
+        onEntry: (seq, entry) => this.#handleEntry(seq, entry),
+        onControl: (message) => {
+          if (message.type === "MOVE") {
+            this.#redirectAt = getNowMillis() + REDIRECT_PAUSE_MILLIS;
+            this.#scheduleConnect(0);
+          } else if (message.type === "ROUTE") {
+            this.#redirectUrl = message.redirects ? message.urls[0] : undefined;
+          } else if (message.type === "RESET") {
+            this.#scheduleResend(message.headSeq, 0);
+          } else if (message.type === "REJECTED") {
+            this.record.unexpectedResponses.push(`a valid edit got ${JSON.stringify(message)}`);
+          } else if (message.attempt === this.#attempt) {
+            this.#scheduleResend(message.minBaseSeq, message.retryAfterMillis);
+          }
+        },
+        onFailure: (retryAfterMillis) => {
+          this.#redirectAt = getNowMillis() + REDIRECT_PAUSE_MILLIS;
+          if (this.#redirectConnection === connection) {
+            this.#redirectConnection = undefined;
+            return;
+          }
+          if (this.#openingConnection === connection) {
+            this.#openingConnection = undefined;
+          }
+          this.#scheduleConnect(retryAfterMillis + RECONNECT_DELAY_MILLIS);
+        },
       },
-      onFailure: (retryAfterMillis) => {
-        if (this.#openingConnection === connection) {
-          this.#openingConnection = undefined;
-        }
-        this.#scheduleConnect(retryAfterMillis + RECONNECT_DELAY_MILLIS);
-      },
-    });
-    this.#openingConnection = connection;
+    );
+    return connection;
   }
 
   #handleReady(connection: Connection, resumePoint: ResumePoint, headSeq: number, snapshot: Delta | undefined): void {
     this.#activeConnection?.close();
     this.#activeConnection = connection;
-    this.#openingConnection = undefined;
+    this.#openingConnection = this.#redirectConnection = this.#redirectUrl = undefined;
+    this.#gatewayIndex = this.service.gatewayUrls.indexOf(new URL(connection.getGatewayUrl()).origin);
     // After a MOVE, the previous connection may have delivered entries past the resume point.
     this.#position = { ...resumePoint, seq: Math.max(resumePoint.seq, this.getSeq()) };
     if (snapshot) {
@@ -184,7 +212,15 @@ export class StreamClient {
   #handleTick(): void {
     const now = getNowMillis();
     if (this.#connectAt !== undefined && now >= this.#connectAt) {
-      this.#connect();
+      this.#connectAt = undefined;
+      this.#openingConnection = this.#connect(getGatewayUrl(this.service, this.#gatewayIndex), false);
+    } else if (
+      this.#redirectUrl !== undefined &&
+      now >= this.#redirectAt &&
+      this.#connectAt === undefined &&
+      !this.#openingConnection
+    ) {
+      this.#redirectConnection ??= this.#connect(this.#redirectUrl, true);
     }
     const isWaiting = this.#resendCondition ?? this.#pendingEdits[0]?.sent;
     if (isWaiting && now - this.#progressAt > this.#timeoutMillis) {

@@ -12,6 +12,10 @@ import { LoadBalancer, type LoadBalancerKind } from "./load-balancer.js";
 export const DEPLOY_DIRECTORY = fileURLToPath(new URL("../../../../deploy", import.meta.url));
 const COORDINATOR_COUNT = 3;
 const GATEWAY_COUNT = 2;
+/** The sequencers that a cluster with cells starts with. The fourth is not enough for a second cell. */
+const INITIAL_SEQUENCER_COUNT = 4;
+export const CELL_SIZE = 3;
+const FIRST_PROBATION_MILLIS = 10_000;
 const MAX_PROBATION_MILLIS = 640_000;
 
 export interface ClusterOptions {
@@ -19,6 +23,8 @@ export interface ClusterOptions {
   sequencerCount: number;
   shardCount: number;
   hasNamespaces: boolean;
+  /** The cluster starts without cells, and gets two through `convertToCells` and `addCell`. */
+  hasCells: boolean;
   /** If set, clients know only this load balancer. */
   loadBalancerKind: LoadBalancerKind | undefined;
 }
@@ -30,10 +36,14 @@ export class Cluster {
   readonly gateways: ClusterNode[];
   readonly nodes: ClusterNode[];
   readonly service: Service;
+  readonly #spareSequencers: ClusterNode[];
+  #isConverted = false;
 
   static async allocateHosts(options: ClusterOptions): Promise<Cluster> {
     const createHosts = options.hasNamespaces ? createNamespaceHosts : createLoopbackHosts;
-    return new Cluster(options, await createHosts(COORDINATOR_COUNT + options.sequencerCount + GATEWAY_COUNT));
+    // The configurations in deploy/ have two gateways.
+    const gatewayCount = options.hasCells && options.loadBalancerKind === undefined ? 2 * GATEWAY_COUNT : GATEWAY_COUNT;
+    return new Cluster(options, await createHosts(COORDINATOR_COUNT + options.sequencerCount + gatewayCount));
   }
 
   private constructor(
@@ -51,7 +61,8 @@ export class Cluster {
         );
     this.coordinators = createNodes("coordinator", COORDINATOR_COUNT);
     this.sequencers = createNodes("sequencer", options.sequencerCount);
-    this.gateways = createNodes("gateway", GATEWAY_COUNT);
+    this.#spareSequencers = options.hasCells ? this.sequencers.splice(INITIAL_SEQUENCER_COUNT) : [];
+    this.gateways = createNodes("gateway", hosts.length);
     this.nodes = [...this.coordinators, ...this.sequencers, ...this.gateways];
     this.service = {
       gatewayUrls: this.gateways.map((node) => `http://${node.getAddress()}`),
@@ -60,13 +71,13 @@ export class Cluster {
   }
 
   async start(): Promise<void> {
-    const { directory, hasNamespaces, sequencerCount, shardCount } = this.options;
+    const { directory, hasNamespaces, shardCount } = this.options;
     await writeFile(join(directory, "jwt-secret"), this.service.jwtSecret, { mode: 0o600 });
     if (hasNamespaces) {
       await runProgram(LATTICE_COMMAND, ["credentials", join(directory, "credentials")]);
     }
     this.nodes.forEach((node) => node.start());
-    await this.runAdminCommand("init", "--sequencers", String(sequencerCount), "--shards", String(shardCount));
+    await this.runAdminCommand("init", "--sequencers", String(this.sequencers.length), "--shards", String(shardCount));
     await this.waitUntilReady();
     const kind = this.options.loadBalancerKind;
     if (kind !== undefined) {
@@ -81,14 +92,55 @@ export class Cluster {
     }
   }
 
+  /** Restarts each sequencer with its cell, and then each gateway. */
+  async convertToCells(): Promise<void> {
+    this.#isConverted = true;
+    for (const node of [...this.sequencers, ...this.gateways]) {
+      await node.stop("SIGTERM");
+      node.start();
+      await node.waitUntilReady();
+    }
+  }
+
+  /** Starts the sequencers that complete the second cell. */
+  addCell(): void {
+    for (const node of this.#spareSequencers.splice(0)) {
+      this.sequencers.push(node);
+      this.nodes.push(node);
+      node.start();
+    }
+  }
+
+  /** Sequencers are dealt to the cells in threes, and gateways in turn. */
+  getCell(node: ClusterNode): string {
+    const index =
+      node.role === "gateway" ? this.gateways.indexOf(node) % 2 : Math.floor(this.sequencers.indexOf(node) / CELL_SIZE);
+    return `cell-${index + 1}`;
+  }
+
+  listCellGateways(sequencer: ClusterNode): ClusterNode[] {
+    return this.gateways.filter((gateway) => this.getCell(gateway) === this.getCell(sequencer));
+  }
+
+  getAdvertisedUrl(gateway: ClusterNode): string {
+    return this.options.loadBalancerKind === undefined
+      ? `http://${gateway.getAddress()}`
+      : `${this.service.gatewayUrls[0]!}/?route=${gateway.id}`;
+  }
+
   async waitUntilReady(): Promise<void> {
     await Promise.all(this.nodes.map((node) => node.waitUntilReady()));
   }
 
-  /** Waits until every shard has three verified replicas, which the runbook asks for before the next node stops. */
-  async waitUntilHealthy(): Promise<void> {
+  /**
+   * Waits until every shard has three verified replicas, which the runbook asks for before the next node stops.
+   * A probation may have doubled with each of the `faultCount` earlier faults.
+   */
+  async waitUntilHealthy(faultCount: number): Promise<void> {
+    const probationMillis = Math.min(MAX_PROBATION_MILLIS, FIRST_PROBATION_MILLIS * 2 ** faultCount);
+    const timeoutMillis = Math.max(READY_TIMEOUT_MILLIS, FIRST_PROBATION_MILLIS + probationMillis);
     for (const node of this.nodes) {
-      await waitUntil(`the probation of ${node.id} ends`, MAX_PROBATION_MILLIS, async () => !(await node.isDegraded()));
+      await waitUntil(`the probation of ${node.id} ends`, timeoutMillis, async () => !(await node.isDegraded()));
     }
     let report = "";
     const isHealthy = () =>
@@ -135,10 +187,19 @@ export class Cluster {
     const identity = ["--id", node.id, "--port", String(node.host.firstPort), "--jit-warmup", "0s"];
     const storage = ["--coordinators", joinAddresses(this.coordinators), "--data-dir", node.dataDirectory];
     const jwtSecretFile = join(this.options.directory, "jwt-secret");
+    const cell = this.#isConverted ? ["--cell", this.getCell(node)] : [];
+    const route = this.#isConverted ? [...cell, "--advertise-url", this.getAdvertisedUrl(node)] : [];
     const argumentsByRole = {
       coordinator: [...storage, "--address", node.getAddress()],
-      sequencer: [...identity, ...storage, "--zone", node.id],
-      gateway: [...identity, "--sequencers", joinAddresses(this.sequencers), "--jwt-secret-file", jwtSecretFile],
+      sequencer: [...identity, ...storage, ...cell, "--zone", node.id],
+      gateway: [
+        ...identity,
+        ...route,
+        "--sequencers",
+        joinAddresses(this.sequencers),
+        "--jwt-secret-file",
+        jwtSecretFile,
+      ],
     };
     return [...argumentsByRole[node.role], ...this.#getCredentialArguments()];
   }

@@ -15,6 +15,8 @@ export interface FaultContext {
   followers: [ClusterNode, ClusterNode];
   /** Reports a violation if `owner` still owns that document. */
   expectNewOwner: () => Promise<void>;
+  /** Names the gateway that a slowdown has chosen. */
+  reportSlowGateway: (gateway: ClusterNode) => void;
 }
 
 export interface Fault {
@@ -24,6 +26,9 @@ export interface Fault {
   slowRole?: string;
   needsNamespaces?: boolean;
   needsFourthSequencer?: boolean;
+  needsCells?: boolean;
+  /** Runs once, before the other faults of a cluster with cells. */
+  isCellSetup?: boolean;
   inject(context: FaultContext): Promise<void>;
 }
 
@@ -136,14 +141,19 @@ function createSlowdownFault(slowDown: Slowdown, target: "owner" | "follower" | 
   return {
     slowRole: target,
     needsNamespaces: slowDown !== starveNode,
-    async inject({ cluster, random, owner, followers }) {
+    async inject({ cluster, random, owner, followers, reportSlowGateway }) {
       const findTarget = {
         owner: () => owner,
         follower: () => followers[0],
-        gateway: () => random.pickElement(cluster.gateways),
+        gateway: () =>
+          random.pickElement(cluster.options.hasCells ? cluster.listCellGateways(owner) : cluster.gateways),
         coordinator: () => cluster.findCoordinatorLeader(),
       }[target];
-      await slowDown(await findTarget(), SLOWDOWN_MILLIS);
+      const node = await findTarget();
+      if (target === "gateway") {
+        reportSlowGateway(node);
+      }
+      await slowDown(node, SLOWDOWN_MILLIS);
     },
   };
 }
@@ -238,6 +248,17 @@ export const FAULTS: Record<string, Fault> = {
       ]);
       await cluster.runAdminCommand("activate", owner.id);
     },
+  },
+
+  "convert-to-cells": { isCellSetup: true, inject: ({ cluster }) => cluster.convertToCells() },
+  "add-cell": { isCellSetup: true, inject: ({ cluster }) => Promise.resolve(cluster.addCell()) },
+  "kill-cell-gateways": {
+    needsCells: true,
+    inject: (context) => crashNodes(context, context.cluster.listCellGateways(context.owner), LONG_FAULT_MILLIS),
+  },
+  "pause-cell-gateways": {
+    needsCells: true,
+    inject: ({ cluster, owner }) => pauseNodes(cluster.listCellGateways(owner), () => sleep(LONG_FAULT_MILLIS)),
   },
 
   "isolate-owner": {

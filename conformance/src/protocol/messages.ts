@@ -29,10 +29,15 @@ function encodeMessage(type: number, fields: ByteWriter): Buffer {
   return new ByteWriter().writeByte(type).writeBytes(fields.toBuffer()).toBuffer();
 }
 
-export function encodeOpen(token: string, clientId: string, point: ResumePoint): Buffer {
+export function encodeOpen(token: string, clientId: string, point: ResumePoint, isRouted: boolean): Buffer {
   const fields = new ByteWriter().writeVarint(SCHEMA_VERSION).writeString(token).writeString(clientId);
   const acceptsSnapshot = 0;
   fields.writeVarint(point.generation).writeVarint(point.seq).writeBytes(point.resumeToken).writeByte(acceptsSnapshot);
+  if (isRouted) {
+    // Feature level 1, and no partial download.
+    [1, SCHEMA_VERSION, 0, 0, 0, 0].forEach((value) => fields.writeVarint(value));
+    fields.writeBytes(Buffer.alloc(0)).writeByte(1);
+  }
   return encodeMessage(1, fields);
 }
 
@@ -118,6 +123,12 @@ function decodeFields(type: number, reader: ByteReader) {
       } as const;
     case 24:
       return { type: "MOVE" } as const;
+    case 32:
+      return {
+        type: "ROUTE",
+        redirects: reader.readBoolean(),
+        urls: reader.readList(() => reader.readString()),
+      } as const;
     default:
       return undefined;
   }

@@ -33,7 +33,7 @@ export function recordSentEdit(
     clientId,
     typedAt: getNowMillis(),
     sentAt: getNowMillis(),
-    isPinned: true,
+
     ...edit,
   };
   record.sentEdits.push(sentEdit);
@@ -48,6 +48,7 @@ export async function holdConnection(
   createListener: (getConnection: () => Connection) => ConnectionListener,
 ): Promise<void> {
   const gatewayUrl = getGatewayUrl(service, random.nextInteger(service.gatewayUrls.length));
+  record.pinnedRoutes.add(`${clientId}@${gatewayUrl}`);
   const token = signToken(service, { sub: SCENARIO_USER });
   const connection: Connection = new Connection(
     record,

@@ -25,7 +25,7 @@ export class Typist {
   constructor(
     service: Service,
     record: DocumentRecord,
-    private readonly kind: TypistKind,
+    readonly kind: TypistKind,
     index: number,
     private readonly random: Random,
   ) {

@@ -112,6 +112,13 @@ export class Workload {
     this.#repeatScenario(watchDocument, 2000, () => this.busyRecord);
   }
 
+  /** Returns the gateway URL of each client of `record` that stays connected, or undefined while it is offline. */
+  listGatewayUrls(record: DocumentRecord): (string | undefined)[] {
+    return this.#typists
+      .filter(({ client, kind }) => client.record === record && kind !== "roaming")
+      .map(({ client }) => client.getGatewayUrl());
+  }
+
   /** Stops the deliberate delays, which would otherwise count against convergence. */
   stopDisruptions(): void {
     for (const typist of this.#typists) {
