@@ -30,11 +30,11 @@ export async function runLattice(...commandArguments: string[]): Promise<string>
   return stdout.trim();
 }
 
-/** Starts a cluster with two gateways in a new directory, on free ports. */
-export async function startLocalCluster(): Promise<LocalCluster> {
+/** Starts a cluster in a new directory, on free ports. It has two gateways, unless `flags` say otherwise. */
+export async function startLocalCluster(...flags: string[]): Promise<LocalCluster> {
   const dataDirectory = await mkdtemp(path.join(tmpdir(), "lattice-web-"));
   const basePort = String(await reservePortRange());
-  await runLattice("cluster", "start", "--data-dir", dataDirectory, "--base-port", basePort, "--detach");
+  await runLattice("cluster", "start", "--data-dir", dataDirectory, "--base-port", basePort, "--detach", ...flags);
   return new LocalCluster(dataDirectory);
 }
 
@@ -91,6 +91,10 @@ export class LocalCluster {
   /** Starts a stopped node, and waits until it is ready. */
   async startNode(nodeId: string): Promise<void> {
     await runLattice("cluster", "start-node", "--data-dir", this.dataDirectory, nodeId);
+    await this.waitUntilReady(nodeId);
+  }
+
+  async waitUntilReady(nodeId: string): Promise<void> {
     const url = this.#getNode(nodeId).monitoringUrl;
     const deadlineMillis = Date.now() + READINESS_TIMEOUT_MILLIS;
     while (!(await fetch(`${url}/readyz`).catch(() => null))?.ok) {

@@ -2,14 +2,15 @@ import { execFile } from "node:child_process";
 import { mkdtemp, readdir, rm, writeFile } from "node:fs/promises";
 import { tmpdir } from "node:os";
 import path from "node:path";
-import { setTimeout as sleep } from "node:timers/promises";
+
 import { promisify } from "node:util";
 import { afterAll, beforeAll, describe, expect, it, onTestFinished } from "vitest";
 import { runLattice, startLocalCluster, type LocalCluster } from "../../../test-support/local-cluster.js";
 import { Delta, LatticeClient, type ClientOptions, type LatticeDocument } from "../../src/node.js";
 import { MemoryStore } from "../support/memory-store.js";
+import { ObservedClient } from "../support/observed-client.js";
 import { startThrottledRelay } from "../support/throttled-relay.js";
-import { expectConvergence, startTyping } from "../support/typists.js";
+import { expectConvergence, RECOVERY_TIMEOUT_MILLIS, startTyping, waitForEdits } from "../support/typists.js";
 
 let cluster: LocalCluster;
 let token: string;
@@ -20,8 +21,8 @@ beforeAll(async () => {
 });
 afterAll(() => cluster.stop());
 
-function createClient(options: Partial<ClientOptions> = {}): LatticeClient {
-  const client = new LatticeClient({ urls: cluster.gatewayUrls, token, ...options });
+function createClient(options: Partial<ClientOptions> = {}): ObservedClient {
+  const client = new ObservedClient({ urls: cluster.gatewayUrls, token, ...options });
   onTestFinished(() => client.close());
   return client;
 }
@@ -189,14 +190,31 @@ describe("without faults", () => {
 });
 
 describe("while six clients type", () => {
+  /** Opens six copies, of which at least one uses `gatewayUrl`. Each chooses its gateway at random. */
+  async function openCopiesThrough(client: ObservedClient, id: string, gatewayUrl: string) {
+    const documents = await openCopies(client, id, 6);
+    while (!client.listConnectedGateways().includes(gatewayUrl)) {
+      documents.pop()!.close();
+      documents.push(await client.openDocument(id));
+    }
+    return documents;
+  }
+
+  /** Starts typing, and returns once it is under way. Fails unless a copy then uses `gatewayUrl`. */
+  async function startTypingThrough(client: ObservedClient, documents: LatticeDocument[], gatewayUrl: string) {
+    const stopTyping = startTyping(documents);
+    await waitForEdits(documents);
+    expect(client.listConnectedGateways()).toContain(gatewayUrl);
+    return stopTyping;
+  }
+
   it("loses nothing when a gateway and the owner are killed", async () => {
     const client = createClient();
-    const documents = await openCopies(client, "killed", 6);
+    const documents = await openCopiesThrough(client, "killed", cluster.gatewayUrls[0]!);
     const nodeIds = ["gateway-1", await cluster.getOwner("killed")];
-    const stopTyping = startTyping(documents);
-    await sleep(1000);
+    const stopTyping = await startTypingThrough(client, documents, cluster.gatewayUrls[0]!);
     for (const nodeId of nodeIds) cluster.signalNode(nodeId, "SIGKILL");
-    await sleep(4000);
+    await waitForEdits(documents);
     await expectConvergence(client, documents, stopTyping());
     for (const nodeId of nodeIds) await cluster.startNode(nodeId);
   });
@@ -211,9 +229,9 @@ describe("while six clients type", () => {
     const documents = await Promise.all(Array.from({ length: 6 }, () => client.openDocument("mixed")));
     const owner = await cluster.getOwner("mixed");
     const stopTyping = startTyping(documents);
-    await sleep(2000);
+    await waitForEdits(documents);
     cluster.signalNode(owner, "SIGKILL");
-    await sleep(3000);
+    await waitForEdits(documents);
     stopTyping();
     await benchmark;
     await expectConvergence(client, documents);
@@ -222,22 +240,26 @@ describe("while six clients type", () => {
 
   it("leaves a frozen gateway", async () => {
     const client = createClient();
-    const documents = await openCopies(client, "paused", 6);
-    const stopTyping = startTyping(documents);
-    await sleep(1000);
+    const documents = await openCopiesThrough(client, "paused", cluster.gatewayUrls[0]!);
+    const stopTyping = await startTypingThrough(client, documents, cluster.gatewayUrls[0]!);
     cluster.signalNode("gateway-1", "SIGSTOP");
-    onTestFinished(() => cluster.signalNode("gateway-1", "SIGCONT"));
-    await sleep(1000);
+    onTestFinished(async () => {
+      cluster.signalNode("gateway-1", "SIGCONT");
+      await cluster.waitUntilReady("gateway-1");
+    });
+    await expect
+      .poll(() => client.listConnectedGateways(), { timeout: RECOVERY_TIMEOUT_MILLIS })
+      .toEqual(documents.map(() => cluster.gatewayUrls[1]));
+    await waitForEdits(documents);
     await expectConvergence(createClient({ urls: cluster.gatewayUrls.slice(1) }), documents, stopTyping());
   });
 
   it("never goes offline when a gateway stops gracefully", async () => {
     const client = createClient();
-    const documents = await openCopies(client, "drained", 6);
+    const documents = await openCopiesThrough(client, "drained", cluster.gatewayUrls[1]!);
     const statuses = new Set<string>();
     for (const document of documents) document.on("status", (status) => statuses.add(status));
-    const stopTyping = startTyping(documents);
-    await sleep(1000);
+    const stopTyping = await startTypingThrough(client, documents, cluster.gatewayUrls[1]!);
     cluster.signalNode("gateway-2", "SIGTERM");
     const isListening = () =>
       fetch(`${cluster.gatewayUrls[1]!}/healthz`).then(

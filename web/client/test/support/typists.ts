@@ -6,7 +6,7 @@ import { RandomEdits } from "./random-edits.js";
 const KEYSTROKE_INTERVAL_MILLIS = 30;
 const FIRST_KEY_CODE = 0x3400;
 /** Promise 4 allows 10 s for a fault. */
-const SAVE_TIMEOUT_MILLIS = 10_000;
+export const RECOVERY_TIMEOUT_MILLIS = 10_000;
 const CONVERGENCE_TIMEOUT_MILLIS = 2000;
 
 /** Inserts unique characters, and formats text, in every copy. Returns a function that stops and returns the keys. */
@@ -31,6 +31,12 @@ export function startTyping(documents: readonly LatticeDocument[]): () => string
   };
 }
 
+/** Waits until every copy has applied 200 more entries, which six typists make in a second. */
+export async function waitForEdits(documents: readonly LatticeDocument[]): Promise<void> {
+  const expectedSeq = Math.max(...documents.map(({ seq }) => seq)) + 200;
+  await expect.poll(() => Math.min(...documents.map(({ seq }) => seq))).toBeGreaterThanOrEqual(expectedSeq);
+}
+
 /** Expects every copy to be saved and equal to the stored document, which must hold each of `keys` once. */
 export async function expectConvergence(
   client: Client,
@@ -39,7 +45,7 @@ export async function expectConvergence(
 ): Promise<void> {
   const getStatuses = () => documents.map(({ error, status }) => error ?? status);
   const expectedStatuses = documents.map(() => "saved");
-  await expect.poll(getStatuses, { timeout: SAVE_TIMEOUT_MILLIS }).toEqual(expectedStatuses);
+  await expect.poll(getStatuses, { timeout: RECOVERY_TIMEOUT_MILLIS }).toEqual(expectedStatuses);
   const stored = await client.requestJson<{ seq: number; content: { ops: Op[] } }>(`/v1/documents/${documents[0]!.id}`);
   for (const document of documents) {
     await expect.poll(() => document.seq, { timeout: CONVERGENCE_TIMEOUT_MILLIS }).toBe(stored.seq);
