@@ -70,7 +70,7 @@ has_logged() {
 stop_node() {
   local pid
   pid=$(read_node_field "$1" pid)
-  kill -TERM "$pid" 2>/dev/null || true
+  kill -TERM "$pid"
   wait_until has_exited "$pid"
 }
 
@@ -83,11 +83,15 @@ require_refusal() {
   fi
 }
 
-upgrade_node() {
-  stop_node "$1"
+start_current_node() {
   "$current" cluster start-node "$1" --data-dir "$cluster"
   wait_until has_response "$1" /readyz '^ready'
   echo "Upgraded $1 after $SECONDS s."
+}
+
+upgrade_node() {
+  stop_node "$1"
+  start_current_node "$1"
 }
 
 mkdir "$work_directory/earlier"
@@ -123,7 +127,8 @@ if ((level > earlier_level)); then
   stop_node sequencer-3
   "$earlier" cluster start-node sequencer-3 --data-dir "$cluster"
   wait_until has_logged sequencer-3 "journal format version=$level|featureLevel=$level, but this release"
-  upgrade_node sequencer-3
+  wait_until has_exited "$(read_node_field sequencer-3 pid)"
+  start_current_node sequencer-3
   stop_node gateway-2
   "$earlier" cluster start-node gateway-2 --data-dir "$cluster"
   wait_until has_logged sequencer-1 "featureLevel=$level, but the peer supports"
