@@ -69,11 +69,11 @@ public final class Peer {
                         >= context.settings().stablePeriodNanos();
     }
 
-    /** Returns the worst recent round trip of a heartbeat. */
     public long getQueueingNanos() {
         return heartbeatMeter.getQueueingNanos();
     }
 
+    /** Returns the worst recent round trip of a heartbeat. */
     public long getRoundTripNanos() {
         return heartbeatMeter.getLatencyNanos(context.getLoop().getNanoTime());
     }
