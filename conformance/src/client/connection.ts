@@ -20,7 +20,7 @@ const PING_INTERVAL_MILLIS = 20_000;
 export interface ConnectionOptions {
   /** With the query of its route, if any. */
   gatewayUrl: string;
-  isRouted?: boolean;
+  routeKey?: number;
   token: string;
   clientId: string;
   resumePoint: ResumePoint;
@@ -60,7 +60,7 @@ export class Connection {
     url.pathname = `/v1/documents/${record.id}/stream`;
     this.#socket = new WebSocket(url, "lattice.v1")
       .on("open", () =>
-        this.#socket.send(encodeOpen(options.token, options.clientId, options.resumePoint, options.isRouted ?? false)),
+        this.#socket.send(encodeOpen(options.token, options.clientId, options.resumePoint, options.routeKey ?? 0)),
       )
       .on("message", (frame: Buffer) => this.#handleFrame(frame))
       .on("error", () => this.#fail(0))

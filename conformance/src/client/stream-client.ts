@@ -43,6 +43,7 @@ export class StreamClient {
   #redirectConnection: Connection | undefined;
   #redirectUrl: string | undefined;
   #redirectAt = 0;
+  #routeKey = 0;
   #gatewayIndex: number;
   #connectAt: number | undefined = 0;
   #lastClientSeq = 0;
@@ -124,7 +125,7 @@ export class StreamClient {
   }
 
   #createConnection(
-    target: Pick<ConnectionOptions, "gatewayUrl" | "isTimed" | "isRouted">,
+    target: Pick<ConnectionOptions, "gatewayUrl" | "isTimed" | "routeKey">,
     listener: ConnectionListener,
   ): Connection {
     const { user, clientId } = this.options;
@@ -133,9 +134,9 @@ export class StreamClient {
     return new Connection(this.record, { ...target, token, clientId, resumePoint: this.#position }, listener);
   }
 
-  #connect(gatewayUrl: string, isRouted: boolean): Connection {
+  #connect(gatewayUrl: string, routeKey: number): Connection {
     const connection = this.#createConnection(
-      { gatewayUrl, isRouted, isTimed: !this.options.isDelayed },
+      { gatewayUrl, routeKey, isTimed: !this.options.isDelayed },
       {
         onReady: (resumePoint, headSeq, snapshot) => this.#handleReady(connection, resumePoint, headSeq, snapshot),
         onEntry: (seq, entry) => this.#handleEntry(seq, entry),
@@ -144,6 +145,7 @@ export class StreamClient {
             this.#redirectAt = getNowMillis() + REDIRECT_PAUSE_MILLIS;
             this.#scheduleConnect(0);
           } else if (message.type === "ROUTE") {
+            this.#routeKey = message.key;
             this.#redirectUrl = message.redirects ? message.urls[0] : undefined;
           } else if (message.type === "RESET") {
             this.#scheduleResend(message.headSeq, 0);
@@ -213,14 +215,14 @@ export class StreamClient {
     const now = getNowMillis();
     if (this.#connectAt !== undefined && now >= this.#connectAt) {
       this.#connectAt = undefined;
-      this.#openingConnection = this.#connect(getGatewayUrl(this.service, this.#gatewayIndex), false);
+      this.#openingConnection = this.#connect(getGatewayUrl(this.service, this.#gatewayIndex), 0);
     } else if (
       this.#redirectUrl !== undefined &&
       now >= this.#redirectAt &&
       this.#connectAt === undefined &&
       !this.#openingConnection
     ) {
-      this.#redirectConnection ??= this.#connect(this.#redirectUrl, true);
+      this.#redirectConnection ??= this.#connect(this.#redirectUrl, this.#routeKey);
     }
     const isWaiting = this.#resendCondition ?? this.#pendingEdits[0]?.sent;
     if (isWaiting && now - this.#progressAt > this.#timeoutMillis) {

@@ -103,12 +103,13 @@ export class Cluster {
   }
 
   /** Starts the sequencers that complete the second cell. */
-  addCell(): void {
+  async addCell(): Promise<void> {
     for (const node of this.#spareSequencers.splice(0)) {
       this.sequencers.push(node);
       this.nodes.push(node);
       node.start();
     }
+    await this.waitUntilReady();
   }
 
   /** Sequencers are dealt to the cells in threes, and gateways in turn. */

@@ -251,7 +251,7 @@ export const FAULTS: Record<string, Fault> = {
   },
 
   "convert-to-cells": { isCellSetup: true, inject: ({ cluster }) => cluster.convertToCells() },
-  "add-cell": { isCellSetup: true, inject: ({ cluster }) => Promise.resolve(cluster.addCell()) },
+  "add-cell": { isCellSetup: true, inject: ({ cluster }) => cluster.addCell() },
   "kill-cell-gateways": {
     needsCells: true,
     inject: (context) => crashNodes(context, context.cluster.listCellGateways(context.owner), LONG_FAULT_MILLIS),

@@ -29,14 +29,14 @@ function encodeMessage(type: number, fields: ByteWriter): Buffer {
   return new ByteWriter().writeByte(type).writeBytes(fields.toBuffer()).toBuffer();
 }
 
-export function encodeOpen(token: string, clientId: string, point: ResumePoint, isRouted: boolean): Buffer {
+export function encodeOpen(token: string, clientId: string, point: ResumePoint, routeKey: number): Buffer {
   const fields = new ByteWriter().writeVarint(SCHEMA_VERSION).writeString(token).writeString(clientId);
   const acceptsSnapshot = 0;
   fields.writeVarint(point.generation).writeVarint(point.seq).writeBytes(point.resumeToken).writeByte(acceptsSnapshot);
-  if (isRouted) {
+  if (routeKey !== 0) {
     // Feature level 1, and no partial download.
     [1, SCHEMA_VERSION, 0, 0, 0, 0].forEach((value) => fields.writeVarint(value));
-    fields.writeBytes(Buffer.alloc(0)).writeByte(1);
+    fields.writeBytes(Buffer.alloc(0)).writeVarint(routeKey);
   }
   return encodeMessage(1, fields);
 }
@@ -128,6 +128,7 @@ function decodeFields(type: number, reader: ByteReader) {
         type: "ROUTE",
         redirects: reader.readBoolean(),
         urls: reader.readList(() => reader.readString()),
+        key: reader.readVarint(),
       } as const;
     default:
       return undefined;

@@ -43,7 +43,7 @@ function encodeMessage(type: number, fields: ByteWriter): EncodedMessage {
   return new ByteWriter().writeByte(type).writeBytes(fields.toBytes()).toBytes();
 }
 
-export function encodeOpen(token: string, request: OpenRequest, isRouted: boolean): EncodedMessage {
+export function encodeOpen(token: string, request: OpenRequest, routeKey: number): EncodedMessage {
   const { download } = request;
   const fields = new ByteWriter()
     .writeVarint(INITIAL_SCHEMA_VERSION)
@@ -60,7 +60,7 @@ export function encodeOpen(token: string, request: OpenRequest, isRouted: boolea
     .writeVarint(download?.receivedBytes ?? 0)
     .writeVarint(download?.opened?.generation ?? 0)
     .writeBytes(download?.opened?.resumeToken ?? new Uint8Array(0))
-    .writeBoolean(isRouted);
+    .writeVarint(routeKey);
   return encodeMessage(OPEN, fields);
 }
 

@@ -70,6 +70,7 @@ const DECODERS = {
     type: "route" as const,
     redirects: reader.readBoolean(),
     urls: Array.from({ length: reader.readVarint() }, () => reader.readString()),
+    key: reader.readVarint(),
   }),
   29: (reader: ByteReader) => ({ type: "pong" as const, id: reader.readVarint() }),
   30: (reader: ByteReader) => ({

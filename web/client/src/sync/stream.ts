@@ -41,6 +41,7 @@ export class Stream implements ConnectionListener, ProbeHandler {
   #candidate: Connection | null = null;
   /** Whether the candidate is a return or a redirect to the preferred gateway, whose failure changes nothing. */
   #isReturning = false;
+  #routeKey = 0;
   #failureCount = 0;
   #upgradeTimeoutCount = 0;
   /** Whether a candidate is scheduled or in progress, other than for a return. */
@@ -131,7 +132,11 @@ export class Stream implements ConnectionListener, ProbeHandler {
       (token) => {
         if (connection === this.#candidate)
           connection.sendOpenMessage(
-            encodeOpen(token, this.#listener.createOpenRequest(), this.#selector.isRoute(connection.url)),
+            encodeOpen(
+              token,
+              this.#listener.createOpenRequest(),
+              this.#selector.isRoute(connection.url) ? this.#routeKey : 0,
+            ),
           );
       },
       (error: unknown) => this.handleLoss(connection, error as LatticeError, false),
@@ -205,7 +210,8 @@ export class Stream implements ConnectionListener, ProbeHandler {
     if (this.#needsReturn()) this.#returnTimer.setDelay(MIN_RETURN_DELAY_MILLIS * (1 + Math.random()));
   }
 
-  #handleRoute(connection: Connection, { urls, redirects }: MessageOf<"route">): void {
+  #handleRoute(connection: Connection, { urls, redirects, key }: MessageOf<"route">): void {
+    this.#routeKey = key;
     const movesNow = this.#selector.handleRoute(urls, redirects, connection.url);
     if (this.#isReconnecting) return;
     if (movesNow) this.#returnTimer.setDelay(0);

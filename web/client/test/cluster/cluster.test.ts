@@ -27,7 +27,7 @@ function createClient(options: Partial<ClientOptions> = {}): ObservedClient {
   return client;
 }
 
-async function openCopies(client: LatticeClient, id: string, count: number): Promise<LatticeDocument[]> {
+async function openCopies(client: ObservedClient, id: string, count: number): Promise<LatticeDocument[]> {
   await client.createDocument(id, "The buyer\nshall pay.\n");
   return Promise.all(Array.from({ length: count }, () => client.openDocument(id)));
 }

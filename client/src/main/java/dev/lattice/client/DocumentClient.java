@@ -366,7 +366,7 @@ public final class DocumentClient {
 
     private final class StreamHandler implements GatewayConnector.Handler {
         @Override
-        public ClientMessage.Open createOpenMessage(String token, boolean isRouted) {
+        public ClientMessage.Open createOpenMessage(String token, int routeKey) {
             // During a move the old connection still advances the copy, which a snapshot could then rewind.
             boolean acceptsSnapshot = pendingEdits.isEmpty() && connector.getActiveConnection() == null;
             return new ClientMessage.Open(
@@ -380,7 +380,7 @@ public final class DocumentClient {
                     FeatureLevel.HIGHEST,
                     Schema.VERSION,
                     parts.describeProgress(),
-                    isRouted);
+                    routeKey);
         }
 
         @Override

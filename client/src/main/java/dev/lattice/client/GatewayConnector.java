@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 final class GatewayConnector implements GatewayConnection.Handler, GatewayProbe.Handler {
     /** Receives the messages of the active connection. */
     interface Handler {
-        ClientMessage.Open createOpenMessage(String token, boolean isRouted);
+        ClientMessage.Open createOpenMessage(String token, int routeKey);
 
         void onOpened(GatewayConnection connection, ServerMessage.Opened opened);
 
@@ -77,6 +77,7 @@ final class GatewayConnector implements GatewayConnection.Handler, GatewayProbe.
     private boolean tokenRefreshedSinceOpen;
     private boolean tokenExpiredBefore;
     private boolean hasOpened;
+    private int routeKey;
     private int failureCount;
     private int upgradeTimeoutCount;
     private long openedNanos;
@@ -136,7 +137,8 @@ final class GatewayConnector implements GatewayConnection.Handler, GatewayProbe.
                 connection.abandon("The token provider returned no token");
             } else {
                 tokenRefreshedSinceOpen = false;
-                connection.send(handler.createOpenMessage(token, selector.isRoute(connection.getGatewayUrl())));
+                connection.send(
+                        handler.createOpenMessage(token, selector.isRoute(connection.getGatewayUrl()) ? routeKey : 0));
             }
         });
     }
@@ -155,6 +157,7 @@ final class GatewayConnector implements GatewayConnection.Handler, GatewayProbe.
             resetBackoffIfStable();
             scheduleConnectElsewhere(0);
         } else if (message instanceof ServerMessage.Route route) {
+            routeKey = route.key();
             if (selector.handleRoute(route.urls(), route.redirects())) {
                 returnTimer.scheduleBy(loop.getNanoTime());
             }

@@ -1,13 +1,13 @@
 package dev.lattice.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
 
 import dev.lattice.gateway.auth.Role;
 import dev.lattice.gateway.auth.UserLimits;
 import dev.lattice.ot.Delta;
 import dev.lattice.protocol.client.ClientMessage;
 import dev.lattice.protocol.client.PartialDownload;
-import dev.lattice.protocol.client.ServerMessage;
 import dev.lattice.protocol.client.ServerMessage.Route;
 import dev.lattice.protocol.link.GatewayIdentity;
 import dev.lattice.protocol.link.OwnerMessage;
@@ -23,6 +23,7 @@ class RoutingByDocumentTest {
     private static final GatewayIdentity FOREIGN = new GatewayIdentity("foreign", "other", "http://foreign:1");
 
     private final GatewayFixture fixture = new GatewayFixture(1, UserLimits.DEFAULT, SELF);
+    private int routeKey;
 
     @Test
     void dividesDocumentsAmongTheCellAndKeepsRoutedClients() {
@@ -35,10 +36,11 @@ class RoutingByDocumentTest {
             assertThat(openDocument("deal-" + index + "a", true).redirects()).isFalse();
         }
 
+        int key = routes.get(0).key();
         assertThat(routes)
                 .containsOnly(
-                        new Route(false, List.of(SELF.url(), PEER.url())),
-                        new Route(true, List.of(PEER.url(), SELF.url())));
+                        new Route(false, List.of(SELF.url(), PEER.url()), key),
+                        new Route(true, List.of(PEER.url(), SELF.url()), key));
         assertThat(routes.stream().filter(Route::redirects).count()).isBetween(35L, 65L);
     }
 
@@ -79,19 +81,28 @@ class RoutingByDocumentTest {
         alice.submitInsert(1, 1, "x");
         fixture.runMillis(50);
 
-        assertThat(alice.received.getAll(Route.class))
-                .containsExactly(new Route(false, List.of(SELF.url())), new Route(true, List.of(FOREIGN.url())));
+        List<Route> routes = alice.received.getAll(Route.class);
+        assertThat(routes)
+                .extracting(Route::redirects, Route::urls)
+                .containsExactly(tuple(false, List.of(SELF.url())), tuple(true, List.of(FOREIGN.url())));
+        assertThat(openDocument(GatewayFixture.DOCUMENT, routes.get(0).key()).redirects())
+                .as("a client with the outdated route is redirected")
+                .isTrue();
         assertThat(alice.received.getText()).isEqualTo("xhello\n");
     }
 
     @Test
-    void servesWithoutAdviceWhenTheCellHasNoGateway() {
+    void servesWithoutAdviceUntilTheCellHasAGateway() {
         announceGateways(FOREIGN);
 
         FakeConnection alice = fixture.openEditor("alice");
 
         assertThat(alice.received.getAll(Route.class)).isEmpty();
         assertThat(alice.received.getText()).isEqualTo("hello\n");
+
+        announceGateways(PEER);
+        fixture.runMillis(1_000);
+        assertThat(alice.received.getLast(Route.class).urls()).containsExactly(PEER.url());
     }
 
     @Test
@@ -111,11 +122,17 @@ class RoutingByDocumentTest {
     }
 
     private Route openDocument(String documentId, boolean isRouted) {
+        return openDocument(documentId, isRouted ? routeKey : 0);
+    }
+
+    private Route openDocument(String documentId, int followedKey) {
         var connection = new FakeConnection(fixture.core, documentId, 0);
         String token = fixture.createToken("bob", "*", Role.EDITOR, false, Duration.ofHours(1));
         connection.sendToGateway(new ClientMessage.Open(
-                1, token, "client", 0, 0, new byte[0], false, 2, 1, PartialDownload.NONE, isRouted));
+                1, token, "client", 0, 0, new byte[0], false, 2, 1, PartialDownload.NONE, followedKey));
         fixture.runMillis(50);
-        return connection.received.getLast(ServerMessage.Route.class);
+        Route route = connection.received.getLast(Route.class);
+        routeKey = route.key();
+        return route;
     }
 }

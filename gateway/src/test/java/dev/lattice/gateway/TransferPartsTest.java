@@ -213,7 +213,7 @@ class TransferPartsTest {
                 level,
                 1,
                 partial,
-                false));
+                0));
         return client;
     }
 }

@@ -48,10 +48,10 @@ public final class ClientRoutes {
     /**
      * Returns the route of one client, or null if there is no advice.
      *
-     * @param isRouted whether the client chose this gateway from an earlier route
+     * @param routeKey the key of the route from which the client chose this gateway, or 0
      * @param clientCount the document's clients on this gateway, that one included
      */
-    public ServerMessage.@Nullable Route findRoute(String documentId, boolean isRouted, int clientCount) {
+    public ServerMessage.@Nullable Route findRoute(String documentId, int routeKey, int clientCount) {
         SequencerLink owner = findOwner(documentId);
         if (owner == null) {
             return null;
@@ -61,6 +61,7 @@ public final class ClientRoutes {
         if (pool.isEmpty()) {
             return null;
         }
+        int key = Math.max(1, owner.getCell().hashCode() >>> 1);
         int rank = pool.indexOf(identity);
         boolean isCrowded = clientCount > MAX_SHARING_CLIENT_COUNT;
         GatewayIdentity target;
@@ -70,13 +71,14 @@ public final class ClientRoutes {
                     clientCount > MAX_POOLED_CLIENT_COUNT ? rankGateways(documentId, listGateways()) : pool;
             target = candidates.get(getRandom.get().nextInt(Math.min(candidates.size(), MAX_ROOM_GATEWAY_COUNT)));
         } else {
-            target = isRouted || (rank >= 0 && isCrowded) ? identity : pool.get(0);
+            target = routeKey == key || (rank >= 0 && isCrowded) ? identity : pool.get(0);
         }
         gateways.remove(target);
         gateways.add(0, target);
         return new ServerMessage.Route(
                 !target.equals(identity),
-                gateways.stream().map(GatewayIdentity::url).toList());
+                gateways.stream().map(GatewayIdentity::url).toList(),
+                key);
     }
 
     private @Nullable SequencerLink findOwner(String documentId) {

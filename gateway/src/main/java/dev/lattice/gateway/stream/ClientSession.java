@@ -77,7 +77,7 @@ final class ClientSession extends TimerWheel.Task implements ConnectionListener,
     private int unauthenticatedPingCount;
     private boolean hasPresence;
     private boolean moving;
-    private boolean routed;
+    private int routeKey;
     private boolean lacksRoute;
 
     ClientSession(
@@ -218,24 +218,25 @@ final class ClientSession extends TimerWheel.Task implements ConnectionListener,
 
     /** Sends the first route, which must follow the snapshot: a client that moved earlier would load it twice. */
     void sendFirstRoute() {
-        sendRoute(routed);
+        sendRoute(routeKey);
     }
 
     /** Sends a new route after the document has moved, so the client's earlier choice no longer counts. */
     void sendChangedRoute() {
-        sendRoute(false);
+        sendRoute(0);
     }
 
     boolean lacksRoute() {
         return lacksRoute;
     }
 
-    private void sendRoute(boolean isRouted) {
+    private void sendRoute(int followedKey) {
         if (state != State.OPEN || Objects.requireNonNull(reader).isSendingSnapshot()) {
             return;
         }
         ServerMessage.Route route = context.routes()
-                .findRoute(documentId, isRouted, Objects.requireNonNull(stream).countSessions());
+                .findRoute(
+                        documentId, followedKey, Objects.requireNonNull(stream).countSessions());
         lacksRoute = route == null;
         if (route != null) {
             context.metrics().redirects.increment(route.redirects() ? 1 : 0);
@@ -376,7 +377,7 @@ final class ClientSession extends TimerWheel.Task implements ConnectionListener,
         hub.requireAdmission(open.clientId());
         state = State.OPENING;
         openRequest = open;
-        routed = open.isRouted();
+        routeKey = open.routeKey();
         maxSchemaVersion = open.maxSchemaVersion();
         clientId = open.clientId();
         lastProgressNanos = lastReceiveNanos;

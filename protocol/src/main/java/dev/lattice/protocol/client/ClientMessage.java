@@ -29,7 +29,7 @@ public sealed interface ClientMessage extends TypedMessage {
                         FeatureLevel.readAppended(fields),
                         fields.hasRemaining() ? fields.readVarint32() : Schema.INITIAL_VERSION,
                         fields.hasRemaining() ? PartialDownload.readFrom(fields) : PartialDownload.NONE,
-                        fields.hasRemaining() && fields.readBoolean());
+                        fields.hasRemaining() ? fields.readVarint32() : 0);
             case Submit.TYPE -> readSubmit(fields);
             case SetPresence.TYPE ->
                 new SetPresence(readSafeInteger(fields), fields.readVarint32(), fields.readVarint32());
@@ -64,7 +64,7 @@ public sealed interface ClientMessage extends TypedMessage {
      * Authenticates, and opens the document (generation 0) or resumes it.
      *
      * @param schemaVersion always {@link Schema#INITIAL_VERSION}, which is all that older gateways accept
-     * @param isRouted whether the client chose this gateway from a {@link ServerMessage.Route}
+     * @param routeKey the key of the {@link ServerMessage.Route} from which the client chose this gateway, or 0
      */
     record Open(
             int schemaVersion,
@@ -77,7 +77,7 @@ public sealed interface ClientMessage extends TypedMessage {
             int maxFeatureLevel,
             int maxSchemaVersion,
             PartialDownload partialDownload,
-            boolean isRouted)
+            int routeKey)
             implements ClientMessage {
         public static final int TYPE = 1;
 
@@ -101,7 +101,7 @@ public sealed interface ClientMessage extends TypedMessage {
                     FeatureLevel.HIGHEST,
                     Schema.VERSION,
                     PartialDownload.NONE,
-                    false);
+                    0);
         }
 
         @Override
@@ -121,7 +121,7 @@ public sealed interface ClientMessage extends TypedMessage {
                     .writeVarint(maxFeatureLevel)
                     .writeVarint(maxSchemaVersion);
             partialDownload.writeTo(writer);
-            writer.writeBoolean(isRouted);
+            writer.writeVarint(routeKey);
         }
     }
 

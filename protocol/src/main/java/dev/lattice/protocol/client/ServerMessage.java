@@ -44,7 +44,8 @@ public sealed interface ServerMessage extends TypedMessage {
             case Failure.TYPE ->
                 new Failure(fields.readString(), fields.readString(), fields.readBoolean(), fields.readVarint32());
             case Move.TYPE -> new Move();
-            case Route.TYPE -> new Route(fields.readBoolean(), fields.readList(ByteReader::readString));
+            case Route.TYPE ->
+                new Route(fields.readBoolean(), fields.readList(ByteReader::readString), fields.readVarint32());
             case Presence.TYPE -> new Presence(fields.readList(ByteReader::readBytes));
             case TokenAccepted.TYPE -> new TokenAccepted(fields.readString(), fields.readVarint());
             case Frozen.TYPE -> new Frozen(fields.readVarint());
@@ -248,8 +249,12 @@ public sealed interface ServerMessage extends TypedMessage {
         public void writeFields(ByteWriter writer) {}
     }
 
-    /** The gateways of the document's cell, best first. With {@code redirects}, the client should move to the first. */
-    record Route(boolean redirects, List<String> urls) implements ServerMessage {
+    /**
+     * The gateways of the document's cell, best first. With {@code redirects}, the client should move to the first.
+     *
+     * @param key positive; identifies that cell, so that a gateway recognizes a route from before the document moved
+     */
+    record Route(boolean redirects, List<String> urls, int key) implements ServerMessage {
         public static final int TYPE = 32;
 
         @Override
@@ -259,7 +264,9 @@ public sealed interface ServerMessage extends TypedMessage {
 
         @Override
         public void writeFields(ByteWriter writer) {
-            writer.writeBoolean(redirects).writeList(urls, ByteWriter::writeString);
+            writer.writeBoolean(redirects)
+                    .writeList(urls, ByteWriter::writeString)
+                    .writeVarint(key);
         }
     }
 
