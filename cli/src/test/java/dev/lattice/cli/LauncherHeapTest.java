@@ -24,11 +24,11 @@ class LauncherHeapTest {
         "gateway, -XX:MaxRAM=2g, 400, 820",
         "sequencer, -XX:MaxRAM=8g, 2048, 4096",
         "sequencer, -Xmx8g, 2048, 8192",
-        "sequencer, -XX:MaxRAM=2g, 512, 1024",
+        "sequencer, -XX:MaxRAM=2g, 768, 1024",
         "bench generate, -Xmx1g, 768, 1024",
         "gateway, -XX:MaxRAM=500m, 32, 200",
-        "sequencer, -XX:MaxRAM=4g -XX:MaxRAMPercentage=12.5, 256, 512",
-        "sequencer, -Xmx256m, 128, 256",
+        "sequencer, -XX:MaxRAM=4g -XX:MaxRAMPercentage=12.5, 384, 512",
+        "sequencer, -Xmx256m, 192, 256",
         "gateway, -XX:MaxHeapSize=256m, 32, 256",
         "bench generate, -XX:MaxRAM=4g -Xmx512m, 64, 512"
     })
