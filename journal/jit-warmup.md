@@ -39,3 +39,7 @@ after the first one therefore still warms up, and one that is the first of a new
 A warm-up uses several cores, so it can delay another node on the same machine. On real machines with two gateways each, the worst seconds of a rolling restart fell in the slowest warm-ups; the cause is not confirmed.
 
 A restarted gateway or sequencer is ready after 16 s (one run each, JDK 25, six cores shared with the other nodes). SIGTERM ends the warm-up and deletes its files; the next start deletes those of a killed process.
+
+## Loads
+
+The warm-up loaded each of its 151 documents once, which is too few for the optimizing compiler. One of a sequencer's three private nodes now has a cache of 512 KiB, and evicts and loads throughout.

@@ -74,6 +74,29 @@ Means over all nodes, one run each:
 I expected a gateway's long pauses to be the copying of connections between survivor spaces. The threshold disproved that; pretouching removed them, so they were first touches of old regions. A sequencer is not
 pretouched, because its heap grows with its documents, and touching a large expansion in one pause could outlast the lease.
 
+## A young generation that follows the memory
+
+With 224 MB, a sequencer on real machines paused for 25 to 32 ms every 1.4 s. That is 2% of the time, so the pauses were the p99. What survives is the unapplied entries of the last 3 s and each document's
+latest state, 14 MB however large the young generation is. So pauses can be made rare, but not short. The launcher now gives the young generation a quarter of the heap limit, up to 1 GiB.
+
+Three sequencers with three collector threads each, 13,900 edits/s in 5,600 documents, JDK 17, one run each, after the first 10 s. The machine's load average was 20 to 70 on 32 cores, so trust the counts more than the times.
+
+| | Seconds between pauses | Median pause | Share of time |
+|---|---|---|---|
+| 224 MB, before [packed leaves](cold-loads.md) | 2 | 13 ms | 0.7% |
+| 224 MB | 2.2 | 25 ms | 1.2% |
+| 1 GiB, pretouched, tenuring threshold 0; two runs | 14 and 16 | 28 and 32 ms | 0.3% and 0.2% |
+
+**Costs.** The documents that load at once are copied in one pause, of 54 to 171 ms in these two runs. Concurrent refinement rose from 0.01 to 0.04 cores. The sequencer holds 2 GiB from its start, which took
+up to 0.5 s longer here. That reverses the choice above not to pretouch; `MinHeapFreeRatio=0` removes the large expansions that were its reason.
+
+With a tenuring threshold of 1, a pause took 20 to 130 ms of CPU, against 50 to 110 ms with 0, and far less garbage was promoted. That pair ran at a load average of 130 and does not decide. I kept 0, which copies a document once.
+
+**A mistake.** The first version started with half of the limit. With a limit of 1 GiB on JDK 25, the documents did not fit beside the young generation, so the heap grew inside pauses and shrank after each
+cycle. It now starts with three quarters, up to 2 GiB. That run, at a load average of 190, gave no usable times.
+
+ZGC on JDK 17 lowered the steady p99 on real machines by about 10 ms, and made the first seconds worse. I did not try it again.
+
 ## Not adopted
 
 - JDK 25 with compact object headers: p99 238 ms at 45,000 edits/s, against 247 ms on JDK 17 a few commits later.
