@@ -6,8 +6,7 @@ import java.util.List;
 /**
  * One client's consecutive edits while they are transformed past other clients' entries.
  *
- * <p>The edits are held as <em>hunks</em>: series of components between plain retains, each positioned after the
- * previous hunks. An entry that touches none only moves them, which allocates nothing. So composed and pipelined edits,
+ * <p>The edits are held as {@link Hunks}. An entry that touches none only moves them, which allocates nothing. So composed and pipelined edits,
  * which a client sends when it falls behind, cost about as little as keystrokes. See journal/hot-room-collapse.md.
  */
 final class EditPipeline {
@@ -15,13 +14,14 @@ final class EditPipeline {
     static final int MAX_COMPONENT_COUNT = 64;
 
     private final List<PendingEdit> edits;
-    private int hunkCount;
-    private int[] starts = {};
-    private int[] nextStarts = {};
-    private int[] baseLengths = {};
-    private int[] lengthChanges = {};
+    private int[] hunks = {};
 
-    /** Whether {@link #starts} supersedes the positions in {@link #edits}. */
+    /** Equal to {@link #hunks} apart from the starts, so that a shift that fails midway changes nothing. */
+    private int[] nextHunks = {};
+
+    private int endOffset;
+
+    /** Whether {@link #hunks} supersedes the positions in {@link #edits}. */
     private boolean hasHunks;
 
     EditPipeline(List<PendingEdit> edits) {
@@ -47,26 +47,42 @@ final class EditPipeline {
     }
 
     /**
-     * Transforms past {@code shapes} from {@code firstIndex} on, and returns the index of the first one that needs
+     * Moves the edits past the entries from {@code firstIndex} on, and returns the index of the first one that needs
      * {@link #transformPast}, or {@code endIndex}.
+     *
+     * @param entryHunks for each entry whose shape is not simple, or an empty array if it has too many components
      */
-    int shiftPastShapes(long[] shapes, int firstIndex, int endIndex) {
+    int shiftPastEntries(long[] shapes, int[][] entryHunks, int firstIndex, int endIndex) {
+        if (!hasHunks) {
+            return firstIndex;
+        }
+        int[] current = hunks;
+        int[] next = nextHunks;
         int index = firstIndex;
-        for (; hasHunks && index < endIndex && shapes[index] != SimpleShapes.NOT_SIMPLE; index++) {
-            int lengthChange = SimpleShapes.getLengthChange(shapes[index]);
-            if (!tryShift(starts, SimpleShapes.getPosition(shapes[index]), -Math.min(lengthChange, 0), lengthChange)) {
+        for (; index < endIndex; index++) {
+            long shape = shapes[index];
+            int lengthChange = SimpleShapes.getLengthChange(shape);
+            boolean isShifted = shape == SimpleShapes.NOT_SIMPLE
+                    ? tryShiftPast(current, next, entryHunks[index])
+                    : tryShift(
+                            current,
+                            next,
+                            SimpleShapes.getPosition(shape),
+                            -lengthChange & (lengthChange >> 31),
+                            lengthChange);
+            if (!isShifted) {
                 break;
             }
-            commitShift();
+            int[] previous = current;
+            current = next;
+            next = previous;
         }
+        hunks = current;
+        nextHunks = next;
         return index;
     }
 
     void transformPast(Delta entry) {
-        if (hasHunks && entry.getShape() == SimpleShapes.NOT_SIMPLE && tryShiftPast(entry)) {
-            commitShift();
-            return;
-        }
         writeHunks();
         Delta change = entry;
         for (int index = 0; index < edits.size(); index++) {
@@ -79,47 +95,38 @@ final class EditPipeline {
         readHunks();
     }
 
-    private boolean tryShiftPast(Delta entry) {
-        if (entry.getComponentCount() > MAX_COMPONENT_COUNT) {
-            return false;
-        }
-        int[] source = starts;
-        int position = 0;
-        for (int index = 0; index < entry.getComponentCount(); index++) {
-            Component component = entry.getComponent(index);
-            if (!component.isPlainRetain()) {
-                if (!tryShift(source, position, getBaseLength(component), getLengthChange(component))) {
-                    return false;
-                }
-                source = nextStarts;
-            }
-            position += getBaseLength(component) + getLengthChange(component);
-        }
-        return true;
-    }
-
-    /** Writes the starts after one change of an entry to {@link #nextStarts}, or returns false if it touches a hunk. */
-    private boolean tryShift(int[] source, int start, int baseLength, int lengthChange) {
-        int changeStart = start;
-        for (int index = 0; index < hunkCount; index++) {
-            // Negative if that range ends before the other starts. Which one does is unpredictable, so masks select
-            // the shifts instead of a branch.
-            int hunkStart = source[index];
-            int changeFirst = changeStart + baseLength - hunkStart;
-            int hunkFirst = hunkStart + baseLengths[index] - changeStart;
-            if ((changeFirst | hunkFirst) >= 0) {
+    private boolean tryShiftPast(int[] source, int[] target, int[] entry) {
+        for (int offset = 0; offset < entry.length; offset += Hunks.STRIDE) {
+            if (!tryShift(
+                    offset == 0 ? source : target,
+                    target,
+                    entry[offset],
+                    entry[offset + Hunks.BASE_LENGTH],
+                    entry[offset + Hunks.LENGTH_CHANGE])) {
                 return false;
             }
-            nextStarts[index] = hunkStart + (lengthChange & (changeFirst >> 31));
-            changeStart += lengthChanges[index] & (hunkFirst >> 31);
         }
-        return true;
+        return entry.length > 0;
     }
 
-    private void commitShift() {
-        int[] previousStarts = starts;
-        starts = nextStarts;
-        nextStarts = previousStarts;
+    /** Writes the starts after one hunk of an entry to {@code target}, and returns false if that touches a hunk here. */
+    private boolean tryShift(int[] source, int[] target, int start, int baseLength, int lengthChange) {
+        int entryStart = start;
+        int separation = -1;
+        int offset = 0;
+        // Not a counted loop, which the compiler would unroll at a loss: it usually runs once or twice.
+        while (offset != endOffset) {
+            // Negative if that range ends before the other starts. Which one does is unpredictable, so masks select
+            // the shifts instead of a branch.
+            int hunkStart = source[offset];
+            int entryFirst = entryStart + baseLength - hunkStart;
+            int hunkFirst = hunkStart + source[offset + Hunks.BASE_LENGTH] - entryStart;
+            separation &= entryFirst | hunkFirst;
+            target[offset] = hunkStart + (lengthChange & (entryFirst >> 31));
+            entryStart += source[offset + Hunks.LENGTH_CHANGE] & (hunkFirst >> 31);
+            offset += Hunks.STRIDE;
+        }
+        return separation < 0;
     }
 
     private void readHunks() {
@@ -131,35 +138,15 @@ final class EditPipeline {
         if (!hasHunks) {
             return;
         }
-        if (componentCount > starts.length) {
-            starts = new int[componentCount];
-            nextStarts = new int[componentCount];
-            baseLengths = new int[componentCount];
-            lengthChanges = new int[componentCount];
+        if (Hunks.STRIDE * componentCount > hunks.length) {
+            hunks = new int[Hunks.STRIDE * componentCount];
+            nextHunks = new int[hunks.length];
         }
-        hunkCount = 0;
+        endOffset = 0;
         for (PendingEdit edit : edits) {
-            addHunks(edit.delta());
+            endOffset = Hunks.appendHunks(edit.delta(), hunks, endOffset);
         }
-    }
-
-    private void addHunks(Delta delta) {
-        int position = 0;
-        boolean isInHunk = false;
-        for (int index = 0; index < delta.getComponentCount(); index++) {
-            Component component = delta.getComponent(index);
-            if (!component.isPlainRetain()) {
-                if (!isInHunk) {
-                    starts[hunkCount] = position;
-                    baseLengths[hunkCount] = 0;
-                    lengthChanges[hunkCount++] = 0;
-                }
-                baseLengths[hunkCount - 1] += getBaseLength(component);
-                lengthChanges[hunkCount - 1] += getLengthChange(component);
-            }
-            isInHunk = !component.isPlainRetain();
-            position += getBaseLength(component) + getLengthChange(component);
-        }
+        System.arraycopy(hunks, 0, nextHunks, 0, endOffset);
     }
 
     /** Gives each plain retain the length that ends at the start of its hunk. */
@@ -172,27 +159,15 @@ final class EditPipeline {
             for (int index = 0; index < edit.delta().getComponentCount(); index++) {
                 Component component = edit.delta().getComponent(index);
                 if (component.isPlainRetain()) {
-                    component = Component.retain(starts[hunkIndex++] - position, Attributes.NONE);
+                    component = Component.retain(hunks[Hunks.STRIDE * hunkIndex++] - position, Attributes.NONE);
                 } else if (index == 0) {
                     // A hunk at index 0 has no retain, and no entry can precede it without touching it.
                     hunkIndex++;
                 }
                 components.add(component);
-                position += getBaseLength(component) + getLengthChange(component);
+                position += Hunks.getTargetLength(component);
             }
             edits.set(editIndex, edit.withDelta(Delta.create(components)));
         }
-    }
-
-    private static int getBaseLength(Component component) {
-        return component.isInsert() ? 0 : component.length();
-    }
-
-    private static int getLengthChange(Component component) {
-        return switch (component.kind()) {
-            case RETAIN -> 0;
-            case INSERT -> component.length();
-            case DELETE -> -component.length();
-        };
     }
 }

@@ -23,11 +23,16 @@ public final class TransformBuffer {
     /** An {@link EditPipeline} shifts this many components in the time of transforming one. */
     private static final int SHIFTED_COMPONENTS_PER_COST = 4;
 
+    private static final int[] NO_HUNKS = {};
+
     private long[] seqs = new long[0];
     private long[] shapes = new long[0];
 
     /** Non-null exactly where the shape is {@link SimpleShapes#NOT_SIMPLE}. */
     private @Nullable Delta[] generalEntries = new Delta[0];
+
+    /** The {@link Hunks} of each general entry that an {@link EditPipeline} can be shifted past. */
+    private int[][] entryHunks = new int[0][];
 
     private int start;
     private int end;
@@ -48,6 +53,7 @@ public final class TransformBuffer {
     public void removeThrough(long seq) {
         int newStart = findIndexAfter(seq);
         Arrays.fill(generalEntries, start, newStart, null);
+        Arrays.fill(entryHunks, start, newStart, NO_HUNKS);
         start = newStart;
         if (start == end) {
             start = 0;
@@ -82,7 +88,7 @@ public final class TransformBuffer {
         var pipeline = new EditPipeline(edits);
         while (true) {
             int ownIndex = Math.min(findIndexAfter(pipeline.getOldestSeq() - 1), endIndex);
-            while ((index = pipeline.shiftPastShapes(shapes, index, ownIndex)) < ownIndex) {
+            while ((index = pipeline.shiftPastEntries(shapes, entryHunks, index, ownIndex)) < ownIndex) {
                 pipeline.transformPast(getEntry(index++));
             }
             if (index++ == endIndex) {
@@ -152,6 +158,9 @@ public final class TransformBuffer {
     private void setEntry(int index, Delta entry) {
         shapes[index] = entry.getShape();
         generalEntries[index] = shapes[index] == SimpleShapes.NOT_SIMPLE ? entry : null;
+        boolean hasHunks =
+                generalEntries[index] != null && entry.getComponentCount() <= EditPipeline.MAX_COMPONENT_COUNT;
+        entryHunks[index] = hasHunks ? Hunks.packHunks(entry) : NO_HUNKS;
     }
 
     private int findIndexAfter(long seq) {
@@ -171,6 +180,7 @@ public final class TransformBuffer {
             seqs = Arrays.copyOfRange(seqs, start, newEnd);
             shapes = Arrays.copyOfRange(shapes, start, newEnd);
             generalEntries = Arrays.copyOfRange(generalEntries, start, newEnd);
+            entryHunks = Arrays.copyOfRange(entryHunks, start, newEnd);
             end -= start;
             start = 0;
         }

@@ -11,6 +11,10 @@ final class RecentEntries {
     private static final long MAX_LARGE_ENTRY_BYTES = 32 << 20;
     private static final int MAX_SMALL_ENTRY_BYTES = 1024;
     private static final int MAX_SMALL_COMPONENT_COUNT = 4;
+
+    /** Covers the keystrokes that a lagging client composes, so that estimates need not visit each such entry. */
+    private static final int MAX_CHEAP_COMPONENT_COUNT = 16;
+
     private static final int HEAP_BYTES_PER_ENTRY = 48;
 
     /** An entry whose memory and cost of transformation are accounted for by itself. */
@@ -18,6 +22,7 @@ final class RecentEntries {
 
     private final TransformBuffer entries = new TransformBuffer();
     private final ArrayDeque<LargeEntry> largeEntries = new ArrayDeque<>(1);
+    private final ArrayDeque<LargeEntry> costlyEntries = new ArrayDeque<>(0);
     private final int maxCount;
     private long largeEntryBytes;
     private long startSeq;
@@ -56,7 +61,7 @@ final class RecentEntries {
 
     private long sumLargeEntryCosts(long seq) {
         long cost = 0;
-        for (var iterator = largeEntries.descendingIterator(); iterator.hasNext(); ) {
+        for (var iterator = costlyEntries.descendingIterator(); iterator.hasNext(); ) {
             LargeEntry entry = iterator.next();
             if (entry.seq() <= seq) {
                 break;
@@ -83,6 +88,9 @@ final class RecentEntries {
                     componentCount + encodedBytes / MAX_SMALL_ENTRY_BYTES,
                     2L * encodedBytes + (long) componentCount * HEAP_BYTES_PER_ENTRY);
             largeEntries.add(entry);
+            if (entry.cost() > MAX_CHEAP_COMPONENT_COUNT) {
+                costlyEntries.add(entry);
+            }
             largeEntryBytes += entry.heapBytes();
         }
     }
@@ -92,7 +100,11 @@ final class RecentEntries {
             startSeq = seq;
             entries.removeThrough(seq);
             while (!largeEntries.isEmpty() && largeEntries.element().seq() <= seq) {
-                largeEntryBytes -= largeEntries.remove().heapBytes();
+                LargeEntry entry = largeEntries.remove();
+                largeEntryBytes -= entry.heapBytes();
+                if (entry.cost() > MAX_CHEAP_COMPONENT_COUNT) {
+                    costlyEntries.remove();
+                }
             }
         }
     }
