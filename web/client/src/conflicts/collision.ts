@@ -8,14 +8,36 @@ import { isVisible, isWithdrawn, joinText, OWN_SIDE, type Segment } from "./segm
 export function haveCollided(items: readonly Segment[], { first, end }: ItemRange, user: string): boolean {
   const segments = items.slice(first, end).filter((segment) => !isWithdrawn(segment));
   if (repeatsRestoredText(segments, user)) return true;
-  if (segments.every(isVisible)) return false;
   const before = items[first - 1]?.text?.at(-1) ?? "\n";
   const after = items[end]?.text?.[0] ?? "\n";
+  if (segments.every(isVisible)) return haveInsertsCollided(segments, user, before, after);
   return (
     haveBothReplaced(segments, user) ||
     hasLostContext(segments, OWN_SIDE, user, before, after) ||
     hasLostContext(segments, user, OWN_SIDE, before, after)
   );
+}
+
+/** Returns whether `passage`, with its whole words, has only typed inserts that merge well, such as two that began alike. */
+export function isHarmlessInsertion(passage: readonly Segment[]): boolean {
+  const segments = passage.filter((segment) => !isWithdrawn(segment));
+  if (!segments.every((segment) => isVisible(segment) && !segment.isRestored)) return false;
+  return !segments.some(({ inserter }) => inserter && haveInsertsCollided(segments, inserter, "", ""));
+}
+
+/** Both have inserted the same text at one index, as in "not not", or digits in one number. */
+function haveInsertsCollided(segments: readonly Segment[], user: string, before: string, after: string): boolean {
+  const [ownText = "", userText = ""] = [OWN_SIDE, user].map((side) =>
+    joinText(segments.filter(({ inserter }) => inserter === side)),
+  );
+  if (ownText.trim() === "" || userText.trim() === "") return false;
+  const first = segments.findIndex(({ inserter }) => inserter !== null);
+  const end = segments.findLastIndex(({ inserter }) => inserter !== null) + 1;
+  const changes = segments.slice(first, end);
+  const enclosedText = joinText(changes.filter(({ inserter }) => inserter === null));
+  if (ownText.trim() === userText.trim() && enclosedText === "") return true;
+  const neighbors = (segments[first - 1]?.text!.at(-1) ?? before) + (segments[end]?.text![0] ?? after);
+  return /^[\d.,]+$/.test(joinText(changes)) && /\d/.test(neighbors + enclosedText);
 }
 
 function repeatsRestoredText(segments: readonly Segment[], user: string): boolean {
@@ -70,9 +92,12 @@ function hasLostContext(
     if (lostBefore !== "" && lostAfter !== "") return true;
     // A part of the same number.
     if ((/\d$/.test(lostBefore) && /^\d/.test(text)) || (/\d$/.test(text) && /^\d/.test(lostAfter))) return true;
-    // The whole line, at whose start or end the text was typed.
     const previous = segments[lostFirst - 1]?.text?.at(-1) ?? before;
     const next = segments[lostEnd]?.text?.[0] ?? after;
+    // An empty line that was removed, or a new line between two that were joined.
+    if (previous === "\n" && next !== "\n" && lostAfter.startsWith("\n") && !text.endsWith("\n")) return true;
+    if (previous !== "\n" && lostBefore.endsWith("\n") && text.trim() !== "" && text.endsWith("\n")) return true;
+    // The whole line, at whose start or end the text was typed.
     if (next === "\n" && !text.startsWith("\n") && isWholeLine(lostBefore, previous) && !lostBefore.endsWith("\n"))
       return true;
     if (previous === "\n" && !text.endsWith("\n") && isWholeLine(lostAfter, next) && !lostAfter.startsWith("\n"))

@@ -1,12 +1,14 @@
 import { Delta } from "../delta/delta.js";
 import type { Edit, RangeReader } from "../delta/edit.js";
 import { createDeletion, getHunks } from "../delta/hunks.js";
+import { getRunText } from "../delta/runs.js";
 import { TYPING_PAUSE_MILLIS } from "../document/undo-history.js";
 import { selectDuplicate, type Interference } from "../document/undo-step.js";
 import type { Author } from "../protocol/authors.js";
 import type { SyncState } from "../sync/sync-state.js";
-import { haveCollided } from "./collision.js";
+import { haveCollided, isHarmlessInsertion } from "./collision.js";
 import { createConflictId, type ConflictRecord } from "./conflict-record.js";
+import { listOwnInserts, MIN_MOVED_LENGTH, MovedTextConflicts } from "./moved-text.js";
 import { extendToWords, findPassages } from "./passage.js";
 import { SegmentList, type EditSource, type ItemRange } from "./segment-list.js";
 import {
@@ -50,6 +52,7 @@ export class ConflictDetector {
   readonly #state: SyncState;
   readonly #listener: DetectorListener;
   #list: SegmentList;
+  #movedText = new MovedTextConflicts();
   #prunedCount = 0;
   #acknowledgements: { seq: number; clientSeq: number }[] = [];
   #lastLocalEditMillis = -Infinity;
@@ -72,6 +75,7 @@ export class ConflictDetector {
 
   clear(): void {
     this.#list = new SegmentList();
+    this.#movedText = new MovedTextConflicts();
     this.#acknowledgements = [];
   }
 
@@ -82,6 +86,12 @@ export class ConflictDetector {
     // Each hunk costs time in proportion to the segments, so an edit with many is read as one range.
     for (const { from, to } of hunks.length > 8 ? [{ from: edit.index, to: hunks.at(-1)!.to }] : hunks) {
       list.readLines(from, to, readRange, length);
+    }
+    // Whether a removed newline joins this insert to other text depends on the line beyond it.
+    if (hunks.length === 1 && edit.index > 0 && edit.insertedLength > 0) {
+      const neighbors = getRunText(readRange(edit.index - 1, edit.index + 1));
+      const from = neighbors.startsWith("\n") && hunks[0]!.text.endsWith("\n") ? edit.index - 1 : edit.index;
+      list.readLines(from, neighbors === "\n\n" ? Math.min(edit.index + 1, length - 1) : edit.index, readRange, length);
     }
     if (!interference) return;
     // The edit is concurrent with that user's text, and with nothing else.
@@ -105,6 +115,8 @@ export class ConflictDetector {
       if (interference && segments.some(({ inserter }) => inserter === interference.user)) return interference.user;
       return users.find((user) => haveCollided(this.#list.items, passage, user));
     });
+    this.#movedText.transformConflicts(edit);
+    if (edit.insertedLength >= MIN_MOVED_LENGTH) this.#inspectMoves(OWN_SIDE, edit);
     this.#prunePassages();
   }
 
@@ -118,14 +130,21 @@ export class ConflictDetector {
    *   own edit that its author had not seen
    */
   handleRemoteEntry(author: Author, logged: Edit, local: Edit, removeDuplicate?: (deletion: Edit) => void): void {
-    if (logged.isEmpty || (local.deletedLength === logged.deletedLength && this.#list.tryEditBaseText(local))) return;
-    this.#handleNearbyEntry(author, logged, local, removeDuplicate);
+    if (logged.isEmpty) return;
+    this.#movedText.transformConflicts(local);
+    if (local.deletedLength !== logged.deletedLength || !this.#list.tryEditBaseText(local)) {
+      this.#handleNearbyEntry(author, logged, local, removeDuplicate);
+    } else if (local.insertedLength >= MIN_MOVED_LENGTH) {
+      this.#inspectMoves(author.user, local);
+    }
   }
 
   /** Separate from `handleRemoteEntry`, which would otherwise allocate these closures' scope for every entry. */
   #handleNearbyEntry(author: Author, logged: Edit, local: Edit, removeDuplicate?: (deletion: Edit) => void): void {
     const seenClientSeq = this.#getSeenClientSeq(author);
     const isTouched = this.#applyEdit(local, logged, { side: author.user, clientSeq: 0, isRestored: false });
+    if (local.insertedLength >= MIN_MOVED_LENGTH) this.#inspectMoves(author.user, local);
+    this.#inspectMoves(OWN_SIDE, local);
     const deletion = removeDuplicate && this.#findDuplicate(local, seenClientSeq);
     if (deletion) removeDuplicate(deletion);
     for (const passage of this.#findPassagesWith(isTouched)) {
@@ -147,10 +166,12 @@ export class ConflictDetector {
       ({ conflictId }) => conflictId !== null,
       () => undefined,
     );
+    for (const conflict of this.#movedText.listConflicts()) this.#listener.handleDetection(conflict);
   }
 
   /** Also forgets the passages without a conflict: another copy may have detected this one. */
   forgetConflict(id: string): void {
+    this.#movedText.forgetConflict(id);
     this.#acceptPassages((segments) => segments.every(({ conflictId }) => (conflictId ?? id) === id));
   }
 
@@ -173,6 +194,15 @@ export class ConflictDetector {
       this.#list.acceptChanges(passages, seenSide, this.#savedClientSeq);
     }
     return (segment) => touched.has(segment);
+  }
+
+  /** The segments hold this client's inserts. Of another side's, only those of its current `edit` are known. */
+  #inspectMoves(mover: string, edit: Edit): void {
+    const { items } = this.#list;
+    const listInserts = () => (mover === OWN_SIDE ? listOwnInserts(items) : getHunks(edit));
+    for (const conflict of this.#movedText.detectConflicts(items, mover, listInserts, this.#state.user)) {
+      this.#listener.handleDetection(conflict);
+    }
   }
 
   #findDuplicate(local: Edit, seenClientSeq: number): Edit | null {
@@ -247,7 +277,9 @@ export class ConflictDetector {
     // An undo in text that its rival deleted long ago has only own changes, and reads as it was meant to.
     const isOneSided = rival !== undefined && !changers.has(rival);
     const isSettled =
-      sides.length < 2 || wordings.some(({ side, text }) => text === mergedText && !(isOneSided && side === OWN_SIDE));
+      sides.length < 2 ||
+      (rival === undefined && isHarmlessInsertion(segments)) ||
+      wordings.some(({ side, text }) => text === mergedText && !(isOneSided && side === OWN_SIDE));
     for (const segment of segments) segment.conflictId = isSettled || !isChanged(segment) ? null : id;
     if (isSettled) return null;
     const start = this.#list.getStartIndex(passage.first);
@@ -297,8 +329,18 @@ function markLaterSide(
   seenClientSeq: number,
 ): void {
   if (passage.some((segment) => segment.inserter === side && !isNew(segment))) return;
+  const words: Segment[][] = [[]];
   for (const segment of passage) {
-    const isSeenDeletion = segment.deleteClientSeq > 0 && segment.deleteClientSeq <= seenClientSeq;
-    if (isSeenDeletion && !segment.laterSides.includes(side)) segment.laterSides = [...segment.laterSides, side];
+    if (!isChanged(segment) && /\s/.test(segment.text!)) words.push([]);
+    else words.at(-1)!.push(segment);
+  }
+  for (const word of words) {
+    // In a word that both change, a saved insert may be the start of the own wording.
+    const isSeenWord = word.every((segment) => !isNew(segment) && !hasOwnChangeAfter(segment, seenClientSeq));
+    for (const segment of word) {
+      const isSeenDeletion = segment.deleteClientSeq > 0 && segment.deleteClientSeq <= seenClientSeq;
+      const isSeen = isSeenDeletion || (isSeenWord && segment.inserter === OWN_SIDE);
+      if (isSeen && !segment.laterSides.includes(side)) segment.laterSides = [...segment.laterSides, side];
+    }
   }
 }

@@ -16,7 +16,7 @@ export interface Segment {
   inserter: string | null;
   deleters: readonly string[];
   /**
-   * Sides whose first change to the passage followed an own deletion of this text in the log. They have seen that, or
+   * Sides whose first change to the passage followed an own change of this text in the log. They have seen that, or
    * deleted the text too, which the server's transformation hides.
    */
   laterSides: readonly string[];
@@ -70,7 +70,8 @@ export function hasOwnChangeAfter({ insertClientSeq, deleteClientSeq }: Segment,
 
 /** Whether `side` would have `segment` without the other sides' changes. */
 export function isInWording({ inserter, deleters, laterSides }: Segment, side: string): boolean {
-  return (inserter === null || inserter === side) && !deleters.includes(side) && !laterSides.includes(side);
+  if (laterSides.includes(side)) return deleters.length === 0;
+  return (inserter === null || inserter === side) && !deleters.includes(side);
 }
 
 export function joinText(segments: readonly Segment[]): string {

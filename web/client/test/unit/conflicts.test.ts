@@ -3,57 +3,19 @@ import { isVisible, joinText } from "../../src/conflicts/segment.js";
 import { Delta } from "../../src/delta/delta.js";
 import { LiveDocument } from "../../src/document/live-document.js";
 import type { LatticeDocument } from "../../src/types.js";
+import {
+  applyChange,
+  describeConflicts,
+  mergeOffline,
+  openPair,
+  SETTLE_MILLIS,
+  typeKeys,
+} from "../support/conflict-pairs.js";
 import { advanceTime, FakeCluster, insertAt, useFakeTimers } from "../support/fake-cluster.js";
 import { MemoryStore } from "../support/memory-store.js";
 import { RandomEdits } from "../support/random-edits.js";
 
 useFakeTimers();
-
-const SETTLE_MILLIS = 3000;
-
-async function openPair(text: string | Delta, latencyMillis = 75) {
-  const cluster = new FakeCluster(text);
-  cluster.latencyMillis = latencyMillis;
-  return { cluster, alice: await cluster.openDocument(), bob: await cluster.openDocument({ user: "bob" }) };
-}
-
-/** Applies an edit written as "before[deleted|inserted]after", whose context occurs in the text. */
-function applyChange(document: LatticeDocument, change: string): void {
-  const [, before = "", deleted = "", inserted = "", after = ""] = /^(.*)\[(.*)\|(.*)\](.*)$/s.exec(change)!;
-  const index = document.getText().indexOf(before + deleted + after);
-  expect(index).toBeGreaterThanOrEqual(0);
-  void document.submit(insertAt(index + before.length, inserted).delete(deleted.length), { undo: "step" });
-}
-
-/** Types `keys` at `index`, with "<" for Backspace. The caret follows remote edits as an editor's does. */
-async function typeKeys(document: LatticeDocument, index: number, keys: string, intervalMillis = 100): Promise<void> {
-  let caret = index;
-  const unsubscribe = document.on("change", (change) => (caret = change.transformPosition(caret)));
-  for (const key of keys) {
-    void document.submit(key === "<" ? new Delta().retain(--caret).delete(1) : insertAt(caret++, key));
-    await new Promise((resolve) => setTimeout(resolve, intervalMillis));
-  }
-  unsubscribe();
-}
-
-function describeConflicts(document: LatticeDocument): Record<string, string>[] {
-  return document.getConflicts().map(({ text, wordings }) => ({
-    text,
-    ...Object.fromEntries(wordings.map((wording) => [wording.user, wording.text])),
-  }));
-}
-
-/** Alice makes her change offline, and reconnects a minute after bob's. */
-async function mergeOffline(text: string | Delta, aliceChange: string, bobChange: string) {
-  const pair = await openPair(text);
-  pair.alice.disconnect();
-  applyChange(pair.alice, aliceChange);
-  applyChange(pair.bob, bobChange);
-  await advanceTime(60_000);
-  pair.alice.reconnect();
-  await advanceTime(SETTLE_MILLIS);
-  return pair;
-}
 
 const CONTRACT = "Fees of 1,000 each\nPay 250 for 24 months.\nThe seller is liable.\nTerm\n";
 const CLAUSE = "The seller is liable.\n";
