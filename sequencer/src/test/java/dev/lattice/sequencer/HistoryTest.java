@@ -114,7 +114,12 @@ class HistoryTest {
                         "UNCHANGED  \n");
         assertThat(readRedline(5, 0))
                 .as("only the restore lies between these versions")
-                .containsExactly("UNCHANGED  Buyer: Pay", "INSERTED carol  100 now in cash only", "UNCHANGED  \n");
+                .containsExactly(
+                        "UNCHANGED  Buyer: Pay",
+                        "INSERTED user  100 now",
+                        "INSERTED alice  in cash",
+                        "INSERTED bob  only",
+                        "UNCHANGED  \n");
     }
 
     @ParameterizedTest

@@ -34,23 +34,29 @@ final class ChangeTracker {
         Set<Long> sourceSeqs =
                 reinsertions.values().stream().map(Reinsertion::sourceSeq).collect(Collectors.toSet());
         Map<Long, ChangeList> changesBySourceSeq = new HashMap<>();
-        reader.visitEntries(fromSeq, toSeq, (seq, entry) -> {
-            Delta edit = DeltaCodec.decode(entry.delta());
-            int author = tracker.registerUser(entry.user());
-            Reinsertion reinsertion = reinsertions.get(seq);
-            tracker.addChanges(
-                    reinsertion == null
-                            ? ChangeList.fromEdit(edit, author)
-                            : reinsertion.creditEdit(
-                                    reader,
-                                    Objects.requireNonNull(changesBySourceSeq.get(reinsertion.sourceSeq())),
-                                    edit,
-                                    author));
-            if (sourceSeqs.contains(seq)) {
-                changesBySourceSeq.put(seq, tracker.composeEdits());
-            }
-            return true;
-        });
+        // The authors of a source version up to fromSeq are in the entries since the creation.
+        long lastEarlierSeq = sourceSeqs.stream().filter(seq -> seq <= fromSeq).reduce(0L, Math::max);
+        for (long[] range : new long[][] {{0, lastEarlierSeq}, {fromSeq, toSeq}}) {
+            tracker.partialLists.clear();
+            tracker.editCount = 0;
+            reader.visitEntries(range[0], range[1], (seq, entry) -> {
+                Delta edit = DeltaCodec.decode(entry.delta());
+                int author = tracker.registerUser(entry.user());
+                Reinsertion reinsertion = reinsertions.get(seq);
+                tracker.addChanges(
+                        reinsertion == null
+                                ? ChangeList.fromEdit(edit, author)
+                                : reinsertion.creditEdit(
+                                        reader,
+                                        Objects.requireNonNull(changesBySourceSeq.get(reinsertion.sourceSeq())),
+                                        edit,
+                                        author));
+                if (sourceSeqs.contains(seq)) {
+                    changesBySourceSeq.put(seq, tracker.composeEdits());
+                }
+                return true;
+            });
+        }
         return tracker;
     }
 

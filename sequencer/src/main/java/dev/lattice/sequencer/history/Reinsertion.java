@@ -20,8 +20,13 @@ record Reinsertion(long sourceSeq, long deletedSeq) {
 
     private record Deletion(String user, int length) {}
 
-    /** Returns, by their seq, the last {@code maxCount} reinsertions in {@code (fromSeq, toSeq]} from a version after {@code fromSeq}. */
-    static Map<Long, Reinsertion> findCandidates(DocumentReader reader, long fromSeq, long toSeq, long maxCount) {
+    /**
+     * Returns, by their seq, the last {@code maxCount} reinsertions in {@code (fromSeq, toSeq]} from a version after
+     * {@code fromSeq}, and the last {@code maxRestoreCount} restores of a version up to it.
+     */
+    static Map<Long, Reinsertion> findCandidates(
+            DocumentReader reader, long fromSeq, long toSeq, long maxCount, long maxRestoreCount) {
+        NavigableMap<Long, Reinsertion> earlierRestores = new TreeMap<>();
         NavigableMap<Long, Reinsertion> candidates = new TreeMap<>();
         Map<Deletion, Long> deletionSeqs = new HashMap<>();
         reader.visitEntries(fromSeq, toSeq, (seq, entry) -> {
@@ -34,12 +39,13 @@ record Reinsertion(long sourceSeq, long deletedSeq) {
                     .map(restore -> new Reinsertion(restore.seq(), restore.baseSeq()))
                     .orElse(deletedSeq == null ? null : new Reinsertion(deletedSeq - 1, deletedSeq));
             if (candidate != null
-                    && fromSeq < candidate.sourceSeq
+                    && 0 < candidate.sourceSeq
                     && candidate.sourceSeq < candidate.deletedSeq
                     && candidate.deletedSeq < seq) {
-                candidates.put(seq, candidate);
-                if (candidates.size() > maxCount) {
-                    candidates.pollFirstEntry();
+                if (fromSeq < candidate.sourceSeq) {
+                    addCandidate(candidates, seq, candidate, maxCount);
+                } else if (insertedLength > 0 && RestoreClientId.isRestore(entry.clientId())) {
+                    addCandidate(earlierRestores, seq, candidate, maxRestoreCount);
                 }
             }
             int deletedLength = insertedLength - edit.getLengthChange();
@@ -48,7 +54,16 @@ record Reinsertion(long sourceSeq, long deletedSeq) {
             }
             return true;
         });
+        candidates.putAll(earlierRestores);
         return candidates;
+    }
+
+    private static void addCandidate(
+            NavigableMap<Long, Reinsertion> candidates, long seq, Reinsertion candidate, long maxCount) {
+        candidates.put(seq, candidate);
+        if (candidates.size() > maxCount) {
+            candidates.pollFirstEntry();
+        }
     }
 
     /**

@@ -39,7 +39,8 @@ public final class VersionComparison {
     /** Tracks the edits, and credits the text of each {@link Reinsertion} to the user who first inserted it. */
     ChangeTracker trackOriginalAuthors() {
         long maxCount = 1 + MAX_REINSERTION_COST / (toSeq - fromSeq + later.getLength());
+        long maxRestoreCount = 1 + MAX_REINSERTION_COST / (toSeq + later.getLength());
         return ChangeTracker.trackEdits(
-                reader, fromSeq, toSeq, Reinsertion.findCandidates(reader, fromSeq, toSeq, maxCount));
+                reader, fromSeq, toSeq, Reinsertion.findCandidates(reader, fromSeq, toSeq, maxCount, maxRestoreCount));
     }
 }
