@@ -208,6 +208,11 @@ paths:
       operationId: listConflicts
       summary: Lists the open conflicts that have a wording by the caller.
       x-required-role: viewer
+      parameters:
+        - name: all
+          in: query
+          description: Lists every user's conflicts. Requires the history permission.
+          schema: { type: boolean, default: false }
       responses:
         "200":
           description: At most 200 conflicts and about 1 MiB, with their passages in version `seq`.

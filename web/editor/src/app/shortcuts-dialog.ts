@@ -1,4 +1,4 @@
-import { ACTIONS } from "../editing/actions.js";
+import { listShortcuts } from "../editing/actions.js";
 import { showDialog } from "./dialog.js";
 import { createElement } from "./dom.js";
 
@@ -9,7 +9,7 @@ const SHORTCUTS = [
   { label: "Undo", shortcut: "Mod-z" },
   { label: "Redo", shortcut: "Mod-Shift-z" },
   { label: "Link", shortcut: LINK_SHORTCUT },
-  ...Object.values(ACTIONS),
+  ...listShortcuts(),
   { label: "Next clause level", shortcut: "Tab" },
   { label: "Previous clause level", shortcut: "Shift-Tab" },
   { label: "Between text and toolbar", shortcut: "Escape" },

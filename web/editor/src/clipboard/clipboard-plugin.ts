@@ -36,6 +36,19 @@ function getLines({ content }: Slice): readonly Node[] {
   return content.firstChild?.isTextblock ? content.content : [schema.nodes.line.create(null, content)];
 }
 
+/** ProseMirror leaves a paste during a composition to the browser, which would insert comments and deletions as text. */
+function pasteAfterComposition(view: EditorView, event: ClipboardEvent): boolean {
+  if (!view.composing || event.clipboardData === null) return false;
+  event.preventDefault();
+  // Losing the focus commits the composition.
+  view.dom.blur();
+  view.focus();
+  const html = event.clipboardData.getData("text/html");
+  if (html === "") view.pasteText(event.clipboardData.getData("text/plain"), event);
+  else view.pasteHTML(html, event);
+  return true;
+}
+
 /** Applies pastes and drops, and reports how they differ from their source. */
 class PasteHandler {
   readonly #options: ClipboardOptions;
@@ -124,7 +137,7 @@ export function createClipboardPlugin(options: ClipboardOptions = {}): Plugin {
       clipboardTextParser: parseText,
       handlePaste: (view, event, slice) => (pasteHandler.handlePaste(view, event, slice), true),
       handleDrop: (view, event, slice, isMove) => (pasteHandler.handleDrop(view, event, slice, Boolean(isMove)), true),
-      handleDOMEvents: { dragstart: recordDraggedRange },
+      handleDOMEvents: { dragstart: recordDraggedRange, paste: pasteAfterComposition },
       clipboardSerializer,
       clipboardTextSerializer: serializeText,
       handleTextInput(view, from, to, text) {

@@ -18,6 +18,8 @@ export interface Action {
   readonly label: string;
   /** In the notation of prosemirror-keymap. */
   readonly shortcut: string;
+  /** For keyboard layouts on which another command has the keys of `shortcut`. */
+  readonly alternativeShortcut?: string;
   readonly command: Command;
   readonly isActive?: (state: EditorState) => boolean;
 }
@@ -62,7 +64,8 @@ export const ACTIONS = {
   heading1: { label: "Heading 1", shortcut: "Mod-Alt-1", command: setBlock("h1") },
   heading2: { label: "Heading 2", shortcut: "Mod-Alt-2", command: setBlock("h2") },
   heading3: { label: "Heading 3", shortcut: "Mod-Alt-3", command: setBlock("h3") },
-  clause: defineListAction("Numbered clause", "Mod-Shift-7", "ordered"),
+  // On a German layout, Shift+7 is the "/" that lists the shortcuts.
+  clause: { ...defineListAction("Numbered clause", "Mod-Shift-7", "ordered"), alternativeShortcut: "Mod-Alt-4" },
   bullet: defineListAction("Bulleted list", "Mod-Shift-8", "bullet"),
   outdent: { label: "Decrease level", shortcut: "Mod-[", command: changeIndent(-1) },
   indent: { label: "Increase level", shortcut: "Mod-]", command: changeIndent(1) },
@@ -72,3 +75,10 @@ export const ACTIONS = {
   justify: defineAlignAction("Justify", "Mod-Shift-j", "justify"),
   noBreakSpace: { label: "No-break space", shortcut: "Mod-Shift-Space", command: insertNoBreakSpace },
 } satisfies Record<string, Action>;
+
+/** Returns each action once for each of its shortcuts. */
+export function listShortcuts(): Action[] {
+  return Object.values<Action>(ACTIONS).flatMap((action) =>
+    action.alternativeShortcut ? [action, { ...action, shortcut: action.alternativeShortcut }] : [action],
+  );
+}

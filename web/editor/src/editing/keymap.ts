@@ -1,14 +1,14 @@
 import { baseKeymap } from "prosemirror-commands";
 import { keymap } from "prosemirror-keymap";
 import type { Plugin } from "prosemirror-state";
-import { ACTIONS } from "./actions.js";
+import { listShortcuts } from "./actions.js";
 import { changeIndent, indentOrTypeTab, removeLinePrefix, splitLine } from "./commands.js";
 
 /** Binds the editing keys and the shortcuts of all formats. */
 export function createKeymapPlugins(): Plugin[] {
   return [
     keymap({
-      ...Object.fromEntries(Object.values(ACTIONS).map(({ shortcut, command }) => [shortcut, command])),
+      ...Object.fromEntries(listShortcuts().map(({ shortcut, command }) => [shortcut, command])),
       Enter: splitLine,
       // The schema has no line break within a paragraph.
       "Shift-Enter": splitLine,

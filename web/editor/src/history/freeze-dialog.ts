@@ -1,11 +1,14 @@
-import type { DocumentHistory, LatticeDocument } from "@lattice-docs/client";
+import type { DocumentHistory } from "@lattice-docs/client";
+import type { EditorContext } from "../app/context.js";
 import { showDialog } from "../app/dialog.js";
 import { createElement } from "../app/dom.js";
+import { ConflictReview } from "./conflict-review.js";
 import { renderPassages } from "./redline-view.js";
 import { isSeqMismatch } from "./version-dialogs.js";
 
 /** Freezes `seq`. If the document has changed since, the dialog displays those changes and then offers the version that has them. */
-export function showFreezeDialog(history: DocumentHistory, liveDocument: LatticeDocument, seq: number): void {
+export function showFreezeDialog(history: DocumentHistory, { client, liveDocument }: EditorContext, seq: number): void {
+  const conflictReview = new ConflictReview(client, liveDocument.id);
   let reviewedSeq = seq;
   const summary = createElement("p");
   const changes = createElement("div", { className: "freeze-changes", tabIndex: 0, ariaLabel: "Later changes" });
@@ -37,6 +40,7 @@ export function showFreezeDialog(history: DocumentHistory, liveDocument: Lattice
   const run = async () => {
     // Otherwise the frozen version could lack text that is on this user's screen.
     await liveDocument.waitUntilSaved();
+    await conflictReview.requireAcceptance();
     try {
       await history.freezeDocument(includesLatest.checked ? "latest" : reviewedSeq);
     } catch (cause) {
@@ -49,5 +53,9 @@ export function showFreezeDialog(history: DocumentHistory, liveDocument: Lattice
   };
   includesLatest.addEventListener("change", updateSummary);
   updateSummary();
-  showDialog({ title: "Freeze for signing", content: [summary, review], submit: { label: "Freeze", run } });
+  showDialog({
+    title: "Freeze for signing",
+    content: [summary, review, conflictReview.element],
+    submit: { label: "Freeze", run },
+  });
 }

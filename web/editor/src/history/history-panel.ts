@@ -159,7 +159,7 @@ export class HistoryPanel {
 
   #confirmFreeze(): void {
     const reviewedSeq = this.#selectedSeq === null ? this.#context.liveDocument.seq : this.preview.displayedSeq;
-    if (reviewedSeq !== null) showFreezeDialog(this.#history, this.#context.liveDocument, reviewedSeq);
+    if (reviewedSeq !== null) showFreezeDialog(this.#history, this.#context, reviewedSeq);
   }
 
   async #downloadExport(format: ExportFormat, seq = this.#selectedSeq): Promise<void> {

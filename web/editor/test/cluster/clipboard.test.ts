@@ -187,3 +187,20 @@ test("a paste over the size limit gives one error, and editing continues", async
   expect(await editor.page.getByRole("alert").allTextContents()).toEqual([expect.stringContaining("was not made")]);
   expect(editor.connectedHosts).toHaveLength(1);
 });
+
+test("a paste during a composition follows the composed text, and omits tracked deletions", async ({ scenario }) => {
+  const { editor, expectContents } = await startBusyDocument(scenario, "Pay \n");
+  await editor.select(4);
+  await editor.compose("ni");
+  await editor.page.context().grantPermissions(["clipboard-read", "clipboard-write"]);
+  await editor.page.evaluate(() => {
+    const html = new Blob(["<del>30</del><ins>60</ins>"], { type: "text/html" });
+    return navigator.clipboard.write([new ClipboardItem({ "text/html": html })]);
+  });
+
+  await editor.press("Mod+v");
+  await editor.type("!");
+
+  await expectContents("Pay ni60!\n");
+  expect(await editor.page.getByRole("alert").textContent()).toContain("Tracked deletions were left out.");
+});

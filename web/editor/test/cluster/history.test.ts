@@ -218,3 +218,43 @@ test("without the history permission, the panel says so and exports the current 
   await page.getByText("does not give access to past versions").waitFor();
   expect(await downloadExport(page, "Export text", downloadDirectory)).toBe("1 Deposit\n2 Pay 100\n");
 });
+
+test("a freeze lists other users' open conflicts, and proceeds only once they are accepted", async ({ scenario }) => {
+  const { editor, remote } = await scenario.start("Pay 250.\n", { user: "operator" });
+  const { page } = editor;
+  const carol = await scenario.createClient("carol").openDocument(scenario.documentId);
+  carol.disconnect();
+  void carol.submit(new Delta().retain(4).insert("500").delete(3));
+  await remote.submit(new Delta().retain(4).insert("300").delete(3));
+  carol.reconnect();
+  await expect.poll(() => remote.getConflicts().length, POLL_OPTIONS).toBe(1);
+  await editor.waitForText("Pay 300500.\n");
+  await clickButton(page, "History");
+  await clickButton(page, "Freeze for signing…");
+
+  await clickButton(page, "Freeze");
+
+  await page.getByText("carol wrote “500”; bob wrote “300”").waitFor();
+  expect(await scenario.createClient("victor").getHistory(scenario.documentId).readFreeze()).toBeNull();
+  const allConflicts = scenario
+    .createClient("alice")
+    .request(`/v1/documents/${scenario.documentId}/conflicts?all=true`);
+  await expect(allConflicts).rejects.toMatchObject({ code: "history_forbidden" });
+  await page.getByLabel("Freeze these passages as they now read").check();
+  await clickButton(page, "Freeze");
+  await editor.waitForStatus("Frozen for signing");
+});
+
+test("the default comparison of a restore credits the restored words to their author", async ({ scenario }) => {
+  const { editor, remote } = await scenario.start("Pay\n", { user: "operator" });
+  const carol = await scenario.createClient("carol").openDocument(scenario.documentId);
+  await remote.submit(new Delta().retain(3).insert(" in cash"));
+  await expect.poll(() => carol.seq, POLL_OPTIONS).toBe(2);
+  await carol.submit(new Delta().retain(3).delete(8));
+  await scenario.createClient("operator").getHistory(scenario.documentId).restoreVersion(2, 3);
+
+  await clickButton(editor.page, "History");
+  await editor.page.getByRole("button", { name: /^Version 4 / }).click();
+
+  await expectRedline(editor.page, ["Pay[+ in cash+]bob"]);
+});

@@ -44,6 +44,15 @@ test("Ctrl+/ on a German layout opens the shortcuts and does not number the para
   await expectContents("text\n");
 });
 
+test("Ctrl+Alt+4 numbers a clause, for layouts on which Shift+7 is a slash", async ({ scenario }) => {
+  const { editor, expectContents } = await startBusyDocument(scenario, "text\n");
+  await editor.select(4);
+
+  await editor.press("Mod+Alt+4");
+
+  await expectContents(new Delta().insert("text").insert("\n", { block: "ordered" }));
+});
+
 test("the link dialog refuses a clause number, and changes a partly selected link as a whole", async ({ scenario }) => {
   const createLink = (link: string) => new Delta().insert("see ").insert("terms", { link }).insert("\n");
   const { editor, expectContents } = await startBusyDocument(scenario, createLink("https://example.com/"));

@@ -107,6 +107,8 @@ test("text that a stopped page offers for copying is not restored later", async 
   await editor.waitForStatus("Stopped");
   await editor.page.getByText("Your access has been withdrawn.").waitFor();
   expect(await editor.page.getByLabel("Unsaved text").inputValue()).toBe("kept");
+  await editor.type("x");
+  expect(await editor.getText()).toBe("kept\n");
   await editor.page.close();
 
   // A revocation covers the tokens issued up to the second in which it happened.
@@ -152,4 +154,5 @@ test.for([
   await page.getByRole("heading", { name: "The document could not be opened" }).waitFor();
   expect(await page.getByRole("paragraph").textContent()).toContain(expected);
   expect(await page.getByRole("button").allTextContents()).toEqual(buttons);
+  expect(await page.getByRole("textbox").count()).toBe(0);
 });

@@ -38,6 +38,7 @@ class ConflictTest {
                 .extracting(conflict -> List.of((int) conflict.id(), conflict.start(), conflict.end()))
                 .containsExactly(List.of(1, 5, 11));
         assertThat(listConflicts("carol")).isEmpty();
+        assertThat(listConflicts("")).extracting(Conflict::id).containsExactly(1L);
         gateway.requestSubscription(DOCUMENT_ID);
         gateway.takeMessage(OwnerMessage.Subscribed.class);
         assertThat(gateway.takeMessage(OwnerMessage.ConflictsChanged.class).users())

@@ -111,6 +111,15 @@ public final class ApiCall {
         return text.isEmpty() ? OptionalLong.empty() : OptionalLong.of(parseNumber(name, text.get(), minValue));
     }
 
+    /** Returns false if the parameter is absent. */
+    boolean getQueryFlag(String name) {
+        String value = findQueryParameter(name).orElse("false");
+        if (!value.matches("true|false")) {
+            throw Json.createMalformed("Parameter " + name + " must be true or false");
+        }
+        return Boolean.parseBoolean(value);
+    }
+
     static long parseNumber(String name, String text, long minValue) {
         if (!text.matches("[0-9]{1,18}") || Long.parseLong(text) < minValue) {
             throw Json.createMalformed("Parameter " + name + " must be an integer of at least " + minValue);

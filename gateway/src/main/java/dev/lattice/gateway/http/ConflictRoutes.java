@@ -21,7 +21,8 @@ final class ConflictRoutes {
     private static final String ITEM_PATH = LIST_PATH + "/{conflictId}";
 
     static final List<ApiRoute> ROUTES = List.of(
-            createRoute("GET", LIST_PATH, Role.VIEWER, 0, ConflictRoutes::listConflicts),
+            createRoute("GET", LIST_PATH, Role.VIEWER, 0, ConflictRoutes::listConflicts)
+                    .withQueryParameters("all"),
             createRoute("PUT", ITEM_PATH, Role.EDITOR, MAX_BODY_BYTES, ConflictRoutes::storeConflict),
             createRoute(
                     "DELETE",
@@ -65,7 +66,13 @@ final class ConflictRoutes {
     }
 
     private static CompletableFuture<ApiResponse> listConflicts(ApiCall call) {
-        var request = new DocumentRequest.ListConflicts(call.getGrant().user());
+        boolean listsAll = call.getQueryFlag("all");
+        if (listsAll) {
+            // Other users' wordings hold deleted text.
+            call.getGrant().requireHistory();
+        }
+        var request = new DocumentRequest.ListConflicts(
+                listsAll ? "" : call.getGrant().user());
         return call.requestOwner(request, DocumentResponse.Conflicts.class)
                 .thenCompose(list -> call.convert(
                         list.estimateBytes(),

@@ -83,14 +83,10 @@ final class HistoryRoutes {
     }
 
     private static CompletableFuture<ApiResponse> listVersions(ApiCall call) {
-        String named = call.findQueryParameter("named").orElse("false");
-        if (!named.matches("true|false")) {
-            throw Json.createMalformed("Parameter named must be true or false");
-        }
         var request = new DocumentRequest.ListVersions(
                 call.findQueryNumber("before", 1).orElse(Long.MAX_VALUE),
                 (int) Math.min(call.findQueryNumber("limit", 1).orElse(DEFAULT_VERSION_COUNT), MAX_VERSION_COUNT),
-                Boolean.parseBoolean(named));
+                call.getQueryFlag("named"));
         return call.requestOwner(request, DocumentResponse.Versions.class)
                 .thenApply(page -> ApiResponse.createJson(200, json -> writeVersions(json, page.versions())));
     }

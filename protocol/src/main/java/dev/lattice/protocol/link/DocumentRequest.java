@@ -353,7 +353,7 @@ public sealed interface DocumentRequest extends TypedMessage {
         }
     }
 
-    /** Lists the open conflicts that have a wording by {@code user}. Answered by {@code Conflicts}. */
+    /** Lists the open conflicts that have a wording by {@code user}, or all if that is empty. Answered by {@code Conflicts}. */
     record ListConflicts(String user) implements DocumentRequest {
         public static final int TYPE = 50;
 

@@ -56,7 +56,7 @@ final class OpenConflicts {
 
     private void addIfOpen(Conflict conflict) {
         if (!isFull()
-                && conflict.listUsers().contains(user)
+                && (user.isEmpty() || conflict.listUsers().contains(user))
                 && !resolvedIds.contains(conflict.id())
                 && store.get(keys.createResolutionKey(conflict.id())) == null) {
             conflicts.add(conflict);
