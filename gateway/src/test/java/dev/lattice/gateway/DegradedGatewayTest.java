@@ -2,6 +2,7 @@ package dev.lattice.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.lattice.gateway.auth.UserLimits;
 import dev.lattice.protocol.client.ClientMessage;
 import dev.lattice.protocol.client.ServerMessage;
 import dev.lattice.protocol.link.GatewayIdentity;
@@ -9,6 +10,8 @@ import dev.lattice.protocol.link.GatewayMessage;
 import dev.lattice.protocol.link.OwnerMessage;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class DegradedGatewayTest {
     private static final GatewayIdentity SELF = new GatewayIdentity("gateway");
@@ -63,6 +66,18 @@ class DegradedGatewayTest {
         reportOutlier("peer", SELF, PEER);
         assertThat(fixture.core.getHealth().listHealthyGateways()).containsExactly(SELF);
         assertThat(fixture.core.isReady()).isTrue();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"other, true", "own, false"})
+    void reportsSlowSequencerOnlyIfItsCellHasAFasterOne(String firstCell, boolean expectsOutlier) {
+        var cells = new GatewayFixture(1, UserLimits.DEFAULT, new GatewayIdentity("gateway", firstCell, ""));
+
+        cells.second.commitMicros = 500_000;
+        cells.runMillis(4_000);
+
+        assertThat(cells.first.messages.contains(new GatewayMessage.Probe(List.of("s2"), List.of())))
+                .isEqualTo(expectsOutlier);
     }
 
     private void reportOutlier(String gatewayId, GatewayIdentity... liveGateways) {

@@ -31,6 +31,7 @@ import java.util.function.Function;
 public final class FakeSequencer {
     int featureLevel = FeatureLevel.HIGHEST;
     String cell = "";
+    long commitMicros;
 
     private static final int MAX_PAGE_BYTES = 1 << 20;
 
@@ -215,7 +216,7 @@ public final class FakeSequencer {
                     answerHeldSubscriptions();
                 }
             } else if (message instanceof GatewayMessage.Probe) {
-                link.send(new OwnerMessage.ProbeReply(0));
+                link.send(new OwnerMessage.ProbeReply(commitMicros));
             } else if (message instanceof GatewayMessage.Unsubscribe unsubscribe) {
                 subscribers.removeIf(subscriber ->
                         subscriber.link() == link && subscriber.subscriptionId() == unsubscribe.subscriptionId());

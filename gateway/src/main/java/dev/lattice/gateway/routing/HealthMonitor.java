@@ -14,6 +14,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
@@ -44,7 +45,9 @@ public final class HealthMonitor {
     private final GatewayIdentity identity;
     private final Consumer<Boolean> degradationListener;
     private final Map<SequencerLink, SequencerState> sequencers = new LinkedHashMap<>();
-    private final OutlierDetector sequencerOutliers = new OutlierDetector();
+    /** A sequencer's shards go to its own cell, so it is compared with that cell. A cell that is slow as a whole is overloaded. */
+    private final Map<String, OutlierDetector> detectorsByCell = new HashMap<>();
+
     private final BatchDelay batchDelay = BatchDelay.createForFanOut();
     private final DegradedNodes degradedGateways = new DegradedNodes();
     private final Map<String, GatewayIdentity> liveGateways = new TreeMap<>();
@@ -106,22 +109,28 @@ public final class HealthMonitor {
 
     private void probeSequencers() {
         long nowNanos = loop.getNanoTime();
-        var latencies = new TreeMap<String, Long>();
+        var silentNodes = new TreeMap<String, Long>();
         router.listSilentNodes(OutlierDetector.SILENCE_NANOS)
-                .forEach(nodeId -> latencies.put(nodeId, OutlierDetector.SILENT));
+                .forEach(nodeId -> silentNodes.put(nodeId, OutlierDetector.SILENT));
+        var latenciesByCell = new TreeMap<String, Map<String, Long>>();
         sequencers.forEach((link, sequencer) -> {
             // A seed address can be a second route to a node.
             if (link.getNodeId() != null
                     && sequencer.meter.hasReply()
                     && !link.isSilentFor(OutlierDetector.SILENCE_NANOS)) {
-                latencies.merge(link.getNodeId(), sequencer.meter.getLatencyNanos(nowNanos), Math::min);
+                latenciesByCell
+                        .computeIfAbsent(link.getCell(), cell -> new TreeMap<>(silentNodes))
+                        .merge(link.getNodeId(), sequencer.meter.getLatencyNanos(nowNanos), Math::min);
             }
         });
         batchDelay.recordRound(sequencers.values().stream()
                 .mapToLong(sequencer -> sequencer.meter.getQueueingNanos())
                 .toArray());
-        var probe = new GatewayMessage.Probe(
-                sequencerOutliers.updateOutliers(nowNanos, latencies), degradedGateways.listNodeIds());
+        var outliers = new TreeSet<String>();
+        latenciesByCell.forEach((cell, latencies) -> outliers.addAll(detectorsByCell
+                .computeIfAbsent(cell, unused -> new OutlierDetector())
+                .updateOutliers(nowNanos, latencies)));
+        var probe = new GatewayMessage.Probe(List.copyOf(outliers), degradedGateways.listNodeIds());
         for (SequencerLink link : router.listConnectedLinks()) {
             getState(link).loss.recordCounts(nowNanos, link.countSegments());
             getState(link).meter.recordProbe(nowNanos);
