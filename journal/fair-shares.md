@@ -66,6 +66,9 @@ One machine with 32 cores that other builds and benchmarks shared, so the load a
 The first column precedes piecewise redlines and UTF-8 rope leaves. The four bold cases failed again at a load of 200, where `none` had a p99 of 129 ms. No node exited in any run, and no
 other user's operation failed.
 
+A third run of those four, at a load of about 48 with a p99 of 8 ms for `none`, gave 208 ms for `creations`, 287 for `large-edits`, 166 for `small-requests` and 248 for `five-users`. Three
+cases therefore miss the target for reasons other than the machine. The cause for `large-edits` was not isolated; an edit still crosses each link in one piece.
+
 ## What remains
 
 The safepoint logs show waits of 100 to 360 ms to reach a safepoint while 48 MB documents are created or compared. They fit the allocation of arrays of 32 to 96 MB in a heap that is
