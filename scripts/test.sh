@@ -3,24 +3,46 @@
 set -euo pipefail
 cd "$(dirname "${BASH_SOURCE[0]}")/.."
 
-readonly ALL_SUITES=(lint web editor firefox sdk conformance faults release java)
+# The suites of a stage run concurrently. Those of the first inject faults on a schedule and need idle cores, which
+# those of the second would not leave.
+readonly STAGES=("faults conformance cells nginx haproxy release sdk" "lint web editor firefox java")
+readonly ALL_SUITES="${STAGES[*]}"
 # Most suites run a cluster of eight JVMs, so a smaller machine runs one suite at a time.
 readonly MIN_CORES_FOR_PARALLEL_SUITES=16
 
-require_commands() {
-  for command_name in "$@"; do
-    if ! command -v "$command_name" >/dev/null; then
-      echo "lattice test: cannot find $command_name. On Debian, .ci/run installs everything that the tests need." >&2
-      exit 1
-    fi
-  done
+# Debian installs nginx and HAProxy in a directory that only root has on its PATH.
+PATH=$PATH:/usr/sbin
+
+# Prints the commands that the suite $1 needs besides the build tools. A bar separates alternatives.
+list_commands() {
+  case $1 in
+    lint) echo shellcheck shfmt promtool ;;
+    editor) echo "${CHROMIUM_PATH:-chromium|chromium-browser|google-chrome}" nginx haproxy ;;
+    firefox) echo "${FIREFOX_PATH:-firefox-esr|firefox}" nginx haproxy ;;
+    sdk | conformance) echo nginx haproxy ;;
+    nginx | haproxy) echo "$1" ;;
+    release) echo curl nginx ;;
+  esac
 }
 
-# Suites run concurrently, so none may rebuild what scripts/build.sh has built, and only one may run Maven.
+require_commands() {
+  local missing_commands
+  missing_commands=$(for suite in "${suites[@]}"; do
+    for entry in $(list_commands "$suite"); do
+      IFS='|' read -r -a alternatives <<<"$entry"
+      [[ -n $(command -v "${alternatives[@]}") ]] || echo "${alternatives[0]}"
+    done
+  done | sort -u | paste -sd ' ' -)
+  if [[ -n $missing_commands ]]; then
+    echo "lattice test: cannot find $missing_commands. On Debian, .ci/run installs everything and runs the tests." >&2
+    exit 1
+  fi
+}
+
+# Suites run concurrently, so none may rebuild what is built before them, and only one may run Maven.
 run_suite() {
   case $1 in
     lint)
-      require_commands shellcheck shfmt promtool
       local shell_scripts=(lattice .ci/run ./*/*.sh bench/*/*.sh)
       shellcheck "${shell_scripts[@]}"
       shfmt --diff --indent 2 --case-indent "${shell_scripts[@]}"
@@ -30,25 +52,17 @@ run_suite() {
       npm --prefix web run lint:code
       ;;
     web) npm --prefix web test --workspaces ;;
-    editor)
-      require_commands chromium
-      npm --prefix web run test:cluster --workspace editor
-      ;;
+    editor) npm --prefix web run test:cluster --workspace editor ;;
     firefox) TEST_BROWSER=firefox npm --prefix web run test:cluster --workspace editor ;;
     sdk) npm --prefix web run test:cluster --workspace client ;;
     conformance)
-      require_commands nginx haproxy
-      npm --prefix conformance test
-      conformance/run.sh
-      conformance/run.sh --cells
-      conformance/run.sh --load-balancer nginx
-      conformance/run.sh --load-balancer haproxy
+      node --test conformance/dist/test/*.test.js
+      node conformance/dist/src/main.js
       ;;
+    cells) node conformance/dist/src/main.js --cells ;;
+    nginx | haproxy) node conformance/dist/src/main.js --load-balancer "$1" ;;
     faults) ./lattice bench faults-short --ignore-timing --temporary-dir "$TMPDIR" ;;
-    release)
-      require_commands curl nginx
-      scripts/test-release.sh
-      ;;
+    release) scripts/test-release.sh ;;
     java)
       # Error Prone sees only the files that are compiled, so incremental compilation state is removed first.
       rm -rf ./*/target/maven-status
@@ -95,33 +109,33 @@ clean_up() {
 }
 
 suites=("$@")
-((${#suites[@]} > 0)) || suites=("${ALL_SUITES[@]}")
+((${#suites[@]} > 0)) || read -r -a suites <<<"$ALL_SUITES"
 for suite in "${suites[@]}"; do
-  if [[ " ${ALL_SUITES[*]} " != *" $suite "* ]]; then
-    echo "Usage: lattice test [SUITE...], where SUITE is one of: ${ALL_SUITES[*]}" >&2
+  if [[ " $ALL_SUITES " != *" $suite "* ]]; then
+    echo "Usage: lattice test [SUITE...], where SUITE is one of: $ALL_SUITES" >&2
     exit 2
   fi
 done
+require_commands
 
 scripts/build.sh
-npm --prefix conformance --silent ci
+conformance/run.sh --help >/dev/null # Builds the conformance test.
 core_count=$(nproc 2>/dev/null || getconf _NPROCESSORS_ONLN)
 TMPDIR=$(mktemp -d "${TMPDIR:-/tmp}/lattice-test-XXXXXX")
-export TMPDIR
+export TMPDIR NO_COLOR=1
 running_pids=()
 failed_suites=()
 trap clean_up EXIT
 echo "Built in $SECONDS s. Testing on $core_count cores, with each suite's output in $TMPDIR/SUITE.log"
 
-if ((core_count >= MIN_CORES_FOR_PARALLEL_SUITES)); then
-  for index in "${!suites[@]}"; do start_suite "$index"; done
-  for index in "${!suites[@]}"; do finish_suite "$index"; done
-else
+for stage in "${STAGES[@]}"; do
   for index in "${!suites[@]}"; do
+    [[ " $stage " == *" ${suites[index]} "* ]] || continue
     start_suite "$index"
-    finish_suite "$index"
+    ((core_count >= MIN_CORES_FOR_PARALLEL_SUITES)) || finish_suite "$index"
   done
-fi
+  for index in "${!running_pids[@]}"; do finish_suite "$index"; done
+done
 
 echo "==> summary"
 for suite in "${suites[@]}"; do

@@ -7,7 +7,16 @@ export default defineConfig({
   test: {
     globalSetup: "test/support/global-setup.ts",
     projects: [
-      { test: { ...TIMEOUTS, name: "editing", include: ["test/cluster/*.test.ts"], exclude: [FAILOVER_TESTS] } },
+      {
+        test: {
+          ...TIMEOUTS,
+          name: "editing",
+          include: ["test/cluster/*.test.ts"],
+          exclude: [FAILOVER_TESTS],
+          // Each worker drives a browser, whose processes use several cores.
+          maxWorkers: "20%",
+        },
+      },
       // All files share one cluster, so those that kill its nodes run in turn, after the others.
       {
         test: {

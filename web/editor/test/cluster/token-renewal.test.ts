@@ -13,8 +13,11 @@ const LIFETIME_SECONDS = 12;
 /** Types "one " before the token expires and "two" after, while bob edits. Returns the window. */
 async function typeAcrossExpiry(scenario: Scenario): Promise<EditorWindow> {
   const profile = await scenario.createProfile({ network: new FaultyNetwork({ roundTripMillis: 150 }) });
+  // The first page of a browser is slow to open, so that must not count against the token's lifetime.
+  const { editor, remote } = await scenario.start("\n", { profile });
+  await editor.page.goto("about:blank");
   const token = scenario.cluster.createShortLivedToken("alice", LIFETIME_SECONDS);
-  const { editor, remote } = await scenario.start("\n", { profile, token });
+  await editor.page.goto(scenario.formatUrl({ token }));
   await editor.page.getByText("Your link expires at").waitFor();
   await editor.type("one ");
   await editor.page.getByText("Your link has expired.").waitFor();
