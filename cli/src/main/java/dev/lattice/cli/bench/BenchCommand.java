@@ -212,7 +212,7 @@ public final class BenchCommand implements Callable<Integer> {
         return generators;
     }
 
-    private static void printProgress(String line) {
+    static void printProgress(String line) {
         System.err.println(line);
     }
 }

@@ -53,7 +53,8 @@ final class FloorCommand implements Callable<Integer> {
         }
         reportOptions.requireWritableFile();
         var plan = new RunPlan(workload, seed, RunPlan.buildRunId(System.currentTimeMillis()), generatorCount);
-        try (var generators = new JoinedGenerators(plan, listenAddress, resultsDirectory, System.err::println)) {
+        try (var generators =
+                new JoinedGenerators(plan, listenAddress, resultsDirectory, BenchCommand::printProgress)) {
             generators.openClients();
             var clock = new RunClock(System.currentTimeMillis() + BenchCommand.START_DELAY_MILLIS);
             return reportOptions.publishReport(generators.runWorkload(clock), null, ReportFormatter::formatFloorReport);
