@@ -256,7 +256,43 @@ public final class Delta {
         if (getBaseLength() < other.getStartIndex()) {
             return other.shiftBy(lengthChange);
         }
-        return ComponentOperations.transform(this, other, insertsFirst, attributesWin);
+        int retainIndex = findEnclosingRetain(other);
+        if (retainIndex >= 0) {
+            return other.shiftBy(sumLengthChanges(retainIndex));
+        }
+        retainIndex = other.findEnclosingRetain(this);
+        return retainIndex >= 0
+                ? other.resizeRetain(retainIndex, lengthChange)
+                : ComponentOperations.transform(this, other, insertsFirst, attributesWin);
+    }
+
+    /** Returns the index of the plain retain that has all changes of {@code inner} strictly inside, or -1. */
+    private int findEnclosingRetain(Delta inner) {
+        int startIndex = inner.getStartIndex();
+        int offset = 0;
+        for (int index = 0; components != null && index < components.length && offset < startIndex; index++) {
+            offset += components[index].isInsert() ? 0 : components[index].length();
+            if (offset > inner.getBaseLength()) {
+                return components[index].isPlainRetain() ? index : -1;
+            }
+        }
+        return -1;
+    }
+
+    private int sumLengthChanges(int componentCount) {
+        int sum = 0;
+        for (int index = 0; index < componentCount; index++) {
+            Component component = getComponent(index);
+            sum += component.isRetain() ? 0 : component.isInsert() ? component.length() : -component.length();
+        }
+        return sum;
+    }
+
+    /** Changes the length of a plain retain, which must stay positive, by {@code offset}. */
+    private Delta resizeRetain(int index, int offset) {
+        Component[] resized = Objects.requireNonNull(components).clone();
+        resized[index] = Component.retain(resized[index].length() + offset, Attributes.NONE);
+        return new Delta(position + offset, lengthChange, text, attributes, resized);
     }
 
     /**
@@ -313,12 +349,9 @@ public final class Delta {
 
     /** Moves a delta whose start index is positive, and stays positive, by {@code offset}. */
     Delta shiftBy(int offset) {
-        Component[] shifted = null;
-        if (components != null) {
-            shifted = components.clone();
-            shifted[0] = Component.retain(getStartIndex() + offset, Attributes.NONE);
-        }
-        return new Delta(position + offset, lengthChange, text, attributes, shifted);
+        return components == null
+                ? new Delta(position + offset, lengthChange, text, attributes, null)
+                : resizeRetain(0, offset);
     }
 
     @Override
