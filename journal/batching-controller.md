@@ -1,0 +1,67 @@
+# One batching controller
+
+## Problem
+
+Five mechanisms delayed a keystroke, coupled by comments: a commit tick for hot documents, the group commit's interval by operation count, a flush interval by reader count, a delay by the
+share of time in socket writes, and an optional poll interval ([flush-tick](flush-tick.md), [log-flush-interval](log-flush-interval.md), [wakeup-cost](wakeup-cost.md)). They had 22 constants, and two faults.
+
+- At 24,000 edits/s on four cores the median was 55 to 62 ms. The write-share controller kept raising the delay of small documents, for which a delay saves almost nothing.
+- On networked machines nothing saw the real limit. The gateways' event loops were 30% busy while the network's tunnel saturated: `24faa12` sent 45,000 to 49,000 packets/s from each gateway machine, and had a p99 of 1.6 s.
+
+## Counting first
+
+A third of the peak with typists at 1 key/s, on `24faa12`, in messages per second to clients: 282,000 with edits and 48,000 heartbeats, of which I estimate 35,000 to idle connections. I had expected the ten hot rooms to dominate.
+They account for about 60,000. The rooms of 5 to 100 typists make most of the rest, and their entries are 10 to 100 ms apart, so only a long wait merges them. Clients sent 19,000 edits and 4,900 pings.
+
+## Signal
+
+| Signal | Verdict |
+|---|---|
+| Share of the loop's time in writes | The old one. It is about equal in a hot room on loopback, which wants 5 ms, and at the peak on machines, which wants 25 ms |
+| Round trip to the sequencers | Sees both, but would double the latency of an idle cluster that spans regions |
+| That round trip less its minimum: the queueing delay (chosen) | 1 ms on idle machines and 5 to 20 ms at the peak. It rises whether a loop, a CPU or the network is the limit, and batching lowers it |
+
+The health probes already measure it five times a second. The median over peers ignores one slow sequencer, and the median of seven rounds ignores a collection.
+
+## Rule
+
+Full peak at 1.5 keys/s outside the hot rooms, 110 server cores, three cells. One run, in which a private build changed the rule every 12 s. Latencies are the medians of each second's figure, and a difference under 10 ms is noise.
+
+| Gateway rule | Packets/s of two gateway machines | Hot p50 / p99, ms | Small p50 / p99, ms |
+|---|---|---|---|
+| One tick for all documents, 18 ms | 41,800, 40,000 | 53 / 125 | 53 / 128 |
+| The same, 25 ms | 37,900, 35,800 | 52 / 112 | 52 / 115 |
+| The same, 35 ms | 33,000, 30,700 | 54 / 108 | 55 / 131 |
+| The same, 45 ms | 30,000, 28,800 | 62 / 123 | 61 / 131 |
+| 25 ms from each document's first entry | 32,100, 31,800 | 52 / 119 | 60 / 123 |
+| 35 ms from each document's first entry | 29,400, 27,900 | 57 / 140 | 70 / 146 |
+| 35 ms from each document's last flush | 34,000, 32,300 | 56 / 124 | 37 / 104 |
+| One tick, 2.5 times the queueing delay | 33,900, 38,300 | 51 / 114 | 50 / 116 |
+| One tick, 4 times the queueing delay | 29,900, 34,500 | 57 / 131 | 56 / 131 |
+
+The optimum is flat: what a longer wait adds, the shorter queues take away. Below it the cliff is steep. In an earlier run, 12 s at a fixed 5 ms saturated one machine's tunnel, and p99 stayed at 1 to 5 s for a minute at a fixed 15 ms.
+We chose one tick of three times the queueing delay. Waiting from the last flush has the best median for small documents, but the worst class decides. A room also waits 30 µs per reader, or one room would take a whole idle loop.
+
+| Sequencer rule, with a 25 ms tick | Packets/s of one sequencer | Hot p50 / p99, ms |
+|---|---|---|
+| Commits 2 ms apart, followers sync at once | 7,800 | 52 / 112 |
+| 4 ms | 8,200 | 53 / 108 |
+| 8 ms | 6,200 | 53 / 120 |
+| 4 ms, followers wait for their own interval as before | 7,600 | 55 / 117 |
+
+An owner now spaces commits by its own queueing delay, and at least 2 ms. A follower no longer waits a second time, which gave about 2 ms of the median. A keystroke in a busy cluster therefore still waits twice: briefly at the owner, and once at the gateway.
+
+## Heartbeats
+
+A burst was followed by ten heartbeats, 500 ms apart. One is enough, and the owner's checksum now comes 100 ms earlier to ride on it. Idle heartbeats went from 3.5 to 5.1 s on average. Eight seconds would save another 3% of all messages,
+but an idle reader whose second gateway also fails would then exceed 10 s. At the peak: 132,000 to 75,000 heartbeats/s.
+
+## Not done
+
+- Clients acknowledge nearly every segment, which doubles the packets. Delaying that in the Java client would only flatter the load generator.
+- Holding back an author's own acknowledgement: at most 3% of the messages in this shape.
+- The signal misses a queue that builds only towards clients. Under `24faa12`, handshakes from generators took 800 ms at p99 while those to sequencers took under 100 ms.
+
+## A mistake
+
+I attached a profiler to two sequencers during a measured run. Its start made both so slow that they were evicted, and the run's p99 was 773 ms instead of about 150.
