@@ -32,7 +32,7 @@ Commit `74a876b` prefers gateways on the owner's host, which saves two hops; a l
 | Layout | Hot p50, ms | p99 of a typical second, ms | Longest pause |
 |---|---|---|---|
 | Separate, 107 cores, 3 cells | 54 | 100 to 130 | 3.7 s, caused by a profiler |
-| Co-located, 101 cores, 9 cells | 53 | 190 to 470 | 10.7 s |
+| Co-located, 101 cores, 9 cells | 53 | 180 to 590 | 10.7 s |
 
 The hops that it saves come back as queueing: a room's fan-out, its commits and its neighbors' replication share one machine's cores and network. Seven of the machines had only three cores, and two of their cells were overloaded as a whole.
 That exposed a fault in eviction, which compared sequencers with the cluster and passed shards around within such a cell. They are now compared with their cell. Separate machines stay the default. I did not run co-location with large rooms spread out.

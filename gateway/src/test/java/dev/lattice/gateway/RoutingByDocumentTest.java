@@ -106,14 +106,15 @@ class RoutingByDocumentTest {
     }
 
     @Test
-    void prefersGatewayOnTheOwnersMachine() {
-        var colocated = new GatewayIdentity("colocated", "own", "http://s1:1");
-        announceGateways(SELF, PEER, colocated);
+    void sendsNoNewRouteForFailoverWithinTheCell() {
+        announceGateways(SELF);
+        FakeConnection alice = fixture.openEditor("alice");
+        announceGateways(PEER);
 
-        Route route = openDocument(GatewayFixture.DOCUMENT, false);
+        fixture.first.announceOwner(2, "s1");
+        fixture.runMillis(3_000);
 
-        assertThat(route.redirects()).isTrue();
-        assertThat(route.urls()).hasSize(3).startsWith(colocated.url());
+        assertThat(alice.received.getAll(Route.class)).hasSize(1);
     }
 
     private void announceGateways(GatewayIdentity... gateways) {

@@ -2,7 +2,6 @@ package dev.lattice.gateway.routing;
 
 import dev.lattice.protocol.client.ServerMessage;
 import dev.lattice.protocol.link.GatewayIdentity;
-import java.net.URI;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -12,9 +11,9 @@ import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Tells clients which gateway suits their document. Its <em>pool</em> is the healthy gateways on its owner's machine or,
- * if there is none, in its owner's cell. Every gateway ranks them alike for a document. Its first few clients share the
- * first, and later ones spread over the pool, and those of a large room over all cells. Any gateway serves any document, so a wrong route costs only time.
+ * Tells clients which gateway suits their document. Its <em>pool</em> is the healthy gateways of its owner's cell, which
+ * every gateway ranks alike. Its first few clients share the first, later ones spread over the pool, and those of a large
+ * room over all cells. Any gateway serves any document, so a wrong route costs only time.
  */
 public final class ClientRoutes {
     /** With more clients of a document on one gateway, busy documents would load the gateways unevenly. */
@@ -39,10 +38,10 @@ public final class ClientRoutes {
         this.getRandom = getRandom;
     }
 
-    /** Returns a value that changes when a change of owner gives the document another pool. */
+    /** Returns the key of the document's routes, which changes when it moves to another cell, or 0 without an owner. */
     public int identifyPool(String documentId) {
         SequencerLink owner = findOwner(documentId);
-        return owner == null ? 0 : selectPool(listCellGateways(owner), owner).hashCode();
+        return owner == null ? 0 : Math.max(1, owner.getCell().hashCode() >>> 1);
     }
 
     /**
@@ -56,12 +55,11 @@ public final class ClientRoutes {
         if (owner == null) {
             return null;
         }
-        List<GatewayIdentity> gateways = rankGateways(documentId, listCellGateways(owner));
-        List<GatewayIdentity> pool = selectPool(gateways, owner);
+        List<GatewayIdentity> pool = rankGateways(documentId, listCellGateways(owner));
         if (pool.isEmpty()) {
             return null;
         }
-        int key = Math.max(1, owner.getCell().hashCode() >>> 1);
+        int key = identifyPool(documentId);
         int rank = pool.indexOf(identity);
         boolean isCrowded = clientCount > MAX_SHARING_CLIENT_COUNT;
         GatewayIdentity target;
@@ -73,11 +71,11 @@ public final class ClientRoutes {
         } else {
             target = routeKey == key || (rank >= 0 && isCrowded) ? identity : pool.get(0);
         }
-        gateways.remove(target);
-        gateways.add(0, target);
+        pool.remove(target);
+        pool.add(0, target);
         return new ServerMessage.Route(
                 !target.equals(identity),
-                gateways.stream().map(GatewayIdentity::url).toList(),
+                pool.stream().map(GatewayIdentity::url).toList(),
                 key);
     }
 
@@ -103,13 +101,5 @@ public final class ClientRoutes {
                         ^ gateway.gatewayId().hashCode())
                 .nextLong()));
         return ranking;
-    }
-
-    private static List<GatewayIdentity> selectPool(List<GatewayIdentity> gateways, SequencerLink owner) {
-        String ownerHost = URI.create("//" + owner.getAddress()).getHost();
-        List<GatewayIdentity> colocated = gateways.stream()
-                .filter(gateway -> gateway.url().contains("//" + ownerHost + ":"))
-                .toList();
-        return colocated.isEmpty() ? List.copyOf(gateways) : colocated;
     }
 }
