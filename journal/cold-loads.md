@@ -41,8 +41,8 @@ Together with the [larger young generation](jvm-settings.md#a-young-generation-t
 
 ## Long histories
 
-Six opens of an idle document replayed its entries since the snapshot six times. A read that replays 4,096 entries or more now hands its result to the cache of active documents, for a minute. In `ColdLoadTest`,
-six opens and an edit read the 5,001 entries once. Keeping every opened document was rejected by arithmetic: 630 opens/s of 55 kB are 2 GB a minute. More frequent snapshots would cost
+Six opens of an idle document replayed its entries since the snapshot six times. A read that replays 4,096 entries or more now hands its result to the cache of active documents, for a minute. On a restarted cluster,
+six HTTP reads of 6 million characters with 121,000 edits read the entries once: the first took 2.3 s and the others 0.3 to 0.6 s, at a load average of 150. Keeping every opened document was rejected by arithmetic: 630 opens/s of 55 kB are 2 GB a minute. More frequent snapshots would cost
 a document of 6 million characters hundreds of written bytes per keystroke.
 
 A load also reads the row of the client that caused it, which used to wait for a read thread a second time. That has no figure of its own.

@@ -43,3 +43,4 @@ A restarted gateway or sequencer is ready after 16 s (one run each, JDK 25, six 
 ## Loads
 
 The warm-up loaded each of its 151 documents once, which is too few for the optimizing compiler. One of a sequencer's three private nodes now has a cache of 512 KiB, and evicts and loads throughout.
+Its own gain is not measured: the one pair of runs, at a load average of 130, showed no fewer compilations during the first keystrokes (505 against 371).

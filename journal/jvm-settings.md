@@ -93,7 +93,7 @@ up to 0.5 s longer here. That reverses the choice above not to pretouch; `MinHea
 With a tenuring threshold of 1, a pause took 20 to 130 ms of CPU, against 50 to 110 ms with 0, and far less garbage was promoted. That pair ran at a load average of 130 and does not decide. I kept 0, which copies a document once.
 
 **A mistake.** The first version started with half of the limit. With a limit of 1 GiB on JDK 25, the documents did not fit beside the young generation, so the heap grew inside pauses and shrank after each
-cycle. It now starts with three quarters, up to 2 GiB. That run, at a load average of 190, gave no usable times.
+cycle. It now starts with three quarters, up to 2 GiB. That run, at a load average of 190, gave no usable times. In the next one the heap stayed at 768 to 770 MiB, and pauses took 1% of the time: a machine of 2 GiB gains nothing.
 
 ZGC on JDK 17 lowered the steady p99 on real machines by about 10 ms, and made the first seconds worse. I did not try it again.
 
