@@ -76,6 +76,9 @@ export class Workload {
     const readerRecords = Array.from({ length: 2 * smallDocumentCount }, (_, index) =>
       this.#addRecord(`read-${index}`),
     );
+    const sparseRecords = Array.from({ length: 4 * smallDocumentCount }, (_, index) =>
+      this.#addRecord(`sparse-${index}`),
+    );
     await Promise.all(
       this.records.map((record) => this.admin.createDocument(record, generateContent(this.random, record.id))),
     );
@@ -86,6 +89,11 @@ export class Workload {
     }
     // Long pauses bring the slow heartbeats and their checksums.
     this.#addTypists(idleRecord, 2, 12_000);
+    // If a fault hits both, the time until the typist leaves its gateway adds to the time until the reader does.
+    for (const record of sparseRecords) {
+      this.#addTypist(record, "steady", 6000);
+      this.#addTypist(record, "reading", 6000);
+    }
     this.#addTypist(largeRecord, "pasting", 6000);
     this.#addTypist(largeRecord, "roaming", 1000);
     this.#addTypists(restoredRecord, 2, 500);

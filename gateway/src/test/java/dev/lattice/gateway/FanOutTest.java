@@ -133,7 +133,7 @@ class FanOutTest {
         }
 
         assertThat(alice.received.getLast(ServerMessage.Heartbeat.class))
-                .isEqualTo(new ServerMessage.Heartbeat(2, 5_250, true, 1234));
+                .isEqualTo(new ServerMessage.Heartbeat(2, 4_000, true, 1234));
     }
 
     @Test

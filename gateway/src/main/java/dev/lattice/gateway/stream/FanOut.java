@@ -10,8 +10,12 @@ import java.util.concurrent.TimeUnit;
 /** Sends one document's entries, presence and heartbeats to its readers, each as one message that they all share. */
 final class FanOut extends TimerWheel.Task {
     private static final int ACTIVE_HEARTBEAT_MILLIS = 500;
-    /** With the client's margin of 1.5 s and one failed attempt of 3 s, an idle reader still resumes within 10 s. */
-    private static final int IDLE_HEARTBEAT_MILLIS = 5_250;
+
+    /**
+     * A gateway that stops hearing its clients still delivers one heartbeat, so a reader can stay for twice this time
+     * plus its margin of 1.5 s. That must leave time to resume within 10 s (journal/promise-check.md).
+     */
+    private static final int IDLE_HEARTBEAT_MILLIS = 4_000;
 
     /** Spreads the writes of documents that were opened together. */
     private static final int HEARTBEAT_JITTER_MILLIS = 250;
