@@ -1,10 +1,11 @@
 import { expect } from "vitest";
-import { type EditorWindow, POLL_OPTIONS } from "../support/editor-window.js";
+import { POLL_OPTIONS } from "../support/editor-window.js";
+import { typeAcrossKills } from "../support/failover.js";
 import { expectRuns, openWindows } from "../support/same-position.js";
 import { test } from "../support/scenario.js";
 import { startTyping } from "../support/typist.js";
 
-test("killing a gateway and the owner while two windows type loses nothing", async ({ scenario, onTestFinished }) => {
+test("killing a gateway and the owner while two windows type loses nothing", async ({ scenario }) => {
   const { cluster, documentId } = scenario;
   await scenario.createDocument("\n\n");
   // The first window may use either gateway. The second uses only the other one.
@@ -13,28 +14,9 @@ test("killing a gateway and the owner while two windows type loses nothing", asy
   const secondEditor = await scenario.openWindow({ user: "carol", gatewayIndex: 1 - gatewayIndex });
   const survivingUrl = cluster.gatewayUrls[1 - gatewayIndex];
   const killedNodeIds = [cluster.getNodes("gateway")[gatewayIndex]!.id, await cluster.getOwner(documentId)];
-  await firstEditor.select(0);
-  await secondEditor.select(1);
-  const typists = [startTyping(firstEditor, "a"), startTyping(secondEditor, "c")] as const;
-  const waitForNewWordsInBothWindows = async () => {
-    const [firstText, secondText] = typists.map((typist) => typist.getText());
-    const getLineLength = async (editor: EditorWindow, lineIndex: number) =>
-      (await editor.getText()).split("\n")[lineIndex]!.length;
-    await expect.poll(() => getLineLength(secondEditor, 0), POLL_OPTIONS).toBeGreaterThan(firstText!.length + 30);
-    await expect.poll(() => getLineLength(firstEditor, 1), POLL_OPTIONS).toBeGreaterThan(secondText!.length + 30);
-  };
-  await waitForNewWordsInBothWindows();
 
-  for (const nodeId of killedNodeIds) cluster.signalNode(nodeId, "SIGKILL");
-  onTestFinished(async () => {
-    await Promise.all(killedNodeIds.map((nodeId) => cluster.startNode(nodeId)));
-  });
-  await waitForNewWordsInBothWindows();
-  await Promise.all(typists.map((typist) => typist.stop()));
+  await typeAcrossKills(scenario, [firstEditor, secondEditor], killedNodeIds);
 
-  const expectedText = typists.map((typist) => `${typist.getText()}\n`).join("");
-  await scenario.expectConvergence(firstEditor, expectedText);
-  await scenario.expectConvergence(secondEditor, expectedText);
   expect(await cluster.getOwner(documentId, survivingUrl)).not.toBe(killedNodeIds[1]);
 });
 
