@@ -55,7 +55,7 @@ final class RecentEntries {
     /** Returns the same for {@code editCount} pipelined edits, which have {@code componentCount} components in all. */
     long estimatePipelineCost(long seq, int editCount, int componentCount) {
         // Both sides are transformed.
-        return 2 * editCount * sumLargeEntryCosts(seq)
+        return 2L * editCount * sumLargeEntryCosts(seq)
                 + (headSeq - seq) * TransformBuffer.estimateStepCost(componentCount);
     }
 
