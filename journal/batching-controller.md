@@ -56,6 +56,8 @@ An owner now spaces commits by its own queueing delay, and at least 2 ms. A foll
 A burst was followed by ten heartbeats, 500 ms apart. One is enough, and the owner's checksum now comes 100 ms earlier to ride on it. Idle heartbeats went from 3.5 to 5.1 s on average. Eight seconds would save another 3% of all messages,
 but an idle reader whose second gateway also fails would then exceed 10 s. At the peak: 132,000 to 75,000 heartbeats/s.
 
+The longer idle interval broke promise 4, with a delivery of 11.4 s ([promise-check](promise-check.md)). It is 4 s again, or 3.9 s on average, so the figure of 75,000 no longer holds.
+
 ## Not done
 
 - Clients acknowledge nearly every segment, which doubles the packets. Delaying that in the Java client would only flatter the load generator.

@@ -11,6 +11,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Sends requests through random gateways, and repeats each until it has a definite answer, as an HTTP client would. */
 final class RequestSender {
@@ -55,7 +56,9 @@ final class RequestSender {
         final DocumentRequest request;
         final Consumer<DocumentResponse> callback;
         final long startNanos = context.getNanoTime();
-        int gatewayIndex = -1;
+
+        @Nullable
+        GatewayHost gateway;
 
         Call(DocumentHistory history, DocumentRequest request, Consumer<DocumentResponse> callback) {
             this.history = history;
@@ -72,12 +75,18 @@ final class RequestSender {
             context.getSimulation().schedule(RETRY_TIMEOUT.toNanos(), this::transmit);
         }
 
-        /** Never repeats the previous gateway: each transmission to a dead one adds a whole {@code RETRY_TIMEOUT}. */
+        /** Avoids the previous gateway and its cell: each transmission to a dead one adds a whole {@code RETRY_TIMEOUT}. */
         GatewayHost selectGateway() {
-            List<GatewayHost> gateways = cluster.getGateways();
-            int index = gateways.indexOf(context.pickElement(gateways));
-            gatewayIndex = index == gatewayIndex ? (index + 1) % gateways.size() : index;
-            return gateways.get(gatewayIndex);
+            GatewayHost previous = gateway;
+            List<GatewayHost> others = cluster.getGateways().stream()
+                    .filter(host -> host != previous)
+                    .toList();
+            List<GatewayHost> foreign = others.stream()
+                    .filter(host -> previous != null && !host.getCell().equals(previous.getCell()))
+                    .toList();
+            gateway = context.pickElement(
+                    !foreign.isEmpty() ? foreign : others.isEmpty() ? cluster.getGateways() : others);
+            return gateway;
         }
 
         void handleResponse(RequestCheck check, DocumentResponse response) {
