@@ -2,6 +2,9 @@
 import { monitorEventLoopDelay } from "node:perf_hooks";
 import { setImmediate as yieldToEventLoop, setTimeout as sleep } from "node:timers/promises";
 import { Delta } from "../src/delta/delta.js";
+import { Edit } from "../src/delta/edit.js";
+import { Rope } from "../src/rope/rope.js";
+import { RandomEdits } from "../test/support/random-edits.js";
 import { createContent, openCopy, recordTyping, saveEdit, type Copy } from "./recorded-stream.js";
 
 const LARGE_LENGTH = 1_000_000;
@@ -27,15 +30,14 @@ async function finishCopies(copies: readonly Copy[], entryCount: number): Promis
 }
 
 /** Many copies in one process, as in a load generator. */
-async function measureEntryCost(isTyping: boolean): Promise<string> {
+async function measureEntryCost(isFormatted: boolean): Promise<string> {
   const [length, copyCount, entryCount] = [50_000, 100, 75_000];
   const frames = recordTyping(length, 1500, entryCount, 50);
-  const content = createContent(length, false);
+  const content = createContent(length, isFormatted);
   const copies: Copy[] = [];
   for (let index = 0; index < copyCount; index++) {
-    const copy = await openCopy(content, { undoDepth: 0, presence: false }, entryCount + 1);
+    const copy = await openCopy(content, { undoDepth: 0, presence: false });
     let cursor = index * 400;
-    if (isTyping) void copy.document.submit(new Delta().retain(cursor).insert("x"));
     copy.document.on("change", (change) => (cursor = change.transformPosition(cursor)));
     copies.push(copy);
   }
@@ -46,6 +48,19 @@ async function measureEntryCost(isTyping: boolean): Promise<string> {
   }
   await finishCopies(copies, entryCount);
   return `${((getCpuMicros() - startMicros) / entryCount / copyCount).toFixed(2)} µs of CPU per entry`;
+}
+
+/** Each edit splits a run of text, so it changes the rope's tree. */
+function measureRopeCost(edit: Delta): Promise<string> {
+  const editCount = 100_000;
+  const rope = new Rope(createContent(LARGE_LENGTH, true).ops);
+  const random = new RandomEdits(1);
+  const edits = Array.from({ length: editCount }, () =>
+    Edit.fromOps(new Delta().retain(random.drawInteger(LARGE_LENGTH - 10)).concat(edit).ops),
+  );
+  const startMicros = getCpuMicros();
+  for (const nextEdit of edits) rope.applyEdit(nextEdit);
+  return Promise.resolve(`${((getCpuMicros() - startMicros) / editCount).toFixed(1)} µs of CPU per edit`);
 }
 
 /** What an editor does: reads every delta, and every cursor 10 times a second, with a full undo history. */
@@ -95,7 +110,9 @@ async function measureCatchUp(pendingEditCount: number, insertsPerEdit: number):
 
 const CASES: Record<string, () => Promise<string>> = {
   "100 copies of a room of 1,500 typists": () => measureEntryCost(false),
-  "100 copies of that room, each with a pending edit": () => measureEntryCost(true),
+  "100 copies of that room in formatted text": () => measureEntryCost(true),
+  "Scattered inserts in italics": () => measureRopeCost(new Delta().insert("x", { italic: true })),
+  "Scattered format changes": () => measureRopeCost(new Delta().retain(5, { italic: true })),
   "5,000 edits/s on 1,000,000 characters with 300 cursors": () => measureEditorLoad(true),
   "5,000 edits/s on 1,000,000 characters without cursors": () => measureEditorLoad(false),
   "100,000 entries behind with 9 small pending edits": () => measureCatchUp(9, 1),

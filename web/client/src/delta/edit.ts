@@ -68,7 +68,8 @@ export class Edit {
   }
 
   get isEmpty(): boolean {
-    return this.ops.length === 0;
+    // This spares the cache miss of reading `ops`, which every entry would have for every undo step.
+    return this.baseLength === 0 && this.insertedLength === 0;
   }
 
   get lengthChange(): number {
@@ -121,7 +122,19 @@ export class Edit {
   transformPosition(position: number, staysBeforeInsert = true): number {
     if (position < this.index) return position;
     if (position > this.index + this.baseLength) return position + this.lengthChange;
-    return new Delta(this.toOps()).transformPosition(position, staysBeforeInsert);
+    let result = position;
+    let index = this.index;
+    for (const op of this.ops) {
+      if (index > result) break;
+      const length = getOpLength(op);
+      if (op.delete !== undefined) {
+        result -= Math.min(length, result - index);
+        continue;
+      }
+      if (op.insert !== undefined && (index < result || !staysBeforeInsert)) result += length;
+      index += length;
+    }
+    return result;
   }
 
   /** Maps a position from after this edit to before it. A position in inserted text maps to the insertion point. */

@@ -4,19 +4,21 @@ import { concatenateChecksums } from "./checksum.js";
 import { Leaf } from "./leaf.js";
 
 const MAX_CHILD_COUNT = 64;
+/** A branch that would shrink below this is regrouped with its neighbors. */
+const MIN_CHILD_COUNT = 16;
 
 /** An inner node of a B-tree. Its children are all leaves or all branches, and all leaves have the same depth. */
 export class Branch {
-  readonly children: readonly (Branch | Leaf)[];
-  length = 0;
+  children: readonly (Branch | Leaf)[];
+  length: number;
   /** The lengths of the children, so that a search reads one array instead of every child. */
-  readonly #childLengths: number[];
+  #childLengths: number[];
   #checksum: number | null = null;
 
   constructor(children: readonly (Branch | Leaf)[]) {
     this.children = children;
     this.#childLengths = children.map((child) => child.length);
-    for (const length of this.#childLengths) this.length += length;
+    this.length = this.#getChildOffset(children.length);
   }
 
   /** Distributes `nodes` evenly over the fewest branches. */
@@ -50,6 +52,25 @@ export class Branch {
     return false;
   }
 
+  /** Replaces `[start, end)` with `runs` and returns true, if that changes only the leaves of one branch. */
+  tryReplaceRuns(start: number, end: number, runs: readonly Op[]): boolean {
+    if (this.children[0] instanceof Branch) {
+      const index = this.#findChildIndex(end);
+      const child = this.children[index] as Branch;
+      const offset = this.#getChildOffset(index);
+      if (start < offset || !child.tryReplaceRuns(start - offset, end - offset, runs)) return false;
+      this.#childLengths[index] = child.length;
+    } else {
+      const leaves = this.replaceRange(start, end, runs);
+      if (leaves.length < MIN_CHILD_COUNT || leaves.length > MAX_CHILD_COUNT) return false;
+      this.children = leaves;
+      this.#childLengths = leaves.map((leaf) => leaf.length);
+    }
+    this.length = this.#getChildOffset(this.children.length);
+    this.#checksum = null;
+    return true;
+  }
+
   /**
    * Returns this branch's children with `[start, end)` replaced by `runs`. There may be any number of them, and the
    * caller regroups them. The range may extend past either end of this branch.
@@ -58,13 +79,13 @@ export class Branch {
     // One unchanged neighbor on each side is rebuilt too, which merges nodes that have become small.
     const firstIndex = Math.max(this.#findChildIndex(start) - 1, 0);
     const lastIndex = Math.min(this.#findChildIndex(end) + 1, this.children.length - 1);
-    const offset = this.#childLengths.slice(0, firstIndex).reduce((total, length) => total + length, 0);
+    const offset = this.#getChildOffset(firstIndex);
     const affected = this.children.slice(firstIndex, lastIndex + 1);
     const replacement =
       affected[0] instanceof Branch
         ? replaceInBranches(affected as Branch[], start - offset, end - offset, runs)
         : replaceInLeaves(new Branch(affected), start - offset, end - offset, runs);
-    return [...this.children.slice(0, firstIndex), ...replacement, ...this.children.slice(lastIndex + 1)];
+    return this.children.slice(0, firstIndex).concat(replacement, this.children.slice(lastIndex + 1));
   }
 
   /** Appends the part of `[start, end)` that lies in this branch to `runs`. */
@@ -82,6 +103,12 @@ export class Branch {
       (checksum, child) => concatenateChecksums(checksum, child.getChecksum(), child.length),
       0,
     ));
+  }
+
+  #getChildOffset(childIndex: number): number {
+    let offset = 0;
+    for (let index = 0; index < childIndex; index++) offset += this.#childLengths[index]!;
+    return offset;
   }
 
   #findChildIndex(position: number): number {
@@ -102,5 +129,8 @@ function replaceInLeaves(leaves: Branch, start: number, end: number, runs: reado
 }
 
 function replaceInBranches(branches: readonly Branch[], start: number, end: number, runs: readonly Op[]): Branch[] {
-  return Branch.groupNodes(new Branch(branches.flatMap((branch) => branch.children)).replaceRange(start, end, runs));
+  // V8's flatMap is many times slower than this loop.
+  const children: (Branch | Leaf)[] = [];
+  for (const branch of branches) children.push(...branch.children);
+  return Branch.groupNodes(new Branch(children).replaceRange(start, end, runs));
 }

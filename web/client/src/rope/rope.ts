@@ -55,6 +55,7 @@ export class Rope {
   }
 
   #replaceRange(start: number, end: number, runs: readonly Op[]): void {
+    if (this.#root.tryReplaceRuns(start, end, runs)) return;
     let level = Branch.groupNodes(this.#root.replaceRange(start, end, runs));
     while (level.length > 1) level = Branch.groupNodes(level);
     let root = level[0] ?? new Branch([]);

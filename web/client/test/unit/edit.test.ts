@@ -34,6 +34,7 @@ describe("Edit agrees with quill-delta", () => {
       const delta = random.drawEdit(text);
       const position = random.drawInteger(text.length);
       expect(Edit.fromOps(delta.ops).transformPosition(position)).toBe(delta.transformPosition(position, true));
+      expect(Edit.fromOps(delta.ops).transformPosition(position, false)).toBe(delta.transformPosition(position, false));
     });
   });
 
@@ -102,6 +103,23 @@ describe("Rope", () => {
       content = content.compose(delta);
       rope.applyEdit(Edit.fromOps(delta.ops));
       expect(rope.getChecksum()).toBe(computeChecksum(content));
+    }
+    expect(rope.readRange(0, rope.length)).toEqual(content.ops);
+  });
+
+  it("keeps its lengths and checksum while small edits fill and empty its branches", () => {
+    const random = new RandomEdits(5);
+    let content = new Delta().insert(`${"a".repeat(5000)}\n`);
+    const rope = new Rope(content.ops);
+    for (let editIndex = 0; rope.length > 10; editIndex++) {
+      const delta = new Delta().retain(random.drawInteger(rope.length - 10));
+      if (editIndex >= 1000) delta.delete(9);
+      else if (editIndex % 2 === 0) delta.insert("b", { bold: true });
+      else delta.retain(3, { italic: true });
+      content = content.compose(delta);
+      rope.applyEdit(Edit.fromOps(delta.ops));
+      expect(rope.length).toBe(content.length());
+      if (editIndex % 20 === 0) expect(rope.getChecksum()).toBe(computeChecksum(content));
     }
     expect(rope.readRange(0, rope.length)).toEqual(content.ops);
   });
