@@ -13,12 +13,15 @@ import java.util.concurrent.TimeUnit;
 
 /** A client that types in an open loop: each keystroke has its time, whether or not the server has kept up. */
 final class Typist extends SimulatedClient {
+    /** More often than an editor, which also answers each new participant, so that a newcomer soon lists everyone. */
+    private static final int KEYSTROKES_PER_PRESENCE = 20;
+
     private final DocumentGroup group;
     private final TypingRecord record;
     private final TypingModel model;
     private final KeystrokeSchedule schedule;
     private final long endNanos;
-    private int announcedJumpCount = -1;
+    private long keystrokeCount;
 
     Typist(
             GeneratorLoop loop,
@@ -88,9 +91,7 @@ final class Typist extends SimulatedClient {
         loop.measurements.addCount(Counter.KEYSTROKES, loop.isMeasured(scheduledNanos) ? 1 : 0);
         try {
             model.typeKey(scheduledNanos);
-            // Other clients derive a cursor from its edits, so an editor announces only the first position and jumps.
-            if (group.sendsPresence() && announcedJumpCount != model.getJumpCount()) {
-                announcedJumpCount = model.getJumpCount();
+            if (group.sendsPresence() && keystrokeCount++ % KEYSTROKES_PER_PRESENCE == 0) {
                 client.getPresence().setSelection(model.getCaret(), model.getCaret());
             }
         } catch (InvalidDeltaException | IllegalStateException exception) {

@@ -37,7 +37,6 @@ public final class TypingModel {
     private int runStart;
     private int caret;
     private int previousCaret;
-    private int jumpCount;
     private boolean followsNextRemoteInsert;
 
     /** How much of the end of {@code run} is inserted by the edit that carries the latest keystroke. */
@@ -81,18 +80,12 @@ public final class TypingModel {
         return caret;
     }
 
-    /** Returns how often the caret has jumped, other than by an edit at it. */
-    public int getJumpCount() {
-        return jumpCount;
-    }
-
     /** Submits and records the next keystroke. */
     public void typeKey(long scheduledNanos) {
         if (random.nextDouble() < MOVE_SHARE) {
             int nextCaret = previousCaret;
             previousCaret = caret;
             moveCaret(nextCaret);
-            jumpCount++;
             followsNextRemoteInsert = random.nextInt(4) == 0;
         }
         double choice = random.nextDouble();
