@@ -1,5 +1,6 @@
 import type { Participant } from "@lattice-docs/client";
 import { convertIndexToPosition } from "../binding/conversion.js";
+import { getLineElement } from "../binding/line-elements.js";
 import { getParticipantColor, getParticipantName } from "../presence/participant-color.js";
 import type { EditorContext } from "./context.js";
 import { createElement, throttleCalls } from "./dom.js";
@@ -27,7 +28,7 @@ export function createParticipantList({ liveDocument, binding }: EditorContext):
     if (!selection) return;
     const { view } = binding;
     const lineIndex = view.state.doc.resolve(convertIndexToPosition(view.state.doc, selection.head)).index(0);
-    view.dom.children[lineIndex]?.scrollIntoView({ block: "center" });
+    getLineElement(view, lineIndex)?.scrollIntoView({ block: "center" });
   };
   const createListItem = (participant: Participant) =>
     createElement(

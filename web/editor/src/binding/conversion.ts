@@ -1,6 +1,9 @@
 import { type Attributes, Delta, isLineAttribute, type Op } from "@lattice-docs/client";
 import { Mark, type Node } from "prosemirror-model";
+import { convertIndexToPosition } from "./line-search.js";
 import { DEFAULT_LINE_FORMAT, type LineFormat, schema } from "./schema.js";
+
+export { convertIndexToPosition };
 
 export function createMark(key: string, value: unknown): Mark {
   return schema.mark(key, { value });
@@ -76,16 +79,6 @@ export function getDeltaLength(doc: Node): number {
 export function convertPositionToIndex(doc: Node, position: number): number {
   const resolved = doc.resolve(position);
   return position - resolved.index(0) - resolved.depth;
-}
-
-/** An `index` past the final newline converts to the end of the last line. */
-export function convertIndexToPosition(doc: Node, index: number): number {
-  let lineEndIndex = 0;
-  for (let lineIndex = 0; lineIndex < doc.childCount; lineIndex++) {
-    lineEndIndex += doc.child(lineIndex).content.size + 1;
-    if (index < lineEndIndex) return index + lineIndex + 1;
-  }
-  return doc.content.size - 1;
 }
 
 export function isLineStart(doc: Node, index: number): boolean {

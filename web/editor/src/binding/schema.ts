@@ -62,9 +62,10 @@ function defineFlagMark(tag: string): MarkSpec {
  */
 export const schema = new Schema({
   nodes: {
-    doc: { content: "line+" },
+    doc: { content: "line+", marks: "lineGroup" },
     line: {
       content: "text*",
+      marks: "link bold italic underline strike script",
       attrs: { block: { default: null }, indent: { default: null }, align: { default: null } },
       defining: true,
       selectable: false,
@@ -114,5 +115,7 @@ export const schema = new Schema({
       ],
       toDOM: (mark) => [mark.attrs.value === "sub" ? "sub" : "sup", 0],
     },
+    // See line-groups.ts. It has no `toDOM`, so that it stays out of the clipboard.
+    lineGroup: { attrs: { id: {} } },
   },
 });

@@ -3,6 +3,14 @@ import { Plugin } from "prosemirror-state";
 import { Decoration, DecorationSet } from "prosemirror-view";
 import { convertIndexToPosition } from "../binding/conversion.js";
 
+function formatRanges(decorations: readonly Decoration[]): string {
+  return decorations
+    .filter(({ from, to }) => from < to)
+    .map(({ from, to }) => `${from}-${to}`)
+    .sort()
+    .join();
+}
+
 /** Highlights the passage of each open conflict with the class `lattice-conflict`. */
 export function createConflictPlugin(liveDocument: LatticeDocument): Plugin {
   const plugin: Plugin<DecorationSet> = new Plugin<DecorationSet>({
@@ -30,6 +38,8 @@ export function createConflictPlugin(liveDocument: LatticeDocument): Plugin {
             class: "lattice-conflict",
           }),
         );
+        // Mapping has usually moved the decorations already, and a second update would double the cost of a frame.
+        if (formatRanges(decorations) === formatRanges(plugin.getState(view.state)!.find())) return;
         view.dispatch(transaction.setMeta(plugin, DecorationSet.create(doc, decorations)));
       };
       const scheduleUpdate = () => {

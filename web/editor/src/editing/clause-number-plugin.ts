@@ -1,16 +1,42 @@
-import { Plugin } from "prosemirror-state";
+import type { Node } from "prosemirror-model";
+import { Plugin, type PluginView } from "prosemirror-state";
 import type { EditorView } from "prosemirror-view";
+import { getLineElements } from "../binding/line-elements.js";
+import { getDrawnLineCount } from "../binding/line-view-plugin.js";
 import { computeClauseNumbers } from "./clause-numbers.js";
 
-function writeClauseNumbers(view: EditorView): void {
-  let element = view.dom.firstElementChild;
-  for (const clauseNumber of computeClauseNumbers(view.state.doc)) {
-    if (element === null) return;
-    if (clauseNumber !== null && element.getAttribute("data-number") !== clauseNumber) {
+/** An edit within a line keeps the line's `attrs` object. */
+function haveSameLineFormats(left: Node, right: Node): boolean {
+  const rightLines = right.children;
+  return (
+    left.childCount === right.childCount &&
+    left.children.every(({ attrs }, index) => attrs === rightLines[index]!.attrs)
+  );
+}
+
+function createClauseNumberView(view: EditorView): PluginView {
+  let numberedDoc = view.state.doc;
+  let clauseNumbers = computeClauseNumbers(numberedDoc);
+  let drawnLineCount = -1;
+  /** Reading an attribute back would cost more than all the rest. */
+  const writtenNumbers = new WeakMap<Element, string>();
+  const update = () => {
+    const { doc } = view.state;
+    const hasSameFormats = haveSameLineFormats(doc, numberedDoc);
+    numberedDoc = doc;
+    // ProseMirror may redraw any line, even an unchanged one.
+    if (hasSameFormats && drawnLineCount === getDrawnLineCount(view)) return;
+    if (!hasSameFormats) clauseNumbers = computeClauseNumbers(doc);
+    drawnLineCount = getDrawnLineCount(view);
+    getLineElements(view).forEach((element, lineIndex) => {
+      const clauseNumber = clauseNumbers[lineIndex];
+      if (!clauseNumber || writtenNumbers.get(element) === clauseNumber) return;
       element.setAttribute("data-number", clauseNumber);
-    }
-    element = element.nextElementSibling;
-  }
+      writtenNumbers.set(element, clauseNumber);
+    });
+  };
+  update();
+  return { update };
 }
 
 /**
@@ -18,10 +44,5 @@ function writeClauseNumbers(view: EditorView): void {
  * CSS counters cannot do this: `content-visibility` scopes a counter to its own line.
  */
 export function createClauseNumberPlugin(): Plugin {
-  return new Plugin({
-    view(initialView) {
-      writeClauseNumbers(initialView);
-      return { update: writeClauseNumbers };
-    },
-  });
+  return new Plugin({ view: createClauseNumberView });
 }

@@ -46,7 +46,7 @@ const SUBCLAUSE_FORMATS: readonly ((count: number) => string)[] = [
 
 function formatClauseNumber(counters: readonly number[]): string {
   const level = counters.length - 1;
-  if (level < 2) return counters.join(".");
+  if (level < 2) return level === 0 ? `${counters[0]}` : `${counters[0]}.${counters[1]}`;
   return `(${SUBCLAUSE_FORMATS[(level - 2) % SUBCLAUSE_FORMATS.length]!(counters[level]!)})`;
 }
 
@@ -63,7 +63,8 @@ export function computeClauseNumbers(doc: Node): (string | null)[] {
     const level = indent ?? 0;
     const count = (counters[level] ?? 0) + 1;
     while (counters.length < level) counters.push(1);
-    counters.splice(level, Infinity, count);
+    counters[level] = count;
+    if (counters.length > level + 1) counters.length = level + 1;
     return formatClauseNumber(counters);
   });
 }

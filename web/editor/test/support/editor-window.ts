@@ -5,6 +5,8 @@ import { getBrowserName } from "./browser.js";
 /** Only bounds a failing test; it includes a failover. */
 export const POLL_OPTIONS = { timeout: 20_000, interval: 20 };
 
+const LINE_SELECTOR = "p, blockquote, h1, h2, h3, h4, h5, h6";
+
 /** Operates one page of the editor as a user would, and reads only what the page displays. */
 export class EditorWindow {
   readonly textbox: Locator;
@@ -19,7 +21,7 @@ export class EditorWindow {
     readonly skipTest?: (reason: string) => void,
   ) {
     this.textbox = page.locator(".lattice-document");
-    this.lines = this.textbox.locator("> *");
+    this.lines = this.textbox.locator(LINE_SELECTOR);
   }
 
   async load(url: string): Promise<void> {
@@ -39,7 +41,10 @@ export class EditorWindow {
   }
 
   getText(): Promise<string> {
-    return this.textbox.evaluate((root) => [...root.children].map((line) => `${line.textContent}\n`).join(""));
+    return this.textbox.evaluate(
+      (root, selector) => [...root.querySelectorAll(selector)].map((line) => `${line.textContent}\n`).join(""),
+      LINE_SELECTOR,
+    );
   }
 
   getMarkup(): Promise<string> {
@@ -61,10 +66,10 @@ export class EditorWindow {
   /** Selects by Delta indexes. */
   async select(anchor: number, head = anchor): Promise<void> {
     await this.textbox.evaluate(
-      (root, indexes) => {
+      (root, { lineSelector, ...indexes }) => {
         const findPoint = (index: number): [Node, number] => {
           let offset = index;
-          for (const line of root.children) {
+          for (const line of root.querySelectorAll(lineSelector)) {
             const walker = document.createTreeWalker(line, NodeFilter.SHOW_TEXT);
             for (let text = walker.nextNode() as Text | null; text; text = walker.nextNode() as Text | null) {
               if (offset <= text.length) return [text, offset];
@@ -78,7 +83,7 @@ export class EditorWindow {
         getSelection()!.setBaseAndExtent(...findPoint(indexes.anchor), ...findPoint(indexes.head));
         document.dispatchEvent(new Event("selectionchange"));
       },
-      { anchor, head },
+      { anchor, head, lineSelector: LINE_SELECTOR },
     );
   }
 

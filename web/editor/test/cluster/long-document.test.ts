@@ -1,0 +1,110 @@
+// A long document's lines are wrapped in groups, which must make no difference to its user.
+import { Delta } from "@lattice-docs/client";
+import { expect } from "vitest";
+import { startBusyDocument } from "../support/busy-document.js";
+import { POLL_OPTIONS } from "../support/editor-window.js";
+import { CLAUSE, createLines } from "../support/lines.js";
+import { test } from "../support/scenario.js";
+
+const LINES = Array.from({ length: 400 }, (_, index) => `line ${String(index).padStart(4, "0")}`);
+const LINE_LENGTH = LINES[0]!.length + 1;
+const TEXT = `${LINES.join("\n")}\n`;
+/** The first line of a group, far outside the viewport. */
+const LINE_INDEX = 320;
+const BOUNDARY = LINE_INDEX * LINE_LENGTH;
+
+function spliceText(from: number, to: number, insertedText: string): string {
+  return TEXT.slice(0, from) + insertedText + TEXT.slice(to);
+}
+
+test.for([
+  { from: 0, to: 0, keys: ["Enter", "a", "b"], removed: [0, 0], text: "\nab" },
+  { from: -1, to: -1, keys: ["Enter", "a", "b"], removed: [-1, -1], text: "\nab" },
+  { from: 0, to: 0, keys: ["Backspace", "a", "b"], removed: [-1, 0], text: "ab" },
+  { from: -1, to: -1, keys: ["Delete", "a", "b"], removed: [-1, 0], text: "ab" },
+  { from: 0, to: 0, keys: ["ArrowLeft", "a", "b"], removed: [-1, -1], text: "ab" },
+  { from: -1, to: -1, keys: ["ArrowRight", "a", "b"], removed: [0, 0], text: "ab" },
+  { from: 0, to: 0, keys: ["ArrowUp", "a", "b"], removed: [-LINE_LENGTH, -LINE_LENGTH], text: "ab" },
+  { from: -3, to: 2, keys: ["a", "b"], removed: [-3, 2], text: "ab" },
+  { from: -1003, to: 402, keys: ["a", "b"], removed: [-1003, 402], text: "ab" },
+])("$keys from $from to $to around the start of a group", async ({ from, to, keys, removed, text }, { scenario }) => {
+  const { editor, expectContents } = await startBusyDocument(scenario, TEXT);
+  expect(
+    await editor.lines.nth(LINE_INDEX).evaluate((line) => line.matches(".lattice-line-group > :first-child")),
+  ).toBe(true);
+  await editor.select(BOUNDARY + from, BOUNDARY + to);
+
+  await editor.press(...keys);
+
+  await expectContents(spliceText(BOUNDARY + removed[0]!, BOUNDARY + removed[1]!, text));
+});
+
+test("a composition replaces a selection across groups", async ({ scenario }) => {
+  const { editor, expectContents } = await startBusyDocument(scenario, TEXT);
+  await editor.select(BOUNDARY - 3, BOUNDARY + 2);
+
+  await editor.compose("ni");
+  await editor.commitComposition("你");
+
+  await expectContents(spliceText(BOUNDARY - 3, BOUNDARY + 2, "你"));
+});
+
+test.for([
+  { name: "overfills its group", edit: new Delta().retain(BOUNDARY + LINE_LENGTH).insert("new\n".repeat(100)) },
+  { name: "deletes one group above", edit: new Delta().retain(BOUNDARY - 500).delete(400) },
+  { name: "deletes many groups above", edit: new Delta().retain(100).delete(3000) },
+])("a composition survives a remote edit that $name", async ({ edit }, { scenario }) => {
+  const { editor, remote } = await scenario.start(TEXT);
+  const index = BOUNDARY + 5 * LINE_LENGTH + 2;
+  const applyEdit = (text: string, remoteEdit: Delta) =>
+    new Delta().insert(text).compose(remoteEdit).ops[0]!.insert as string;
+  await editor.select(index);
+  await editor.compose("ni");
+  await expect.poll(() => remote.getText(), POLL_OPTIONS).toBe(spliceText(index, index, "ni"));
+
+  // With a change at the end too, ProseMirror cannot match the lines from there.
+  await remote.submit(
+    new Delta()
+      .retain(remote.getLength() - 1)
+      .insert("!")
+      .compose(edit),
+  );
+  await editor.waitForText(remote.getText());
+  await editor.compose("nih");
+  await editor.commitComposition("你好");
+
+  await scenario.expectConvergence(editor, applyEdit(`${spliceText(index, index, "你好").slice(0, -1)}!\n`, edit));
+});
+
+test("clauses are renumbered, found and copied across groups", async ({ scenario }) => {
+  const { editor, remote } = await scenario.start(createLines(...LINES.map((line) => [line, CLAUSE] as const)));
+  await remote.submit(createLines(["first", CLAUSE]));
+  const expectedNumbers = Array.from({ length: LINES.length + 1 }, (_, index) => String(index + 1));
+  await expect.poll(() => editor.getClauseNumbers(), POLL_OPTIONS).toEqual(expectedNumbers);
+
+  await editor.page.locator(".outline").getByText("line 0319").click();
+  const isInViewport = (line: Element) => {
+    const { top } = line.getBoundingClientRect();
+    return top >= 0 && top < window.innerHeight;
+  };
+  await expect.poll(() => editor.lines.nth(LINE_INDEX).evaluate(isInViewport), POLL_OPTIONS).toBe(true);
+  await editor.press("Shift+ArrowDown", "Shift+End");
+  await expect
+    .poll(async () => (await editor.copy())["text/plain"], POLL_OPTIONS)
+    .toBe("321\tline 0319\n322\tline 0320");
+  expect((await editor.copy())["text/html"]).not.toContain("<div");
+});
+
+test("a remote cursor is drawn on its line in a group", async ({ scenario }) => {
+  const { editor, remote } = await scenario.start(TEXT);
+  remote.setSelection(BOUNDARY);
+  const line = editor.lines.nth(LINE_INDEX);
+  await line.evaluate((element) => element.scrollIntoView({ block: "center" }));
+
+  const isCaretOnLine = (element: Element) => {
+    const caretTop = document.querySelector(".lattice-caret")?.getBoundingClientRect().top ?? -1;
+    const { top, bottom } = element.getBoundingClientRect();
+    return top > 0 && caretTop >= top && caretTop < bottom && bottom < window.innerHeight;
+  };
+  await expect.poll(() => line.evaluate(isCaretOnLine), POLL_OPTIONS).toBe(true);
+});
