@@ -28,7 +28,11 @@ export function createParticipantList({ liveDocument, binding }: EditorContext):
     if (!selection) return;
     const { view } = binding;
     const lineIndex = view.state.doc.resolve(convertIndexToPosition(view.state.doc, selection.head)).index(0);
-    getLineElement(view, lineIndex)?.scrollIntoView({ block: "center" });
+    const line = getLineElement(view, lineIndex);
+    const centerLine = () => line?.scrollIntoView({ block: "center" });
+    centerLine();
+    // The lines above it get their real heights in the next frame.
+    requestAnimationFrame(() => requestAnimationFrame(centerLine));
   };
   const createListItem = (participant: Participant) =>
     createElement(

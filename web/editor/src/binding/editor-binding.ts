@@ -239,10 +239,14 @@ export class EditorBinding {
     // The browser reports a caret movement in a later task, which a frame may precede. The update
     // would then restore the old selection, so ProseMirror must read the current one first.
     if (this.view.hasFocus()) this.view.dom.ownerDocument.dispatchEvent(new Event("selectionchange"));
-    const { state } = this.view;
-    const delta = this.view.composing ? this.#takeEditsOutsideComposition() : this.#buffer.takeAll();
+    if (this.view.composing) this.#renderOutsideComposition();
+    else this.#renderEdit(this.#buffer.takeAll());
+  }
+
+  #renderEdit(delta: Delta): void {
     this.#forgetUndisplayedChanges();
     if (delta.ops.length === 0) return;
+    const { state } = this.view;
     this.#applyWithoutSubmitting(createRemoteTransaction(state, delta, (index) => this.#followsOwnTyping(index)));
     // The SDK keeps the published selection before remote inserts, so it must hear of a caret that moved after one.
     if (this.view.state.selection.empty) this.#publishSelection();
@@ -253,12 +257,13 @@ export class EditorBinding {
   }
 
   /** Redrawing the line that an input method is composing in can end or corrupt the composition. */
-  #takeEditsOutsideComposition(): Delta {
+  #renderOutsideComposition(): void {
     const { doc, selection } = this.view.state;
-    return this.#buffer.takeOutsideLine(
-      convertPositionToIndex(doc, selection.$from.start()),
-      convertPositionToIndex(doc, selection.$to.end()),
-    );
+    const startIndex = convertPositionToIndex(doc, selection.$from.start());
+    const newlineIndex = convertPositionToIndex(doc, selection.$to.end());
+    // ProseMirror may reuse the element of any line between two changes, so each side gets an update of its own.
+    this.#renderEdit(this.#buffer.takeOutsideLine(0, newlineIndex));
+    this.#renderEdit(this.#buffer.takeOutsideLine(startIndex, newlineIndex));
   }
 
   #applyWithoutSubmitting(transaction: Transaction): void {

@@ -12,7 +12,16 @@ import { schema } from "./schema.js";
 /** A group is divided into parts of this size when it has more than twice as many lines. */
 const GROUP_LINE_COUNT = 32;
 
+/** About one row of a clause on the page. */
+const CHARACTERS_PER_ROW = 85;
+
 let nextGroupId = 0;
+
+/** The counts give the style sheet an estimate of the height. With a poor one, a jump to a nearby line would miss it. */
+function createGroupMark(lines: readonly Node[]): Mark {
+  const rowCount = lines.reduce((sum, line) => sum + Math.floor(line.content.size / CHARACTERS_PER_ROW) + 1, 0);
+  return schema.marks.lineGroup.create({ id: nextGroupId++, lineCount: lines.length, rowCount });
+}
 
 /**
  * Adds each new line to the group of the line before it, and divides large groups. Returns `doc` if neither is needed.
@@ -28,7 +37,7 @@ export function assignLineGroups(doc: Node, keptLineIndex = -1): Node {
     const isDivided = endIndex - startIndex > 2 * GROUP_LINE_COUNT && !isKept;
     for (let index = startIndex; index < endIndex; index++) {
       if (isDivided && index > startIndex && (index - startIndex) % GROUP_LINE_COUNT === 0) {
-        marks = [schema.marks.lineGroup.create({ id: nextGroupId++ })];
+        marks = [createGroupMark(doc.children.slice(index, Math.min(index + GROUP_LINE_COUNT, endIndex)))];
       }
       const line = doc.child(index);
       if (line.marks[0] !== marks[0]) (lines ??= [...doc.children])[index] = line.mark(marks);
@@ -70,9 +79,11 @@ export class GroupLinesStep extends Step {
   }
 }
 
-const createGroupView: MarkViewConstructor = (_mark, view) => {
+const createGroupView: MarkViewConstructor = ({ attrs }, view) => {
   const dom = view.dom.ownerDocument.createElement("div");
   dom.className = LINE_GROUP_CLASS;
+  dom.style.setProperty("--line-count", String(attrs.lineCount));
+  dom.style.setProperty("--row-count", String(attrs.rowCount));
   return { dom, ignoreMutation: (mutation) => mutation.type === "attributes" };
 };
 

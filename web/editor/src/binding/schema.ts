@@ -116,6 +116,6 @@ export const schema = new Schema({
       toDOM: (mark) => [mark.attrs.value === "sub" ? "sub" : "sup", 0],
     },
     // See line-groups.ts. It has no `toDOM`, so that it stays out of the clipboard.
-    lineGroup: { attrs: { id: {} } },
+    lineGroup: { attrs: { id: {}, lineCount: {}, rowCount: {} } },
   },
 });

@@ -49,6 +49,8 @@ class RemoteCursorOverlay implements PluginView {
     const { signal } = this.#listeners;
     window.addEventListener("scroll", scheduleDraw, { signal, capture: true, passive: true });
     window.addEventListener("resize", scheduleDraw, { signal });
+    // Lines move when those that were skipped outside the viewport get their real heights.
+    view.dom.addEventListener("contentvisibilityautostatechange", scheduleDraw, { signal, capture: true });
     this.#unsubscribe = liveDocument.on("presence", scheduleDraw);
     scheduleDraw();
   }
