@@ -83,19 +83,17 @@ export class ConflictDetector {
   prepareLocalEdit(edit: Edit, readRange: RangeReader, length: number, { interference }: LocalEditOrigin): void {
     const list = this.#list;
     const hunks = getHunks(edit);
-    // Each hunk costs time in proportion to the segments, so an edit with many is read as one range.
-    for (const { from, to } of hunks.length > 8 ? [{ from: edit.index, to: hunks.at(-1)!.to }] : hunks) {
-      list.readLines(from, to, readRange, length);
-    }
+    list.readLines(hunks, readRange, length);
     // Whether a removed newline joins this insert to other text depends on the line beyond it.
     if (hunks.length === 1 && edit.index > 0 && edit.insertedLength > 0) {
       const neighbors = getRunText(readRange(edit.index - 1, edit.index + 1));
       const from = neighbors.startsWith("\n") && hunks[0]!.text.endsWith("\n") ? edit.index - 1 : edit.index;
-      list.readLines(from, neighbors === "\n\n" ? Math.min(edit.index + 1, length - 1) : edit.index, readRange, length);
+      const to = neighbors === "\n\n" ? Math.min(edit.index + 1, length - 1) : edit.index;
+      list.readLines([{ from, to }], readRange, length);
     }
     if (!interference) return;
     // The edit is concurrent with that user's text, and with nothing else.
-    list.readLines(interference.from, interference.to, readRange, length);
+    list.readLines([interference], readRange, length);
     this.#acceptPassages((segments) => segments.every(({ conflictId }) => conflictId === null));
     for (const segment of list.selectRanges([interference])[0]!) segment.inserter ??= interference.user;
   }

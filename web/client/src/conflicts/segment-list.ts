@@ -88,17 +88,15 @@ export class SegmentList {
     return this.#gapIndex.tryResizeGaps(edit) || this.#tryEditUnchangedText(edit);
   }
 
-  /** Replaces the gaps in the lines of `[from, to]` by their text, with the newlines on both sides. */
-  readLines(from: number, to: number, readRange: RangeReader, documentLength: number): void {
-    const findGaps = (range: IndexRange) => new Set(this.selectRanges([range])[0]!.filter(({ text }) => text === null));
-    if (findGaps({ from: Math.max(from - 1, 0), to: to + 1 }).size === 0) return;
-    const readText = (start: number, end: number) => getRunText(readRange(start, end));
-    const before = readText(Math.max(from - MAX_CONTEXT_LENGTH, 0), from).replace(/^[\udc00-\udfff]/, "");
-    const after = readText(to, Math.min(to + MAX_CONTEXT_LENGTH, documentLength)).replace(/[\ud800-\udbff]$/, "");
-    const gaps = findGaps({
-      from: from - before.length + Math.max(before.lastIndexOf("\n"), 0),
-      to: to + (after.indexOf("\n") + 1 || after.length),
-    });
+  /** Replaces the gaps in the lines of each ascending `[from, to]` by their text, with the newlines on both sides. */
+  readLines(ranges: readonly IndexRange[], readRange: RangeReader, documentLength: number): void {
+    const isGap = ({ text }: Segment) => text === null;
+    const neighborhoods = mergeRanges(ranges.map(({ from, to }) => ({ from: Math.max(from - 1, 0), to: to + 1 })));
+    if (!this.selectRanges(neighborhoods).some((segments) => segments.some(isGap))) return;
+    const lineRanges = mergeRanges(
+      mergeRanges(ranges, MAX_JOINING_LENGTH).map((range) => extendToLines(range, readRange, documentLength)),
+    );
+    const gaps = new Set(this.selectRanges(lineRanges).flat().filter(isGap));
     let index = 0;
     this.items = this.items.flatMap((segment) => {
       if (isVisible(segment)) index += segment.length;
@@ -265,6 +263,27 @@ export class SegmentList {
     this.items = this.items.concat(remaining.reverse());
     return inserted;
   }
+}
+
+function extendToLines({ from, to }: IndexRange, readRange: RangeReader, documentLength: number): IndexRange {
+  const readText = (start: number, end: number) => getRunText(readRange(start, end));
+  const before = readText(Math.max(from - MAX_CONTEXT_LENGTH, 0), from).replace(/^[\udc00-\udfff]/, "");
+  const after = readText(to, Math.min(to + MAX_CONTEXT_LENGTH, documentLength)).replace(/[\ud800-\udbff]$/, "");
+  return {
+    from: from - before.length + Math.max(before.lastIndexOf("\n"), 0),
+    to: to + (after.indexOf("\n") + 1 || after.length),
+  };
+}
+
+/** Joins the ascending `ranges` that are at most `maxDistance` apart. */
+function mergeRanges(ranges: readonly IndexRange[], maxDistance = 0): IndexRange[] {
+  const merged: IndexRange[] = [];
+  for (const range of ranges) {
+    const last = merged.at(-1);
+    if (last === undefined || last.to + maxDistance < range.from) merged.push(range);
+    else merged[merged.length - 1] = { from: last.from, to: Math.max(last.to, range.to) };
+  }
+  return merged;
 }
 
 /** An inserted run, with its index after the edit in the local copy and in the stored document. */
