@@ -1,6 +1,6 @@
 // A line's format is stored on its newline, but its users expect it to stay with its text. When one of them splits or joins
 // lines while another formats, splits or joins them, transformation gives some text another line's newline and format.
-import { Delta, type Attributes } from "./delta.js";
+import { Delta, type Attributes, type Op } from "./delta.js";
 import { Edit, getOpLength, type RangeReader } from "./edit.js";
 import { readEditedRange } from "./edited-range.js";
 import { getHunks } from "./hunks.js";
@@ -118,6 +118,24 @@ export function repairLineFormats(base: Content, remote: Delta, local: Delta, ha
     transformedLocal: [toEdit(remote.transform(local, !hasPriority))],
   };
   return computeLineFormatRepair(edits, hasPriority).edit.toDelta();
+}
+
+/** Returns the lines of `base` that `edit` changes, each with the line before it, and retains for all other content. */
+export function readChangedLines(base: Content, edit: Edit): Op[] {
+  const content = new Delta();
+  let [index, readEnd] = [edit.index, 0];
+  for (const op of edit.ops) {
+    const from = index;
+    if (op.insert === undefined) index += getOpLength(op);
+    if ((op.retain !== undefined && op.attributes === undefined) || Math.min(index, base.length - 1) < readEnd)
+      continue;
+    const lines = readLines(base, Math.max(readLines(base, from, from)[0]!.start - 1, readEnd), index);
+    const end = lines.at(-1)!.newlineIndex + 1;
+    content.retain(lines[0]!.start - readEnd);
+    for (const run of base.readRange(lines[0]!.start, end)) content.push(run);
+    readEnd = end;
+  }
+  return content.retain(base.length - readEnd).ops;
 }
 
 /** The lines of an earlier version that hold a range of the merged content. Methods take merged indexes. */

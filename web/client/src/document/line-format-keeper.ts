@@ -1,5 +1,6 @@
-import type { Edit } from "../delta/edit.js";
-import { changesLines, computeLineFormatRepair } from "../delta/line-format-repair.js";
+import type { Op } from "../delta/delta.js";
+import { Edit } from "../delta/edit.js";
+import { changesLines, computeLineFormatRepair, readChangedLines } from "../delta/line-format-repair.js";
 import type { SyncState } from "../sync/sync-state.js";
 import type { LocalCopy } from "./local-copy.js";
 
@@ -16,6 +17,14 @@ export class LineFormatKeeper {
   constructor(state: SyncState, copy: LocalCopy) {
     this.#state = state;
     this.#copy = copy;
+  }
+
+  /** Returns what a recovery of the pending edits needs for its repair. See `StoredEdits.baseLines`. */
+  readBaseLines(): Op[] | undefined {
+    if (!this.isEnabled) return undefined;
+    const edit = Edit.composeAll(this.#state.pendingEdits.map((pendingEdit) => pendingEdit.edit));
+    const base = this.#copy.getStoredContent();
+    return changesLines(edit, base.readRange) ? readChangedLines(base, edit) : undefined;
   }
 
   /** Call before the pending edits are transformed past `logged`. */

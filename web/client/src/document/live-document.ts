@@ -249,6 +249,10 @@ export class LiveDocument extends Emitter<Api.DocumentEvents> implements Api.Lat
     this.#loading?.handleContent(this.#recovery?.waitUntilDone());
   }
 
+  readBaseLines(): Op[] | undefined {
+    return this.#editor.lineFormats.readBaseLines();
+  }
+
   prepareRemoteEntry(logged: Edit): void {
     this.#editor.lineFormats.prepareEntry(logged);
   }

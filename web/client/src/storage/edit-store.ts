@@ -17,6 +17,8 @@ export interface StoredEdits {
   readonly continuationFlags?: readonly boolean[];
   /** The lines that `edits` change, with their history, from which a recovery detects conflicts. */
   readonly segments?: readonly Segment[];
+  /** The stored lines that `edits` split, join or format, with retains for all other content. */
+  readonly baseLines?: readonly Op[];
   readonly rejections: readonly { code: string; message: string; edits: Op[][] }[];
 }
 

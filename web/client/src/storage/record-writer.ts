@@ -1,4 +1,5 @@
 import type { ConflictTracker } from "../conflicts/conflict-tracker.js";
+import type { Op } from "../delta/delta.js";
 import { createRejection } from "../document/rejection.js";
 import type { LatticeError } from "../errors.js";
 import type { SyncState } from "../sync/sync-state.js";
@@ -10,6 +11,7 @@ export interface RecordSource {
   readonly id: string;
   readonly error: LatticeError | null;
   readonly conflicts: ConflictTracker;
+  readBaseLines(): Op[] | undefined;
   getRejections(): readonly Rejection[];
 }
 
@@ -89,6 +91,7 @@ export class RecordWriter {
       edits: pendingEdits.map(({ edit }) => edit.toOps()),
       continuationFlags: pendingEdits.map(({ isContinuation }) => isContinuation),
       segments: this.#source.conflicts.detector.copySegments(),
+      baseLines: this.#source.readBaseLines(),
       rejections: rejections.map(({ code, message, deltas }) => ({
         code,
         message,

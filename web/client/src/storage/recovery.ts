@@ -12,7 +12,9 @@ import { SyncState } from "../sync/sync-state.js";
 import type { Rejection } from "../types.js";
 import { Deferred } from "../util/deferred.js";
 import { Timer } from "../util/timer.js";
+import { createRandomId } from "../util/random.js";
 import type { AbandonedRecord, EditStore, RecordLock, StoredEdits } from "./edit-store.js";
+import { RecoveredLineFormats } from "./recovered-line-formats.js";
 import type { StoreMonitor } from "./store-monitor.js";
 
 /** A tab that crashes announces nothing, so the store is polled. */
@@ -35,7 +37,7 @@ export interface RecoveryListener {
 
 /**
  * Saves the edits that closed or crashed tabs leave in the store, for as long as a document is open. Each record resumes
- * as the client that it was, on its own connection, and never makes a new edit. The open document sees the result as
+ * as the client that it was, on its own connection, and makes no new edit under that ID. The open document sees the result as
  * ordinary remote entries.
  */
 export class Recovery {
@@ -133,7 +135,7 @@ export class Recovery {
   }
 
   /** Resolves with null if every edit is saved. */
-  async #saveEdits(record: StoredEdits): Promise<Rejection | null> {
+  async #saveEdits(record: StoredEdits, isRepair = false): Promise<Rejection | null> {
     const state = restoreState(record);
     // Another copy of the record may hold other revisions, so each edit waits for its predecessor's entry.
     for (const pendingEdit of state.pendingEdits) pendingEdit.isComposed = true;
@@ -141,6 +143,7 @@ export class Recovery {
     const outcome = new Deferred<Rejection | null>();
     const savedEdits: Edit[] = [];
     const conflicts = record.segments && new RecoveredConflicts(state, record.segments);
+    let lineFormats = record.baseLines && new RecoveredLineFormats(state, record.baseLines);
     const adoptConflicts = this.#listener.conflicts.list.prepareImport();
     let headSeqAtOpen: number | undefined;
     const finishSession = (rejection: Rejection | null) => {
@@ -152,8 +155,15 @@ export class Recovery {
       handleMessage(message) {
         if (message.type === "opened") headSeqAtOpen ??= message.headSeq;
       },
-      handleRemoteEntry: (author, logged, local) => conflicts?.detector.handleRemoteEntry(author, logged, local),
+      prepareRemoteEntry: (logged) => lineFormats?.prepareRemoteEntry(logged),
+      handleRemoteEntry(author, logged, local) {
+        conflicts?.detector.handleRemoteEntry(author, logged, local);
+        lineFormats?.handleRemoteEntry(logged, local);
+      },
       handleOwnEntry(logged, expected) {
+        // The repair's indexes do not include what a later revision has added.
+        if (areEditsEqual(logged, expected)) lineFormats?.handleOwnEntry(logged);
+        else lineFormats = undefined;
         const isLast = state.pendingEdits.length === 0;
         // Typing joins only the last edit, so only its entry can be a later revision than the record's.
         if (!(isLast ? containsEdit(logged, expected) : areEditsEqual(logged, expected))) {
@@ -172,12 +182,18 @@ export class Recovery {
     this.#sessions.add(session);
     this.#listener.handleRecoveryProgress();
     if (!this.#isDisconnected) session.stream.connect();
-    return outcome.promise.finally(() => {
+    const rejection = await outcome.promise.finally(() => {
       this.#sessions.delete(session);
       adoptConflicts(conflicts?.collectConflicts() ?? null);
-      if (savedEdits.length > 0) this.savedEdits.push(savedEdits);
+      if (savedEdits.length > 0 && !isRepair) this.savedEdits.push(savedEdits);
       this.#listener.handleRecoveryProgress();
     });
+    if (rejection !== null || lineFormats?.repair.isEmpty !== false || this.#isClosed) return rejection;
+    const { user, generation, resumeToken, seq } = state;
+    const repair = { user, generation, resumeToken, baseSeq: seq, edits: [lineFormats.repair.toOps()], rejections: [] };
+    // A rejected repair loses no text, so it is not reported.
+    await this.#saveEdits({ ...repair, formatVersion: 2, clientId: createRandomId(), firstClientSeq: 1 }, true);
+    return null;
   }
 }
 

@@ -2,6 +2,7 @@ import { describe, expect, it } from "vitest";
 import { Delta, type Attributes } from "../../src/delta/delta.js";
 import type { LatticeDocument } from "../../src/types.js";
 import { advanceTime, FakeCluster, insertAt, useFakeTimers } from "../support/fake-cluster.js";
+import { MemoryStore } from "../support/memory-store.js";
 import { RandomEdits } from "../support/random-edits.js";
 
 useFakeTimers();
@@ -86,6 +87,30 @@ describe.for([
     for (const copy of copies) expect(copy.getContents()).toEqual(cluster.log.getContent());
   });
 
+  it.for([0, 1])("if the edits of user %i are recovered from storage", async (storedIndex) => {
+    const preamble = createLines(["Parties", H2], ["Buyer and seller"]);
+    const { cluster, copies } = await openCopies(preamble.concat(base), ["bob"]);
+    const store = new MemoryStore();
+    const closedTab = await cluster.openDocument({ store });
+    closedTab.enableLineFormatRepair();
+    closedTab.disconnect();
+    for (const [index, userEdits] of edits.entries()) {
+      const copy = index === storedIndex ? closedTab : copies[0]!;
+      for (const edit of userEdits) void copy.submit(new Delta().retain(preamble.length()).concat(edit));
+    }
+    await advanceTime(SETTLE_MILLIS);
+    closedTab.close();
+    void copies[0]!.submit(new Delta().insert("Title").insert("\n", H1).delete(8));
+    await advanceTime(SETTLE_MILLIS);
+
+    const reopened = await cluster.openDocument({ store });
+    await advanceTime(SETTLE_MILLIS);
+
+    const newPreamble = createLines(["Title", H1], ["Buyer and seller"]);
+    expect(expected.map((lines) => newPreamble.concat(lines))).toContainEqual(cluster.log.getContent());
+    expect([reopened.status, reopened.getRecoveredTexts().length, store.getStoredEdits()]).toEqual(["saved", 1, []]);
+  });
+
   it.for([-60, -25, -5, 5, 25, 60])("if the second user starts %i ms after the first", async (offsetMillis) => {
     const { cluster, copies } = await openCopies(base);
     for (const [index, copy] of copies.entries()) {
@@ -165,5 +190,31 @@ it("converges under random edits, and its change events follow the copy", async 
     expect(screens, `seed=${seed}`).toEqual(copies.map(() => cluster.log.getContent()));
     expect(copies.map(({ status }) => status)).toEqual(["saved", "saved", "saved"]);
     for (const copy of copies) copy.close();
+  }
+});
+
+it("recovers random edits with the result that an open tab has", async () => {
+  for (let seed = 0; seed < 40; seed++) {
+    const results = [];
+    for (const isRecovered of [false, true]) {
+      const random = new RandomEdits(seed);
+      const content = createLines(["one", H1], ["two two", BULLET], [""], ["three", H2], ["four"], ["five", BULLET]);
+      const { cluster, copies } = await openCopies(content, ["bob"]);
+      const store = new MemoryStore();
+      const tab = await cluster.openDocument({ store });
+      tab.enableLineFormatRepair();
+      tab.disconnect();
+      for (const copy of [tab, copies[0]!]) void copy.submit(random.drawEdit(copy.getText()));
+      await advanceTime(1000);
+      if (isRecovered) tab.close();
+      else tab.reconnect();
+      await advanceTime(10);
+      const reopened = await cluster.openDocument({ store });
+      await advanceTime(2000);
+      expect([reopened.status, reopened.getRejections()]).toEqual(["saved", []]);
+      results.push(cluster.log.getContent());
+      for (const copy of [tab, reopened, ...copies]) copy.close();
+    }
+    expect(results[1], `seed=${seed}`).toEqual(results[0]);
   }
 });
