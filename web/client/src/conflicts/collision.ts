@@ -94,6 +94,9 @@ function hasLostContext(
     if ((/\d$/.test(lostBefore) && /^\d/.test(text)) || (/\d$/.test(text) && /^\d/.test(lostAfter))) return true;
     const previous = segments[lostFirst - 1]?.text?.at(-1) ?? before;
     const next = segments[lostEnd]?.text?.[0] ?? after;
+    // A prefix or suffix of a deleted word. Fewer deleted letters may be a typo that its author removed.
+    if (/\p{L}{3}$/u.test(lostBefore) && isWordCharacter(text, 0)) return true;
+    if (/^\p{L}{3}/u.test(lostAfter) && isWordCharacter(text, text.length - 1)) return true;
     // An empty line that was removed, or a new line between two that were joined.
     if (previous === "\n" && next !== "\n" && lostAfter.startsWith("\n") && !text.endsWith("\n")) return true;
     if (previous !== "\n" && lostBefore.endsWith("\n") && text.trim() !== "" && text.endsWith("\n")) return true;

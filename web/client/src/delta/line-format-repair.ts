@@ -70,20 +70,25 @@ export function computeLineFormatRepair(edits: ConcurrentEdits, prefersLocal: bo
   const inLocal = new Version(applyEdits(base, local), [transformedRemote], merged);
   const changes: Attributes[] = [];
   let setsLocalValue = false;
-  let precedesBaseText = false;
+  // Whether a new line was inserted as a whole before an old one, and so has its own newline and format.
+  let precedesBaseLine = true;
   for (const line of lines.toReversed()) {
-    if (inBase.hasCharacter(line.newlineIndex)) precedesBaseText = false;
+    if (inBase.hasCharacter(line.newlineIndex)) {
+      // Only in the last line does Enter in an empty line insert before its newline.
+      const { start, newlineIndex } = inBase.findLineWith(line.newlineIndex)!;
+      precedesBaseLine = start === newlineIndex && newlineIndex < base.length - 1;
+    }
     let textIndex = line.start;
     while (textIndex < line.newlineIndex && !inBase.hasCharacter(textIndex)) textIndex++;
     const hasBaseText = textIndex < line.newlineIndex;
-    precedesBaseText ||= hasBaseText;
+    precedesBaseLine ||= hasBaseText;
     // A line is identified by its first old character. A new one that follows the old text has the newline that opened it.
     const [baseLine, remoteLine, localLine] = [inBase, inRemote, inLocal].map((version) =>
       hasBaseText ? version.findLineWith(textIndex) : version.findLineAfter(line.start - 1),
     );
     const change: Attributes = {};
     changes.push(change);
-    if (!hasBaseText && (precedesBaseText || (baseLine && baseLine.start < baseLine.newlineIndex))) continue;
+    if (!hasBaseText && (precedesBaseLine || (baseLine && baseLine.start < baseLine.newlineIndex))) continue;
     // After a remote split or join, the remote value may be a copy that its own repair is about to correct.
     const localWins =
       prefersLocal || (baseLine && remote.transformPosition(baseLine.newlineIndex, false) !== remoteLine!.newlineIndex);
@@ -120,16 +125,18 @@ export function repairLineFormats(base: Content, remote: Delta, local: Delta, ha
   return computeLineFormatRepair(edits, hasPriority).edit.toDelta();
 }
 
-/** Returns the lines of `base` that `edit` changes, each with the line before it, and retains for all other content. */
+/** Returns the lines of `base` that `edit` changes, with their neighbors, and retains for all other content. */
 export function readChangedLines(base: Content, edit: Edit): Op[] {
   const content = new Delta();
   let [index, readEnd] = [edit.index, 0];
   for (const op of edit.ops) {
     const from = index;
     if (op.insert === undefined) index += getOpLength(op);
-    if ((op.retain !== undefined && op.attributes === undefined) || Math.min(index, base.length - 1) < readEnd)
-      continue;
-    const lines = readLines(base, Math.max(readLines(base, from, from)[0]!.start - 1, readEnd), index);
+    if (op.retain !== undefined && op.attributes === undefined) continue;
+    const changedLines = readLines(base, from, index);
+    const lastIndex = Math.min(changedLines.at(-1)!.newlineIndex + 1, base.length - 1);
+    if (lastIndex < readEnd) continue;
+    const lines = readLines(base, Math.max(changedLines[0]!.start - 1, readEnd), lastIndex);
     const end = lines.at(-1)!.newlineIndex + 1;
     content.retain(lines[0]!.start - readEnd);
     for (const run of base.readRange(lines[0]!.start, end)) content.push(run);

@@ -17,6 +17,8 @@ const CONTRACT = "Fees\n\nPay 250 for 24 months.\nThe seller is liable.\nTerm\n"
 it.for([
   { alice: "250[|0]", bob: "250[|0]", expected: { text: "25000", alice: "2500", bob: "2500" } },
   { alice: "[|1]250", bob: "250[|0]", expected: { text: "12500", alice: "1250", bob: "2500" } },
+  { alice: "[|un]liable", bob: "[liable|bound]", expected: { text: "boundun", alice: "unliable", bob: "bound" } },
+  { alice: "seller[|s]", bob: "[seller|]", expected: { text: "s", alice: "sellers", bob: "" } },
   { alice: "is [|not ]", bob: "is [|not ]", expected: { text: "not not ", alice: "not ", bob: "not " } },
   { alice: "[|New.\n]The", bob: "months.[\n|]", expected: { text: "New.\n", alice: "\nNew.\n", bob: "" } },
   { alice: "Fees\n[|Net.]", bob: "Fees\n[\n|]", expected: { text: "Net.", alice: "Net.\n", bob: "" } },

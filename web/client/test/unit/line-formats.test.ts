@@ -218,3 +218,37 @@ it("recovers random edits with the result that an open tab has", async () => {
     expect(results[1], `seed=${seed}`).toEqual(results[0]);
   }
 });
+
+it("keeps the format of every new and old line while three users add and format lines as the editor does", async () => {
+  const formats = [H1, H2, BULLET];
+  for (let seed = 0; seed < 40; seed++) {
+    const random = new RandomEdits(seed);
+    const { cluster, copies } = await openCopies(createLines(["A", H1], ["B", H2], ["End"]), ["a", "b", "c"]);
+    const expectedFormats = new Map<string, Attributes>([
+      ["A", H1],
+      ["B", H2],
+    ]);
+    const offlineCopy = copies[random.drawInteger(4)];
+    offlineCopy?.disconnect();
+    for (const copy of copies) {
+      const format = random.drawItem(formats);
+      expectedFormats.set(copy.user, format);
+      let caret = random.drawItem([2, 2, 4]);
+      copy.on("change", (change) => (caret = change.delta.transformPosition(caret, false)));
+      const steps = [
+        () => copy.submit(new Delta().retain(caret).insert("\n", H1), { insertsFirst: true }),
+        () => copy.submit(formatNewline(caret, format)),
+        () => copy.submit(insertAt(caret, copy.user)),
+      ];
+      let delayMillis = 0;
+      for (const step of steps) setTimeout(() => void step(), (delayMillis += random.drawInteger(120)));
+    }
+    await advanceTime(1000);
+    offlineCopy?.reconnect();
+    await advanceTime(2000);
+    const actualFormats = new Map<string, Attributes>();
+    cluster.log.getContent().eachLine((line, format) => void actualFormats.set(line.ops[0]?.insert as string, format));
+    expect(actualFormats, `seed=${seed}`).toEqual(expectedFormats.set("End", {}));
+    for (const copy of copies) copy.close();
+  }
+});

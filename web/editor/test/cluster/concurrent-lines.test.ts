@@ -1,4 +1,4 @@
-import type { Delta } from "@lattice-docs/client";
+import { Delta } from "@lattice-docs/client";
 import type { EditorWindow } from "../support/editor-window.js";
 import { ROUND_TRIP_MILLIS } from "../support/busy-document.js";
 import { FaultyNetwork } from "../support/faulty-network.js";
@@ -44,6 +44,15 @@ const CASES: { name: string; base: Delta; actions: Action[]; expected: Delta[] }
       { selection: [4], keys: ["Enter"], text: "Term" },
     ],
     expected: [createLines(["Term", CLAUSE], ["End", HEADING])],
+  },
+  {
+    name: "a clause that both delete, with either line end, leaves its neighbors apart",
+    base: createLines(["Fees", CLAUSE], ["Pay", SUBCLAUSE], ["End", HEADING]),
+    actions: [
+      { selection: [4, 8], keys: ["Backspace"] },
+      { selection: [5, 9], keys: ["Backspace"] },
+    ],
+    expected: [createLines(["Fees", CLAUSE], ["End", HEADING])],
   },
   {
     name: "two new clauses after the last one keep their levels",
@@ -110,4 +119,20 @@ test("undoing Enter returns the caret to where it was pressed", async ({ scenari
   await runAction(editor, { selection: [3], keys: ["Enter", "n", "e", "w", "Mod+z"], text: "1" });
   await runAction(editor, { selection: [5], keys: ["Enter", "Mod+z"], text: "2" });
   await scenario.expectConvergence(editor, "one1\n2two\nthree\n");
+});
+
+test("a heading stays with its text when Enter in the last line is recovered from storage", async ({ scenario }) => {
+  const network = new FaultyNetwork({ roundTripMillis: ROUND_TRIP_MILLIS });
+  const { editor, remote } = await scenario.start("Fees\n", { network });
+  network.dropMessages("toServer", "toPage");
+  await runAction(editor, { selection: [4], keys: ["Enter"], text: "Pay" });
+  await remote.submit(new Delta().retain(4).retain(1, HEADING));
+  await editor.waitForStatus("Offline, changes not yet saved");
+  const url = editor.page.url();
+  await editor.page.goto("about:blank");
+
+  network.restore();
+  await editor.page.goto(url);
+
+  await scenario.expectConvergence(editor, createLines(["Fees", HEADING], ["Pay"]));
 });

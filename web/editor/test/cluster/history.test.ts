@@ -60,6 +60,10 @@ test("the panel shows a redline with authors, and names, exports and restores a 
   await clickButton(page, "History");
   await showVersion(page, 3, 1);
   await expectRedline(page, ["[-1-] [-Deposit¶-]bob", "[-2-][+1+] Pay [-100-]bob[+<b>250+]operator"]);
+  const titles = await page
+    .locator(".redline [data-user]")
+    .evaluateAll((changes: HTMLElement[]) => changes.map(({ title }) => title));
+  expect(titles).toEqual(["deleted by bob", "deleted by bob", "inserted by operator"]);
   expect(await downloadExport(page, "Export HTML", downloadDirectory)).toContain("Pay &lt;b&gt;250");
 
   await page.getByRole("button", { name: "Version 1" }).click();

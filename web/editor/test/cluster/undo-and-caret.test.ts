@@ -1,5 +1,6 @@
 import { Delta } from "@lattice-docs/client";
 import { describe, expect } from "vitest";
+import { getBrowserName } from "../support/browser.js";
 import { POLL_OPTIONS } from "../support/editor-window.js";
 import { test } from "../support/scenario.js";
 
@@ -85,8 +86,9 @@ describe("caret", () => {
 
   test("loses no arrow key while remote edits arrive in every frame", async ({ scenario }) => {
     const keyCount = 120;
-    // Narrow letters fit one line. Firefox takes a key of its own to cross a wrap.
-    const { editor, remote } = await scenario.start(`${"i".repeat(keyCount)}b\n`);
+    // Firefox takes a key of its own to cross a wrap, so it gets narrow letters that fit one line.
+    const letter = getBrowserName() === "firefox" ? "i" : "a";
+    const { editor, remote } = await scenario.start(`${letter.repeat(keyCount)}b\n`);
     await editor.select(0);
     const timer = setInterval(() => void remote.submit(new Delta().retain(remote.getLength() - 1).insert("r")), 4);
     await editor.press(...Array<string>(keyCount).fill("ArrowRight"), "X").finally(() => clearInterval(timer));
