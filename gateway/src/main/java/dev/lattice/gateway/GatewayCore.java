@@ -18,13 +18,10 @@ import dev.lattice.gateway.stream.UploadStore;
 import dev.lattice.protocol.link.GatewayIdentity;
 import dev.lattice.runtime.ClusterLevel;
 import dev.lattice.runtime.EventLoop;
-import java.util.List;
-import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
 
 /** The I/O-free gateway of one event loop. Every method must be called on that loop. */
 public final class GatewayCore {
-    private static final long ROUTE_CHECK_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     private final EventLoop loop;
     private final TimerWheel wheel;
@@ -73,9 +70,10 @@ public final class GatewayCore {
                 hub.closeRevokedSessions();
             }
         });
+        // A cell's gateways can appear after its clients have opened, as in a conversion to cells.
+        health.setArrivalListener(hub::sendMissingRoutes);
         router.start();
         removeExpiredUploads();
-        watchGateways(List.of());
     }
 
     /** Serves a connection whose WebSocket handshake has completed. {@code documentId} must be valid. */
@@ -135,17 +133,6 @@ public final class GatewayCore {
 
     private void setDegraded(boolean degraded) {
         hub.setDegraded(degraded);
-    }
-
-    /** A cell's gateways can appear after its clients have opened, as in a conversion to cells. */
-    private void watchGateways(List<GatewayIdentity> previousGateways) {
-        List<GatewayIdentity> gateways = health.listHealthyGateways().stream()
-                .filter(gateway -> !gateway.url().isEmpty())
-                .toList();
-        if (!previousGateways.containsAll(gateways)) {
-            hub.sendMissingRoutes();
-        }
-        loop.schedule(ROUTE_CHECK_NANOS, () -> watchGateways(gateways));
     }
 
     private void removeExpiredUploads() {

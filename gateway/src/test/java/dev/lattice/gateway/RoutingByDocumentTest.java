@@ -101,7 +101,6 @@ class RoutingByDocumentTest {
         assertThat(alice.received.getText()).isEqualTo("hello\n");
 
         announceGateways(PEER);
-        fixture.runMillis(1_000);
         assertThat(alice.received.getLast(Route.class).urls()).containsExactly(PEER.url());
     }
 

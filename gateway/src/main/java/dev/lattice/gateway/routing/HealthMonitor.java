@@ -52,6 +52,8 @@ public final class HealthMonitor {
     private final DegradedNodes degradedGateways = new DegradedNodes();
     private final Map<String, GatewayIdentity> liveGateways = new TreeMap<>();
     private Map<String, String> cellsByGateway = Map.of();
+    private Runnable arrivalListener = () -> {};
+    private List<GatewayIdentity> routableGateways = List.of();
     private boolean directoryChanged;
     private long tickCount;
 
@@ -67,6 +69,11 @@ public final class HealthMonitor {
 
     public BatchDelay getBatchDelay() {
         return batchDelay;
+    }
+
+    /** Sets the task that runs when a gateway with a URL becomes healthy. */
+    public void setArrivalListener(Runnable listener) {
+        arrivalListener = listener;
     }
 
     public boolean isDegraded() {
@@ -89,6 +96,17 @@ public final class HealthMonitor {
         sequencers.values().forEach(sequencer -> liveGateways.putAll(sequencer.liveGateways));
         cellsByGateway = liveGateways.values().stream()
                 .collect(Collectors.toMap(GatewayIdentity::gatewayId, GatewayIdentity::cell));
+        reportArrivals();
+    }
+
+    private void reportArrivals() {
+        List<GatewayIdentity> previous = routableGateways;
+        routableGateways = listHealthyGateways().stream()
+                .filter(gateway -> !gateway.url().isEmpty())
+                .toList();
+        if (!previous.containsAll(routableGateways)) {
+            arrivalListener.run();
+        }
     }
 
     private void judgeGateways() {
@@ -101,6 +119,7 @@ public final class HealthMonitor {
         boolean wasDegraded = isDegraded();
         if (degradedGateways.updateNodes(loop.getNanoTime(), cellsByGateway, reports.values())) {
             LOGGER.warn("The degraded gateways are now {}", degradedGateways.listNodeIds());
+            reportArrivals();
         }
         if (isDegraded() != wasDegraded) {
             degradationListener.accept(isDegraded());
