@@ -2,6 +2,7 @@ package dev.lattice.ot;
 
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One client's consecutive edits while they are transformed past other clients' entries.
@@ -80,6 +81,57 @@ final class EditPipeline {
         hunks = current;
         nextHunks = next;
         return index;
+    }
+
+    /**
+     * Moves the edits past whole blocks from {@code firstIndex} on, and returns the index of the first entry that remains.
+     *
+     * @param summaries non-null at the first entry of a block
+     */
+    int shiftPastBlocks(@Nullable BlockSummary[] summaries, int firstIndex, int endIndex) {
+        int index = firstIndex;
+        int[] ranges = null;
+        while (hasHunks && index + BlockSummary.ENTRY_COUNT <= endIndex) {
+            BlockSummary summary = summaries[index];
+            if (summary == null) {
+                break;
+            }
+            ranges = ranges == null ? computeBaseRanges() : ranges;
+            for (int offset = 0; offset < endOffset; offset += Hunks.STRIDE) {
+                int shift = summary.findShift(hunks[offset] + ranges[offset], hunks[offset] + ranges[offset + 1]);
+                if (shift == BlockSummary.TOUCHED) {
+                    return index;
+                }
+                nextHunks[offset] = hunks[offset] + shift;
+            }
+            int[] previous = hunks;
+            hunks = nextHunks;
+            nextHunks = previous;
+            index += BlockSummary.ENTRY_COUNT;
+        }
+        return index;
+    }
+
+    /**
+     * Returns, at the offset of each hunk, the start and the end of a range that covers it in the version before all
+     * edits. Both are relative to the hunk's start, so a shift does not change them.
+     */
+    private int[] computeBaseRanges() {
+        var ranges = new int[endOffset];
+        for (int offset = 0; offset < endOffset; offset += Hunks.STRIDE) {
+            int start = hunks[offset];
+            int end = start + hunks[offset + Hunks.BASE_LENGTH];
+            for (int earlier = offset - Hunks.STRIDE; earlier >= 0; earlier -= Hunks.STRIDE) {
+                int earlierStart = hunks[earlier];
+                int baseEnd = earlierStart + hunks[earlier + Hunks.BASE_LENGTH];
+                int lengthChange = hunks[earlier + Hunks.LENGTH_CHANGE];
+                start = start > baseEnd + lengthChange ? start - lengthChange : Math.min(start, earlierStart);
+                end = end < earlierStart ? end : Math.max(end - lengthChange, baseEnd);
+            }
+            ranges[offset] = start - hunks[offset];
+            ranges[offset + 1] = end - hunks[offset];
+        }
+        return ranges;
     }
 
     void transformPast(Delta entry) {

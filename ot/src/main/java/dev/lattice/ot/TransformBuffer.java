@@ -6,7 +6,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Log entries in ascending {@code seq}, packed for transforming a later edit through them one by one. A step past a
- * simple entry reads one long and allocates nothing, unless the two touch.
+ * simple entry reads one long and allocates nothing, unless the two touch, and an edit passes a block of entries that it does not touch in one step.
  *
  * <p>Transformation does not depend on what an entry inserts, so a simple entry is stored without its text. The caller
  * bounds the size. Not thread-safe.
@@ -34,6 +34,12 @@ public final class TransformBuffer {
     /** The {@link Hunks} of each general entry that an {@link EditPipeline} can be shifted past. */
     private int[][] entryHunks = new int[0][];
 
+    /** At the first entry of each complete block, unless one of its entries has no hunks. */
+    private @Nullable BlockSummary[] summaries = new BlockSummary[0];
+
+    /** The entries at the end that belong to no complete block. */
+    private int openBlockSize;
+
     private int start;
     private int end;
 
@@ -47,6 +53,10 @@ public final class TransformBuffer {
         reserveEntry();
         seqs[end] = seq;
         setEntry(end++, entry);
+        openBlockSize = (openBlockSize + 1) % BlockSummary.ENTRY_COUNT;
+        if (openBlockSize == 0 && size() >= BlockSummary.ENTRY_COUNT) {
+            summaries[end - BlockSummary.ENTRY_COUNT] = summarizeLastBlock();
+        }
     }
 
     /** Removes the entries up to and including {@code seq}. */
@@ -54,6 +64,7 @@ public final class TransformBuffer {
         int newStart = findIndexAfter(seq);
         Arrays.fill(generalEntries, start, newStart, null);
         Arrays.fill(entryHunks, start, newStart, NO_HUNKS);
+        Arrays.fill(summaries, start, newStart, null);
         start = newStart;
         if (start == end) {
             start = 0;
@@ -88,9 +99,8 @@ public final class TransformBuffer {
         var pipeline = new EditPipeline(edits);
         while (true) {
             int ownIndex = Math.min(findIndexAfter(pipeline.getOldestSeq() - 1), endIndex);
-            while ((index = pipeline.shiftPastEntries(shapes, entryHunks, index, ownIndex)) < ownIndex) {
-                pipeline.transformPast(getEntry(index++));
-            }
+            transformPipeline(pipeline, index, ownIndex);
+            index = ownIndex;
             if (index++ == endIndex) {
                 return pipeline.finishEdits();
             }
@@ -117,6 +127,34 @@ public final class TransformBuffer {
                     editComponentCount, editComponentCount / MOVED_COMPONENTS_PER_COST + estimateWindowCost(index));
         }
         return cost;
+    }
+
+    private void transformPipeline(EditPipeline pipeline, int firstIndex, int endIndex) {
+        int index = firstIndex;
+        while ((index = pipeline.shiftPastBlocks(summaries, index, endIndex)) < endIndex) {
+            int remainingCount = 1 + Math.floorMod(end - openBlockSize - index - 1, BlockSummary.ENTRY_COUNT);
+            int blockEndIndex = Math.min(index + remainingCount, endIndex);
+            while ((index = pipeline.shiftPastEntries(shapes, entryHunks, index, blockEndIndex)) < blockEndIndex) {
+                pipeline.transformPast(getEntry(index++));
+            }
+        }
+    }
+
+    private @Nullable BlockSummary summarizeLastBlock() {
+        var summary = new BlockSummary();
+        for (int index = end - BlockSummary.ENTRY_COUNT; index < end; index++) {
+            int[] hunks = entryHunks[index];
+            if (shapes[index] != SimpleShapes.NOT_SIMPLE) {
+                int lengthChange = SimpleShapes.getLengthChange(shapes[index]);
+                summary.addHunk(SimpleShapes.getPosition(shapes[index]), Math.max(0, -lengthChange), lengthChange);
+            } else if (hunks.length == 0) {
+                return null;
+            }
+            for (int offset = 0; offset < hunks.length; offset += Hunks.STRIDE) {
+                summary.addHunk(hunks[offset], hunks[offset + Hunks.BASE_LENGTH], hunks[offset + Hunks.LENGTH_CHANGE]);
+            }
+        }
+        return summary;
     }
 
     private Delta transformLargeEdit(int firstIndex, int endIndex, Delta edit, boolean continuation) {
@@ -181,6 +219,7 @@ public final class TransformBuffer {
             shapes = Arrays.copyOfRange(shapes, start, newEnd);
             generalEntries = Arrays.copyOfRange(generalEntries, start, newEnd);
             entryHunks = Arrays.copyOfRange(entryHunks, start, newEnd);
+            summaries = Arrays.copyOfRange(summaries, start, newEnd);
             end -= start;
             start = 0;
         }
