@@ -56,7 +56,7 @@ export class Edit {
       later.index += earlier.lengthChange;
     } else if (later.index + later.baseLength < earlier.index) {
       earlier.index += later.lengthChange;
-    } else if (!later.#transformEnclosed(earlier)) {
+    } else if (!later.#transformEnclosed(earlier) && !earlier.#transformEnclosed(later)) {
       const [earlierDelta, laterDelta] = transformDeltas(
         new Delta(earlier.toOps()),
         new Delta(later.toOps()),
