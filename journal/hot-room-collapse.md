@@ -1,3 +1,42 @@
 # Why a hot room collapsed
 
-A bridge held a copy of every entry that its client had not seen, so lag made each edit dearer. It now holds the client's unacknowledged edits.
+## Problem
+
+A room of 1,500 typists failed three runs of three in peer-bench (p99 0.9 to 2.9 s), with a whole core busy in the owner. At 10,000 edits/s, a client that is
+0.6 s behind has missed 6,000 entries, and its edit must pass each of them. The owner's work is therefore rate times lag, and once that fills its core,
+queueing adds lag. The state is stable: one cold start or pause enters it, and the room never leaves.
+
+Lag also changes the edits. A client that waits pipelines its keystrokes and then composes them, and every fast path was for one simple edit.
+
+| Where | What lag made dearer | Now |
+|---|---|---|
+| Owner, `Bridge` | A copy of all unseen entries for each pipelined edit. 2,000 bridges of 525 entries exhausted their memory limit, which caused resends | The bridge is the client's pending edits. The owner replays the shared log over them, as the client does |
+| Owner, window | After 4,096 entries (0.4 s) an edit was rebased from storage or refused | 16,384 entries |
+| Owner, composed edits | The general algorithm for each pair, and a cost estimate that sent keystrokes to another thread | Packed hunks that only shift (`EditPipeline`) |
+| Owner, every edit | One step per entry | One search per block of 64 entries (`BlockSummary`) |
+| SDK | quill-delta for a pending edit between the hunks of a composed entry, 17% of a lagging client's profile; the conflict detector's slow path for such entries, and for every entry in a changed line | Shifts; `GapIndex`; distant edits change the base text |
+| Java client | The general algorithm in the same case | A shift |
+| Load generator | Its cache of keystroke times missed every time beyond 1,024 entries of lag: 36% of its profile | 32,768 entries, 10% |
+
+## Steps
+
+`lattice bench hot-room` with 2,000 typists, servers on 4 cores of an idle 32-core machine, generator on the other 28. One run for each row, from cold JVMs.
+
+| Version | p50, ms | p99, ms | Sequencers' cores |
+|---|---|---|---|
+| Pending edits as the bridge, hunks, larger window | 1,802 | 3,871 | 1.69 |
+| + hunks of composed entries packed, Java client's shift | 1,239 | 3,195 | 1.68 |
+
+## Wrong guesses
+
+- I first rejected a block index: at an expected 2 ns per step, a plain loop would take a quarter of a core. It stayed at a whole core. A lagging client has three or four
+  hunks in flight, and the profile showed 77% of the owner in that loop, about 165 µs per edit.
+- I then blamed pointer chasing in composed entries. Packing them helped by a third, and the room stayed collapsed. A smaller constant only moves the
+  point at which the loop closes.
+- The Java generator looked too slow, and it was, but the owner stayed collapsed when the generator had half its time free.
+
+## Why a block is exact
+
+Composing entries and transforming once gives different results where edits touch ([transform-fast-path.md](transform-fast-path.md)). A summary is used only where
+nothing touches: an unchanged character separates each pending hunk from every region that the block changes, so each single step would be a shift. Otherwise
+the edit passes that block entry by entry. The cost is still linear in the lag, with a 64th of the steps, and bounded by the window.

@@ -28,3 +28,5 @@ those entries are then visited twice. At 7,500 edits/s and 300 behind, either va
 
 Memory and simplicity decided it. A typist that is not pipelining holds one delta instead of a buffer. A bridge is
 immutable, so an edit that is prepared on another thread and then refused leaves nothing to undo.
+
+A bridge now holds pending edits instead of entries; see [hot-room-collapse.md](hot-room-collapse.md).
