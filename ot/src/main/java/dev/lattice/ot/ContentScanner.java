@@ -22,7 +22,7 @@ public final class ContentScanner implements Utf8RunVisitor {
 
     @Override
     public void visitRun(byte[] utf8, int start, int end, Attributes attributes) {
-        startRun(end - start, attributes);
+        continueRun(attributes);
         scanText(utf8, start, end, attributes);
     }
 
@@ -45,10 +45,10 @@ public final class ContentScanner implements Utf8RunVisitor {
         return result;
     }
 
-    void startRun(int byteCount, Attributes attributes) {
-        if (byteCount == 0 || attributes.equals(runAttributes)) {
-            throw InvalidDeltaException.createInvalidDelta(
-                    "Content must have only inserts in canonical form, but does not at index=" + length);
+    /** Starts a run, unless the current one has {@code attributes}. */
+    void continueRun(Attributes attributes) {
+        if (attributes.equals(runAttributes)) {
+            return;
         }
         Schema.validateInsertAttributes(attributes);
         runAttributes = attributes;

@@ -2,6 +2,7 @@ package dev.lattice.ot;
 
 import dev.lattice.ot.InvalidDeltaException.Reason;
 import java.util.Objects;
+import java.util.function.ObjIntConsumer;
 
 /**
  * The content of a document, as a rope: each component of an edit costs O(log n) plus the length that it inserts or
@@ -137,6 +138,11 @@ public final class Document {
         var merger = new Utf8RunMerger(visitor);
         root.appendTo(merger);
         merger.finishRun();
+    }
+
+    /** Passes the attributes and the length of each run to {@code visitor}. A run may come in several parts. */
+    public void visitFormats(ObjIntConsumer<Attributes> visitor) {
+        root.visitRuns(0, root.length, (text, start, end, attributes) -> visitor.accept(attributes, end - start));
     }
 
     /** Returns the range as inserts. */

@@ -26,7 +26,7 @@ public final class DocumentBuilder implements Utf8RunVisitor {
 
     @Override
     public void visitRun(byte[] utf8, int start, int end, Attributes attributes) {
-        scanner.startRun(end - start, attributes);
+        scanner.continueRun(attributes);
         for (int partStart = start; partStart < end; ) {
             int partEnd = partStart + Math.min(end - partStart, LEAF_BYTES - byteCount);
             int maxPartEnd = Math.min(end, partEnd + MAX_CONTINUATION_BYTES);
@@ -36,6 +36,9 @@ public final class DocumentBuilder implements Utf8RunVisitor {
             scanner.scanText(utf8, partStart, partEnd, attributes);
             System.arraycopy(utf8, partStart, leafBytes, byteCount, partEnd - partStart);
             byteCount += partEnd - partStart;
+            if (runCount > 0 && runAttributes[runCount - 1].equals(attributes)) {
+                runCount--;
+            }
             runEnds[runCount] = PackedLeaf.packOffsets((int) (scanner.getLength() - leafStartIndex), byteCount);
             runAttributes[runCount++] = attributes;
             if (byteCount >= LEAF_BYTES || runCount == MAX_LEAF_RUN_COUNT) {

@@ -93,7 +93,8 @@ public final class Schema {
                 && components.get(components.size() - 1).text().endsWith("\n"));
     }
 
-    static void requireContentLimits(long length, long formatBytes) {
+    /** Throws an {@link InvalidDeltaException} if a content is too large. */
+    public static void requireContentLimits(long length, long formatBytes) {
         requireAtMost(Reason.DOCUMENT_TOO_LARGE, "documentLength", length, MAX_DOCUMENT_LENGTH);
         requireAtMost(Reason.DOCUMENT_TOO_LARGE, "formatBytes", formatBytes, MAX_FORMAT_BYTES);
     }

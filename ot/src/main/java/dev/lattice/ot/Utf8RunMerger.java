@@ -3,8 +3,10 @@ package dev.lattice.ot;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 
-/** Joins the parts of each run, which may span leaves of both kinds, and passes the run on in UTF-8. */
+/** Joins the parts of each run, which may span leaves of both kinds, and passes it on in UTF-8 pieces of bounded size. */
 final class Utf8RunMerger implements RopeNode.RunVisitor {
+    private static final int PIECE_BYTES = 32 << 10;
+
     private final Utf8RunVisitor visitor;
 
     /** Follows {@link #utf8}. Consecutive parts are encoded together, because they may split a surrogate pair. */
@@ -37,6 +39,10 @@ final class Utf8RunMerger implements RopeNode.RunVisitor {
 
     void finishRun() {
         encodePendingText();
+        finishPiece();
+    }
+
+    private void finishPiece() {
         if (byteCount > 0) {
             visitor.visitRun(utf8, 0, byteCount, runAttributes);
             byteCount = 0;
@@ -64,5 +70,8 @@ final class Utf8RunMerger implements RopeNode.RunVisitor {
         }
         System.arraycopy(source, start, utf8, byteCount, count);
         byteCount += count;
+        if (byteCount >= PIECE_BYTES) {
+            finishPiece();
+        }
     }
 }

@@ -249,7 +249,7 @@ class HistoryTest {
 
     private List<String> readRedline(long fromSeq, long toSeq) {
         var redline = (DocumentResponse.Redline) call(new DocumentRequest.ReadRedline(fromSeq, toSeq));
-        return Passage.decodeAll(redline.passages()).stream()
+        return Passage.decodeAll(redline.chunks()).stream()
                 .map(passage -> passage.type() + " " + passage.user() + " "
                         + passage.content().getInsertedText())
                 .toList();

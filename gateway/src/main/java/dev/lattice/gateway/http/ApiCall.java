@@ -127,8 +127,8 @@ public final class ApiCall {
         return Long.parseLong(text);
     }
 
-    public <T> CompletableFuture<T> parseBody(Function<byte[], T> parser) {
-        return convert(body.size(), () -> parser.apply(body.joinChunks()));
+    public <T> CompletableFuture<T> parseBody(Function<ByteChunks, T> parser) {
+        return convert(body.size(), () -> parser.apply(body));
     }
 
     /** Runs {@code conversion}, which decodes about {@code byteCount} bytes whole, off the event loop unless that is little. */

@@ -8,6 +8,7 @@ import dev.lattice.ot.InvalidDeltaException;
 import dev.lattice.ot.Schema;
 import dev.lattice.protocol.Conflict;
 import dev.lattice.protocol.Limits;
+import dev.lattice.protocol.codec.ByteChunks;
 import dev.lattice.protocol.codec.DeltaCodec;
 import dev.lattice.protocol.codec.DeltaJson;
 import java.io.IOException;
@@ -25,7 +26,7 @@ final class ConflictBody {
 
     private ConflictBody() {}
 
-    static Conflict parse(long conflictId, byte[] body) {
+    static Conflict parse(long conflictId, ByteChunks body) {
         var fields = new ConflictBody();
         Json.readObject(body, fields::readField);
         if (fields.seq == 0 || fields.start < 0 || fields.end < fields.start) {

@@ -6,6 +6,7 @@ import dev.lattice.protocol.codec.Sha256;
 import dev.lattice.protocol.link.DocumentRequest;
 import dev.lattice.protocol.link.DocumentResponse.Committed;
 import java.nio.ByteBuffer;
+import java.security.MessageDigest;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 
@@ -21,20 +22,22 @@ final class ContentUpload {
     private final StagedContent staged;
     private int nextIndex;
 
-    private ContentUpload(ApiCall call, byte[] content) {
+    private ContentUpload(ApiCall call, ByteChunks content) {
         this.call = call;
-        this.content = ByteChunks.wrap(content);
+        this.content = content;
+        MessageDigest digest = Sha256.createDigest();
+        content.visitChunks(digest::update);
         // With a hash as the ID, a repeated request overwrites the parts that its first attempt left.
-        long uploadId = ByteBuffer.wrap(Sha256.createDigest().digest(content)).getLong() >>> 2;
-        staged = new StagedContent(uploadId, content.length);
+        long uploadId = ByteBuffer.wrap(digest.digest()).getLong() >>> 2;
+        staged = new StagedContent(uploadId, content.size());
     }
 
-    static CompletableFuture<Committed> createDocument(ApiCall call, byte[] content) {
-        return content.length <= MAX_UNSPLIT_BYTES
+    static CompletableFuture<Committed> createDocument(ApiCall call, ByteChunks content) {
+        return content.size() <= MAX_UNSPLIT_BYTES
                 ? call.requestOwner(
-                        new DocumentRequest.Create(call.getGrant().user(), content, drawCreationId(call)),
+                        new DocumentRequest.Create(call.getGrant().user(), content.joinChunks(), drawCreationId(call)),
                         Committed.class)
-                : call.convertInPieces(content.length, () -> new ContentUpload(call, content))
+                : call.convertInPieces(content.size(), () -> new ContentUpload(call, content))
                         .thenCompose(ContentUpload::uploadParts);
     }
 

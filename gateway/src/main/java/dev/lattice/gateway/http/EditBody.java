@@ -8,6 +8,7 @@ import dev.lattice.ot.InvalidDeltaException;
 import dev.lattice.ot.Schema;
 import dev.lattice.protocol.ErrorCode;
 import dev.lattice.protocol.Limits;
+import dev.lattice.protocol.codec.ByteChunks;
 import dev.lattice.protocol.codec.DeltaCodec;
 import dev.lattice.protocol.codec.DeltaJson;
 import dev.lattice.protocol.link.DocumentRequest;
@@ -28,7 +29,7 @@ final class EditBody {
 
     private EditBody() {}
 
-    static EditBody parse(byte[] body) {
+    static EditBody parse(ByteChunks body) {
         var edit = new EditBody();
         Json.readObject(body, edit::readField);
         if (edit.clientSeq == 0 || edit.baseSeq == 0 || edit.delta == null) {

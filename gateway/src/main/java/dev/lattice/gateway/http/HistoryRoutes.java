@@ -4,6 +4,7 @@ import com.fasterxml.jackson.core.JsonGenerator;
 import dev.lattice.gateway.auth.Role;
 import dev.lattice.protocol.Limits;
 import dev.lattice.protocol.RestoreClientId;
+import dev.lattice.protocol.codec.ByteChunks;
 import dev.lattice.protocol.codec.ChunkedDelta;
 import dev.lattice.protocol.history.Version;
 import dev.lattice.protocol.link.DocumentRequest;
@@ -106,7 +107,7 @@ final class HistoryRoutes {
         json.writeEndArray();
     }
 
-    private static String parseName(byte[] body) {
+    private static String parseName(ByteChunks body) {
         var name = new StringBuilder();
         Json.readObject(body, (field, parser) -> {
             if (!field.equals("name")) {

@@ -10,6 +10,7 @@ import com.fasterxml.jackson.core.StreamReadFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.lattice.gateway.common.RefusalException;
 import dev.lattice.protocol.ErrorCode;
+import dev.lattice.protocol.codec.ByteChunks;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -63,8 +64,8 @@ public final class Json {
     }
 
     /** Passes each field of the object in {@code body} to {@code reader}, or throws {@code MALFORMED_REQUEST}. */
-    public static void readObject(byte[] body, FieldReader reader) {
-        try (JsonParser parser = MAPPER.createParser(body)) {
+    public static void readObject(ByteChunks body, FieldReader reader) {
+        try (JsonParser parser = MAPPER.createParser(body.openStream())) {
             if (parser.nextToken() != JsonToken.START_OBJECT) {
                 throw createMalformed("The body must be a JSON object");
             }
@@ -83,10 +84,14 @@ public final class Json {
     }
 
     public static String readString(String name, JsonParser parser) throws IOException {
+        requireString(name, parser);
+        return parser.getText();
+    }
+
+    static void requireString(String name, JsonParser parser) {
         if (!parser.hasToken(JsonToken.VALUE_STRING)) {
             throw createMalformed("Field " + name + " must be a string");
         }
-        return parser.getText();
     }
 
     public static long readPositiveLong(String name, JsonParser parser) throws IOException {
@@ -97,7 +102,7 @@ public final class Json {
     }
 
     /** Reads an object that has exactly the fields {@code names}, and returns their values in that order. */
-    public static List<Long> readPositiveLongs(byte[] body, List<String> names) {
+    public static List<Long> readPositiveLongs(ByteChunks body, List<String> names) {
         Map<String, Long> values = new HashMap<>();
         readObject(body, (name, parser) -> {
             if (!names.contains(name)) {

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.core.JsonToken;
 import dev.lattice.gateway.auth.Role;
 import dev.lattice.gateway.export.ContentDigest;
 import dev.lattice.gateway.export.ExportFormat;
+import dev.lattice.protocol.codec.ByteChunks;
 import dev.lattice.protocol.codec.ChunkedDelta;
 import dev.lattice.protocol.link.DocumentRequest;
 import dev.lattice.protocol.link.DocumentResponse;
@@ -64,7 +65,7 @@ final class LifecycleRoutes {
     }
 
     /** Returns 0 for the latest version. */
-    private static long parseFreezeSeq(byte[] body) {
+    private static long parseFreezeSeq(ByteChunks body) {
         List<Long> seqs = new ArrayList<>();
         Json.readObject(body, (name, parser) -> {
             switch (name) {

@@ -4,7 +4,6 @@ import dev.lattice.protocol.codec.ByteChunks;
 import dev.lattice.runtime.budget.BudgetException;
 import dev.lattice.runtime.budget.Job;
 import java.io.OutputStream;
-import java.util.Arrays;
 
 /**
  * Collects a response body in small chunks. A write throws a {@link BudgetException} once the job is cancelled or cannot
@@ -29,7 +28,7 @@ final class ResponseBuffer extends OutputStream {
     public void write(byte[] bytes, int offset, int length) {
         job.requireActive();
         job.growTo(inputBytes + body.size() + length);
-        body.appendBytes(Arrays.copyOfRange(bytes, offset, offset + length));
+        body.appendBytes(bytes, offset, length);
     }
 
     ByteChunks buildBody() {

@@ -5,6 +5,7 @@ import dev.lattice.gateway.auth.Role;
 import dev.lattice.protocol.Limits;
 import dev.lattice.protocol.cluster.Revocation;
 import dev.lattice.protocol.cluster.StoredRevocation;
+import dev.lattice.protocol.codec.ByteChunks;
 import dev.lattice.protocol.link.DocumentRequest;
 import dev.lattice.protocol.link.DocumentResponse;
 import java.util.List;
@@ -37,7 +38,7 @@ final class RevocationRoutes {
                         200, json -> json.writeNumberField("issuedBefore", call.getStartMillis())));
     }
 
-    private static String parseUser(byte[] body) {
+    private static String parseUser(ByteChunks body) {
         String[] user = {""};
         Json.readObject(body, (name, parser) -> {
             if (!name.equals("user")) {

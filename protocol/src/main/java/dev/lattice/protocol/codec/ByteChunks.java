@@ -1,10 +1,18 @@
 package dev.lattice.protocol.codec;
 
+import java.io.ByteArrayInputStream;
+import java.io.InputStream;
+import java.io.SequenceInputStream;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
+import java.util.function.Consumer;
 
-/** An immutable byte sequence in several arrays, so that an event loop can hold megabytes without allocating or copying them at once. */
+/**
+ * An immutable byte sequence in several arrays, so that no thread allocates or copies megabytes at once.
+ * The JVM cannot reach a safepoint while any thread clears a new array. See journal/fair-shares.md.
+ */
 public final class ByteChunks {
     private final List<byte[]> chunks;
     private final int size;
@@ -24,6 +32,16 @@ public final class ByteChunks {
 
     public int size() {
         return size;
+    }
+
+    public InputStream openStream() {
+        return new SequenceInputStream(Collections.enumeration(
+                chunks.stream().map(ByteArrayInputStream::new).toList()));
+    }
+
+    /** Passes each chunk to {@code visitor}, which must not change it. */
+    public void visitChunks(Consumer<byte[]> visitor) {
+        chunks.forEach(visitor);
     }
 
     /** Returns all bytes in one array, which the caller must not change. */
@@ -61,7 +79,7 @@ public final class ByteChunks {
         return new ByteChunks(slices);
     }
 
-    /** Collects input of any granularity into chunks of about 64 KiB. */
+    /** Collects input of any granularity into chunks of up to 64 KiB. */
     public static final class Builder {
         private static final int CHUNK_BYTES = 64 << 10;
 
@@ -69,25 +87,54 @@ public final class ByteChunks {
         private final ByteWriter openChunk = new ByteWriter();
         private int size;
 
-        public void appendBytes(byte[] bytes) {
-            size += bytes.length;
-            if (openChunk.writeRaw(bytes).size() >= CHUNK_BYTES) {
-                closeChunk();
+        public Builder appendBytes(byte[] bytes) {
+            return appendBytes(bytes, 0, bytes.length);
+        }
+
+        public Builder appendBytes(byte[] bytes, int offset, int length) {
+            size += length;
+            for (int start = offset; start < offset + length; ) {
+                int count = Math.min(offset + length - start, CHUNK_BYTES - openChunk.size());
+                if (openChunk.writeRaw(bytes, start, count).size() == CHUNK_BYTES) {
+                    closeChunk();
+                }
+                start += count;
             }
+            return this;
+        }
+
+        /** Appends {@code source}, and shares its large chunks. */
+        public Builder appendChunks(ByteChunks source) {
+            for (byte[] chunk : source.chunks) {
+                if (chunk.length < CHUNK_BYTES / 2) {
+                    appendBytes(chunk);
+                } else {
+                    closeChunk();
+                    chunks.add(chunk);
+                    size += chunk.length;
+                }
+            }
+            return this;
         }
 
         public int size() {
             return size;
         }
 
+        /** Returns the bytes, and resets this builder. */
         public ByteChunks build() {
             closeChunk();
-            return new ByteChunks(chunks);
+            var result = new ByteChunks(chunks);
+            chunks.clear();
+            size = 0;
+            return result;
         }
 
         private void closeChunk() {
-            chunks.add(openChunk.toByteArray());
-            openChunk.clear();
+            if (openChunk.size() > 0) {
+                chunks.add(openChunk.toByteArray());
+                openChunk.clear();
+            }
         }
     }
 }

@@ -81,12 +81,32 @@ public final class ByteReader {
         return Arrays.copyOfRange(buffer, offset, offset + length);
     }
 
+    /** Returns a copy of the remaining bytes. */
+    public ByteChunks readRemainingChunks() {
+        int length = getRemainingBytes();
+        return new ByteChunks.Builder()
+                .appendBytes(buffer, skipBytes(length), length)
+                .build();
+    }
+
     public String readString() {
         return readUtf8(readVarint32());
     }
 
     /** Reads {@code byteCount} bytes of well-formed UTF-8. */
     public String readUtf8(int byteCount) {
+        if (byteCount <= Utf8Pieces.MAX_PIECE_BYTES) {
+            return readUtf8Piece(byteCount);
+        }
+        requireBytes(byteCount);
+        List<String> pieces = new ArrayList<>();
+        for (int end = position + byteCount; position < end; ) {
+            pieces.add(readUtf8Piece(Utf8Pieces.measurePiece(this, end - position)));
+        }
+        return String.join("", pieces);
+    }
+
+    private String readUtf8Piece(int byteCount) {
         int offset = skipBytes(byteCount);
         var text = new String(buffer, offset, byteCount, StandardCharsets.UTF_8);
         // The constructor is much faster than a strict decoder, and marks every malformed sequence with U+FFFD.

@@ -176,7 +176,8 @@ public final class ByteWriter {
         }
     }
 
-    private ByteWriter writeImmutable(byte[] value) {
+    /** Like {@link #writeRaw}, but a gathering writer keeps a large value by reference. */
+    ByteWriter writeImmutable(byte[] value) {
         if (references == null || value.length < MIN_REFERENCED_BYTES) {
             return writeRaw(value);
         }

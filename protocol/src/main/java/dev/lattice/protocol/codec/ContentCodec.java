@@ -7,8 +7,6 @@ import dev.lattice.ot.DocumentBuilder;
 import dev.lattice.ot.InvalidDeltaException;
 import dev.lattice.ot.Utf8RunVisitor;
 import java.util.Arrays;
-import java.util.HashMap;
-import java.util.Map;
 
 /**
  * Converts between a whole {@link Document} and the bytes that {@link DeltaCodec} gives its delta, without building
@@ -17,61 +15,87 @@ import java.util.Map;
 public final class ContentCodec {
     private ContentCodec() {}
 
-    public static byte[] encode(Document content) {
-        var writer = new RunWriter(content);
-        content.visitUtf8Runs(writer);
-        ByteWriter runs = writer.runs;
-        int size = ByteWriter.getVarintSize(writer.runCount) + runs.size();
-        var encoded = new byte[size];
-        ByteWriter header = new ByteWriter().writeVarint(writer.runCount);
-        System.arraycopy(header.getBuffer(), 0, encoded, 0, header.size());
-        System.arraycopy(runs.getBuffer(), 0, encoded, header.size(), runs.size());
-        return encoded;
+    public static ByteChunks encode(Document content) {
+        var encoder = new ContentEncoder();
+        content.visitUtf8Runs(encoder);
+        return encoder.build();
     }
 
     /** Reads a document that occupies all remaining bytes of {@code reader}. */
     public static Document decode(ByteReader reader) {
+        return decode(new ChunkWindow(reader));
+    }
+
+    public static Document decode(ByteChunks bytes) {
+        return decode(new ChunkWindow(bytes));
+    }
+
+    private static Document decode(ChunkWindow window) {
         var builder = new DocumentBuilder();
-        readRuns(reader, builder);
+        readRuns(window, builder);
         return builder.build();
     }
 
     /** Makes the checks of {@link #decode}, but retains nothing. */
-    public static ContentScanner.Summary scanContent(byte[] bytes) {
+    public static ContentScanner.Summary scanContent(ByteChunks bytes) {
         var scanner = new ContentScanner();
-        readRuns(new ByteReader(bytes), scanner);
+        readRuns(new ChunkWindow(bytes), scanner);
         return scanner.finishContent();
     }
 
-    private static void readRuns(ByteReader reader, Utf8RunVisitor visitor) {
+    private static void readRuns(ChunkWindow window, Utf8RunVisitor visitor) {
         var attributeReader = new AttributeReader();
         try {
-            int runCount = DeltaCodec.readComponentCount(reader);
+            int runCount = DeltaCodec.readComponentCount(window.getReader());
+            Attributes previousAttributes = null;
             for (int run = 0; run < runCount; run++) {
-                long header = reader.readVarint();
-                int byteCount = DeltaCodec.getTextBytes(header);
-                if (byteCount == 0) {
+                Attributes attributes = readRun(window, run, attributeReader, visitor);
+                if (attributes.equals(previousAttributes)) {
                     throw InvalidDeltaException.createInvalidDelta(
-                            "Content must have only inserts of text, but does not at componentIndex=" + run);
+                            "Content must be in canonical form, but is not at componentIndex=" + run);
                 }
-                int start = reader.skipBytes(byteCount);
-                Attributes attributes = DeltaCodec.hasAttributes(header)
-                        ? attributeReader.readAttributes(reader, header)
-                        : Attributes.NONE;
-                visitor.visitRun(reader.getBuffer(), start, start + byteCount, attributes);
+                previousAttributes = attributes;
             }
         } catch (MalformedDataException exception) {
             throw DeltaCodec.createMalformedDelta(exception);
         }
-        DeltaCodec.requireEnd(reader);
+        DeltaCodec.requireEnd(window.getRemainingBytes());
+    }
+
+    /** Returns the attributes of the run. */
+    private static Attributes readRun(
+            ChunkWindow window, int run, AttributeReader attributeReader, Utf8RunVisitor visitor) {
+        ByteReader reader = window.getReader();
+        long header = reader.readVarint();
+        int byteCount = DeltaCodec.getTextBytes(header);
+        if (byteCount == 0) {
+            throw InvalidDeltaException.createInvalidDelta(
+                    "Content must have only inserts of text, but does not at componentIndex=" + run);
+        }
+        if (byteCount > Utf8Pieces.MAX_PIECE_BYTES) {
+            ChunkWindow.LongInsert insert = window.openInsert(header);
+            while (insert.hasRemaining()) {
+                ByteReader piece = insert.readPiece();
+                visitor.visitRun(
+                        piece.getBuffer(),
+                        piece.getPosition(),
+                        piece.getPosition() + piece.getRemainingBytes(),
+                        insert.attributes);
+            }
+            return insert.attributes;
+        }
+        int start = reader.skipBytes(byteCount);
+        Attributes attributes =
+                DeltaCodec.hasAttributes(header) ? attributeReader.readAttributes(reader, header) : Attributes.NONE;
+        visitor.visitRun(reader.getBuffer(), start, start + byteCount, attributes);
+        return attributes;
     }
 
     /** Recognizes recent attribute lists by their bytes. A list is self-delimiting, so an equal prefix is an equal list. */
     private static final class AttributeReader {
         private static final int CAPACITY = 8;
 
-        private final int[] starts = new int[CAPACITY];
-        private final int[] lengths = new int[CAPACITY];
+        private final byte[][] encodings = new byte[CAPACITY][];
         private final Attributes[] values = new Attributes[CAPACITY];
         private int missCount;
 
@@ -79,40 +103,17 @@ public final class ContentCodec {
             byte[] buffer = reader.getBuffer();
             int start = reader.getPosition();
             for (int slot = Math.min(missCount, CAPACITY) - 1; slot >= 0; slot--) {
-                int length = lengths[slot];
+                int length = encodings[slot].length;
                 if (length <= reader.getRemainingBytes()
-                        && Arrays.equals(buffer, start, start + length, buffer, starts[slot], starts[slot] + length)) {
+                        && Arrays.equals(buffer, start, start + length, encodings[slot], 0, length)) {
                     reader.skipBytes(length);
                     return values[slot];
                 }
             }
             int slot = missCount++ % CAPACITY;
             values[slot] = DeltaCodec.readAttributes(reader, header);
-            starts[slot] = start;
-            lengths[slot] = reader.getPosition() - start;
+            encodings[slot] = Arrays.copyOfRange(buffer, start, reader.getPosition());
             return values[slot];
-        }
-    }
-
-    private static final class RunWriter implements Utf8RunVisitor {
-        final ByteWriter runs;
-        int runCount;
-        private final Map<Attributes, byte[]> encodedAttributes = new HashMap<>();
-
-        RunWriter(Document content) {
-            // Room for attributes and some non-ASCII text, so that the buffer of a large content does not double.
-            runs = new ByteWriter(32 + content.getLength() / 8 * 9 + (int) content.getFormatBytes());
-        }
-
-        @Override
-        public void visitRun(byte[] utf8, int start, int end, Attributes attributes) {
-            runCount++;
-            DeltaCodec.writeInsertHeader(runs, end - start, attributes).writeRaw(utf8, start, end - start);
-            if (!attributes.isEmpty()) {
-                runs.writeRaw(encodedAttributes.computeIfAbsent(
-                        attributes,
-                        key -> DeltaCodec.writeAttributes(new ByteWriter(), key).toByteArray()));
-            }
         }
     }
 }

@@ -39,8 +39,11 @@ public final class DeltaCodec {
     private DeltaCodec() {}
 
     public static byte[] encode(Delta delta) {
-        // Room for attributes and some non-ASCII text, so that the buffer of a large content does not double.
-        var writer = new ByteWriter(32 + delta.getInsertedLength() / 8 * 9 + 8 * delta.getComponentCount());
+        int expectedBytes = 32 + 8 * delta.getComponentCount();
+        // The pieces of a long insert are copied once, by toByteArray.
+        ByteWriter writer = delta.getInsertedLength() > Utf8Pieces.PIECE_LENGTH
+                ? ByteWriter.createGathering(expectedBytes)
+                : new ByteWriter(expectedBytes + delta.getInsertedLength() / 8 * 9);
         writeDelta(writer, delta);
         return writer.toByteArray();
     }
@@ -52,7 +55,7 @@ public final class DeltaCodec {
     /** Reads a delta that occupies all remaining bytes of {@code reader}. */
     public static Delta decode(ByteReader reader) {
         Delta delta = readDelta(reader);
-        requireEnd(reader);
+        requireEnd(reader.getRemainingBytes());
         return delta;
     }
 
@@ -61,7 +64,13 @@ public final class DeltaCodec {
         writer.writeVarint(delta.getComponentCount());
         for (int index = 0; index < delta.getComponentCount(); index++) {
             Component component = delta.getComponent(index);
-            if (component.isInsert()) {
+            if (component.text().length() > Utf8Pieces.PIECE_LENGTH) {
+                List<byte[]> pieces = new ArrayList<>();
+                Utf8Pieces.encodeText(component.text(), 0, component.length(), pieces::add);
+                writeInsertHeader(
+                        writer, pieces.stream().mapToInt(piece -> piece.length).sum(), component.attributes());
+                pieces.forEach(writer::writeImmutable);
+            } else if (component.isInsert()) {
                 byte[] text = component.text().getBytes(StandardCharsets.UTF_8);
                 writeInsertHeader(writer, text.length, component.attributes()).writeRaw(text);
             } else {
@@ -100,10 +109,9 @@ public final class DeltaCodec {
         return (int) componentCount;
     }
 
-    static void requireEnd(ByteReader reader) {
-        if (reader.hasRemaining()) {
-            throw InvalidDeltaException.createInvalidDelta(
-                    "The delta is followed by remainingBytes=" + reader.getRemainingBytes());
+    static void requireEnd(int remainingBytes) {
+        if (remainingBytes > 0) {
+            throw InvalidDeltaException.createInvalidDelta("The delta is followed by remainingBytes=" + remainingBytes);
         }
     }
 

@@ -7,7 +7,6 @@ import dev.lattice.protocol.codec.ByteReader;
 import dev.lattice.protocol.codec.ByteWriter;
 import dev.lattice.protocol.codec.ChunkedDelta;
 import dev.lattice.protocol.codec.DeltaCodec;
-import dev.lattice.protocol.codec.Encodable;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
@@ -18,7 +17,7 @@ import java.util.List;
  * @param user who made the change; empty for an unchanged passage
  * @param content inserts, formatted as in the earlier version for a deleted passage and as in the later one otherwise
  */
-public record Passage(Type type, String user, Delta content) implements Encodable {
+public record Passage(Type type, String user, Delta content) {
     /** What happened to a passage between two versions. Ordinals are sent between nodes. */
     public enum Type {
         UNCHANGED,
@@ -35,9 +34,9 @@ public record Passage(Type type, String user, Delta content) implements Encodabl
     /** A passage whose content has not been decoded. */
     public record Encoded(Type type, String user, ChunkedDelta content) {}
 
-    public static List<Passage> decodeAll(byte[] encodedPassages) {
+    public static List<Passage> decodeAll(ByteChunks encodedPassages) {
         List<Passage> passages = new ArrayList<>();
-        for (Encoded passage : readEncoded(ByteChunks.wrap(encodedPassages))) {
+        for (Encoded passage : readEncoded(encodedPassages)) {
             passages.add(new Passage(
                     passage.type(),
                     passage.user(),
@@ -68,8 +67,12 @@ public record Passage(Type type, String user, Delta content) implements Encodabl
         };
     }
 
-    @Override
-    public void writeTo(ByteWriter writer) {
-        writer.writeByte(TYPES.indexOf(type)).writeString(user).writeBytes(DeltaCodec.encode(content));
+    /** Appends a passage whose {@code content} is an encoded delta. */
+    public static void writeEncoded(ByteChunks.Builder output, Type type, String user, ByteChunks content) {
+        ByteWriter header = new ByteWriter()
+                .writeByte(TYPES.indexOf(type))
+                .writeString(user)
+                .writeVarint(content.size());
+        output.appendBytes(header.toByteArray()).appendChunks(content);
     }
 }

@@ -67,7 +67,7 @@ public sealed interface DocumentResponse extends TypedMessage {
                         fields.readString(),
                         fields.readList(ByteReader::readString));
             case Versions.TYPE -> new Versions(fields.readList(Version::readFrom));
-            case Redline.TYPE -> new Redline(fields.readVarint(), fields.readBytes());
+            case Redline.TYPE -> new Redline(fields.readVarint(), ByteChunks.wrap(fields.readBytes()));
             case Edit.TYPE -> new Edit(fields.readBytes());
             case Conflicts.TYPE -> new Conflicts(fields.readVarint(), fields.readList(Conflict::readFrom));
             case Frozen.TYPE -> new Frozen(fields.readVarint(), fields.readString(), fields.readVarint());
@@ -215,15 +215,6 @@ public sealed interface DocumentResponse extends TypedMessage {
     record Redline(long toSeq, ByteChunks chunks) implements Divisible {
         public static final int TYPE = 17;
 
-        public Redline(long toSeq, byte[] passages) {
-            this(toSeq, ByteChunks.wrap(passages));
-        }
-
-        /** Like {@link Content#content}. */
-        public byte[] passages() {
-            return chunks.joinChunks();
-        }
-
         @Override
         public Redline withChunks(ByteChunks newChunks) {
             return new Redline(toSeq, newChunks);
@@ -236,7 +227,7 @@ public sealed interface DocumentResponse extends TypedMessage {
 
         @Override
         public void writeFields(ByteWriter writer) {
-            writer.writeVarint(toSeq).writeBytes(passages());
+            writer.writeVarint(toSeq).writeBytes(chunks.joinChunks());
         }
     }
 

@@ -8,6 +8,7 @@ import dev.lattice.ot.Delta;
 import dev.lattice.ot.DeltaBuilder;
 import dev.lattice.ot.Document;
 import dev.lattice.ot.InvalidDeltaException;
+import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
@@ -32,9 +33,10 @@ class ContentCodecTest {
             Document actual = ContentCodec.decode(new ByteReader(DeltaCodec.encode(content)));
             for (int step = 0; step < 12; step++) {
                 byte[] encoded = DeltaCodec.encode(expected.toDelta());
-                assertThat(ContentCodec.encode(actual)).isEqualTo(encoded);
-                assertThat(ContentCodec.encode(expected)).isEqualTo(encoded);
-                assertThat(ContentCodec.scanContent(encoded).checksum()).isEqualTo(expected.getChecksum());
+                assertThat(ContentCodec.encode(actual).joinChunks()).isEqualTo(encoded);
+                assertThat(ContentCodec.encode(expected).joinChunks()).isEqualTo(encoded);
+                assertThat(ContentCodec.scanContent(ByteChunks.wrap(encoded)).checksum())
+                        .isEqualTo(expected.getChecksum());
                 assertThat(actual.getChecksum()).isEqualTo(expected.getChecksum());
                 assertThat(actual.getFormatBytes()).isEqualTo(expected.getFormatBytes());
                 int start = random.nextInt(expected.getLength());
@@ -50,6 +52,39 @@ class ContentCodecTest {
     }
 
     @Test
+    void convertsLongRunsInSmallChunks() {
+        for (int round = 0; round < 12; round++) {
+            Delta content = createContent(600_000, 4 << (2 * round % 20));
+            byte[] expected = DeltaCodec.encode(content);
+            ByteChunks encoded = ContentCodec.encode(Document.fromContent(content));
+            assertThat(encoded.joinChunks()).isEqualTo(expected);
+            encoded.visitChunks(chunk -> assertThat(chunk.length).isLessThanOrEqualTo(64 << 10));
+
+            var encoder = new ContentEncoder();
+            content.getComponents().forEach(run -> encoder.appendText(run.text(), 0, run.length(), run.attributes()));
+            assertThat(encoder.build().joinChunks()).isEqualTo(expected);
+
+            Document decoded = ContentCodec.decode(encoded);
+            assertThat(decoded.toDelta()).isEqualTo(content);
+            assertThat(decoded.getFormatBytes()).isEqualTo(content.getFormatBytes());
+            assertThat(ContentCodec.scanContent(encoded).checksum())
+                    .isEqualTo(decoded.getChecksum())
+                    .isEqualTo(Document.fromContent(content).getChecksum());
+            assertThatThrownBy(() -> ContentCodec.scanContent(encoded.getSlice(0, random.nextInt(expected.length))))
+                    .isInstanceOf(InvalidDeltaException.class);
+        }
+    }
+
+    @Test
+    void rejectsLongRunOfContinuationBytes() {
+        byte[] bytes = DeltaCodec.encode(Delta.insertAt(0, "x".repeat(100_000) + "\n"));
+        Arrays.fill(bytes, 100, 90_000, (byte) 0x80);
+
+        assertThatThrownBy(() -> ContentCodec.decode(ByteChunks.wrap(bytes)))
+                .hasMessageContaining("not well-formed UTF-8");
+    }
+
+    @Test
     void acceptsExactlyTheCorruptedContentsThatDeltaCodecAccepts() {
         int acceptedCount = 0;
         for (int round = 0; round < 20_000; round++) {
@@ -60,7 +95,8 @@ class ContentCodecTest {
             boolean isValid = findRejection(decodeExpected).isEmpty();
 
             assertThat(findRejection(decodeActual).isEmpty()).isEqualTo(isValid);
-            assertThat(findRejection(() -> ContentCodec.scanContent(bytes)).isEmpty())
+            assertThat(findRejection(() -> ContentCodec.scanContent(ByteChunks.wrap(bytes)))
+                            .isEmpty())
                     .isEqualTo(isValid);
             if (isValid) {
                 acceptedCount++;
@@ -93,7 +129,8 @@ class ContentCodecTest {
         "01 15 610a 01 06696e64656e74 0301, line attribute"
     })
     void namesTheCauseOfInvalidContent(String hex, String expectedCause) {
-        assertThatThrownBy(() -> ContentCodec.scanContent(HexFormat.of().parseHex(hex.replace(" ", ""))))
+        assertThatThrownBy(() ->
+                        ContentCodec.scanContent(ByteChunks.wrap(HexFormat.of().parseHex(hex.replace(" ", "")))))
                 .isInstanceOf(InvalidDeltaException.class)
                 .hasMessageContaining(expectedCause);
     }

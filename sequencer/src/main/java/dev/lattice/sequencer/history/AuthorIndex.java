@@ -9,12 +9,12 @@ final class AuthorIndex {
         void visitSpan(int author, int length);
     }
 
-    private final String text;
+    private final ChunkedText text;
     private final IntArrayList starts = new IntArrayList();
     private final IntArrayList ends = new IntArrayList();
     private final IntArrayList authors = new IntArrayList();
 
-    AuthorIndex(String text) {
+    AuthorIndex(ChunkedText text) {
         this.text = text;
     }
 

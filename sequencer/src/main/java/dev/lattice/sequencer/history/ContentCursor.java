@@ -1,54 +1,68 @@
 package dev.lattice.sequencer.history;
 
 import dev.lattice.ot.Attributes;
-import dev.lattice.ot.Component;
-import dev.lattice.ot.Delta;
-import dev.lattice.ot.DeltaBuilder;
+import dev.lattice.ot.Document;
+import java.util.ArrayList;
 import java.util.List;
+import org.agrona.collections.IntArrayList;
 
 /** Reads a document's content from start to end, in pieces of any length. */
 final class ContentCursor {
-    private final List<Component> runs;
-    private int runIndex;
-    private int offset;
+    /** Receives a range of {@code text} that has one set of attributes. */
+    interface RunVisitor {
+        void visitRun(ChunkedText text, int start, int end, Attributes attributes);
+    }
 
-    ContentCursor(Delta content) {
-        runs = content.getComponents();
+    private final ChunkedText text;
+    private final IntArrayList runEnds = new IntArrayList();
+    private final List<Attributes> runAttributes = new ArrayList<>();
+    private int runIndex;
+    private int position;
+
+    ContentCursor(Document content) {
+        text = new ChunkedText(content);
+        content.visitFormats((attributes, length) -> {
+            int lastIndex = runEnds.size() - 1;
+            int end = (lastIndex < 0 ? 0 : runEnds.getInt(lastIndex)) + length;
+            if (lastIndex >= 0 && runAttributes.get(lastIndex).equals(attributes)) {
+                runEnds.setInt(lastIndex, end);
+            } else {
+                runEnds.addInt(end);
+                runAttributes.add(attributes);
+            }
+        });
+    }
+
+    ChunkedText getText() {
+        return text;
     }
 
     boolean hasRemaining() {
-        return runIndex < runs.size();
+        return runIndex < runEnds.size();
     }
 
     /** Returns the length of the text ahead that has the same attributes. */
     int getRunLength() {
-        return runs.get(runIndex).length() - offset;
+        return runEnds.getInt(runIndex) - position;
     }
 
     Attributes getAttributes() {
-        return runs.get(runIndex).attributes();
+        return runAttributes.get(runIndex);
     }
 
-    /** {@code length} must not exceed {@link #getRunLength}. */
-    Component readRun(int length) {
-        Component run = runs.get(runIndex);
-        String text = run.text().substring(offset, offset + length);
-        offset += length;
-        if (offset == run.length()) {
+    void skipText(int length) {
+        position += length;
+        while (hasRemaining() && getRunLength() <= 0) {
             runIndex++;
-            offset = 0;
         }
-        return Component.insert(text, run.attributes());
     }
 
-    Delta readSlice(int length) {
-        DeltaBuilder slice = Delta.builder();
-        int remainingLength = length;
-        while (remainingLength > 0) {
-            Component run = readRun(Math.min(remainingLength, getRunLength()));
-            slice.append(run);
-            remainingLength -= run.length();
+    void readText(int length, RunVisitor visitor) {
+        int end = position + length;
+        while (position < end) {
+            int runLength = Math.min(end - position, getRunLength());
+            visitor.visitRun(text, position, position + runLength, getAttributes());
+            skipText(runLength);
         }
-        return slice.build();
     }
 }

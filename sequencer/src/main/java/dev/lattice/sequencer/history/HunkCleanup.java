@@ -10,7 +10,7 @@ final class HunkCleanup {
 
     private HunkCleanup() {}
 
-    static List<Hunk> cleanHunks(String earlier, String later, List<Hunk> hunks) {
+    static List<Hunk> cleanHunks(ChunkedText earlier, ChunkedText later, List<Hunk> hunks) {
         List<Hunk> result = new ArrayList<>();
         for (int index = 0; index < hunks.size(); index++) {
             Hunk previous = result.isEmpty() ? null : result.get(result.size() - 1);
@@ -31,12 +31,12 @@ final class HunkCleanup {
      * before that clause's newline, which would otherwise pass, with its number and format, to the new clause.
      */
     private static Hunk alignWithLines(
-            String earlier, String later, Hunk hunk, int minEarlierStart, int maxEarlierEnd) {
+            ChunkedText earlier, ChunkedText later, Hunk hunk, int minEarlierStart, int maxEarlierEnd) {
         if (hunk.isReplacement()) {
             return hunk;
         }
         boolean isInsertion = hunk.getLaterLength() > 0;
-        String text = isInsertion ? later : earlier;
+        ChunkedText text = isInsertion ? later : earlier;
         int start = isInsertion ? hunk.laterStart() : hunk.earlierStart();
         int end = isInsertion ? hunk.laterEnd() : hunk.earlierEnd();
         for (int offset = 0; ; offset++) {
@@ -59,12 +59,12 @@ final class HunkCleanup {
         return hunk;
     }
 
-    private static boolean coversWholeLines(String text, int start, int end) {
+    private static boolean coversWholeLines(ChunkedText text, int start, int end) {
         return (start == 0 || text.charAt(start - 1) == '\n') && text.charAt(end - 1) == '\n';
     }
 
     /** A rewritten phrase is one change, although both wordings have a space or an "of" in the middle. */
-    private static boolean isOneChange(String earlier, Hunk first, Hunk second) {
+    private static boolean isOneChange(ChunkedText earlier, Hunk first, Hunk second) {
         int gapLength = second.earlierStart() - first.earlierEnd();
         if (gapLength == 0) {
             return true;

@@ -15,19 +15,19 @@ final class NetDifference {
     /** A longer hunk is first divided at its unique words. */
     private static final int MAX_WORD_SEARCH_LENGTH = 10_000;
 
-    private final String earlier;
-    private final String later;
+    private final ChunkedText earlier;
+    private final ChunkedText later;
     private final TokenMatcher matcher;
     private final List<Hunk> hunks = new ArrayList<>();
 
-    private NetDifference(String earlier, String later) {
+    private NetDifference(ChunkedText earlier, ChunkedText later) {
         this.earlier = earlier;
         this.later = later;
         matcher = new TokenMatcher(earlier, later);
     }
 
     /** Returns the differences in order. {@code edits} must turn {@code earlier} into {@code later}. */
-    static List<Hunk> findHunks(String earlier, String later, ChangeList edits) {
+    static List<Hunk> findHunks(ChunkedText earlier, ChunkedText later, ChangeList edits) {
         var difference = new NetDifference(earlier, later);
         var wholeText = new Hunk(0, earlier.length(), 0, later.length());
         visitGaps(wholeText, difference.findAnchors(edits), difference::compareLines);

@@ -1,11 +1,9 @@
 package dev.lattice.sequencer.history;
 
 import dev.lattice.ot.Attributes;
-import dev.lattice.ot.Component;
-import dev.lattice.ot.Delta;
-import dev.lattice.ot.DeltaBuilder;
 import dev.lattice.protocol.Limits;
-import dev.lattice.protocol.codec.ByteWriter;
+import dev.lattice.protocol.codec.ByteChunks;
+import dev.lattice.protocol.codec.ContentEncoder;
 import dev.lattice.protocol.history.Passage;
 import java.util.Optional;
 
@@ -17,17 +15,17 @@ public final class RedlineWriter {
     private final AuthorIndex deleters;
     private final AuthorIndex inserters;
     private final AuthorIndex formatters;
-    private final ByteWriter output = new ByteWriter();
-    private final DeltaBuilder content = Delta.builder();
+    private final ByteChunks.Builder output = new ByteChunks.Builder();
+    private final ContentEncoder content = new ContentEncoder();
     private Passage.Type type = Passage.Type.UNCHANGED;
     private int author = ChangeList.NO_AUTHOR;
 
     private RedlineWriter(VersionComparison comparison) {
-        String earlierText = comparison.getEarlierContent().getText();
-        String laterText = comparison.getLaterContent().getText();
         tracker = comparison.trackOriginalAuthors();
-        earlierCursor = new ContentCursor(comparison.getEarlierContent().toDelta());
-        laterCursor = new ContentCursor(comparison.getLaterContent().toDelta());
+        earlierCursor = new ContentCursor(comparison.getEarlierContent());
+        laterCursor = new ContentCursor(comparison.getLaterContent());
+        ChunkedText earlierText = earlierCursor.getText();
+        ChunkedText laterText = laterCursor.getText();
         deleters = new AuthorIndex(earlierText);
         inserters = new AuthorIndex(laterText);
         formatters = new AuthorIndex(laterText);
@@ -39,11 +37,11 @@ public final class RedlineWriter {
             deleters.visitAuthors(
                     hunk.earlierStart(),
                     hunk.earlierEnd(),
-                    (deleter, length) -> writeSlice(Passage.Type.DELETED, deleter, earlierCursor.readSlice(length)));
+                    (deleter, length) -> writeText(Passage.Type.DELETED, deleter, earlierCursor, length));
             inserters.visitAuthors(
                     hunk.laterStart(),
                     hunk.laterEnd(),
-                    (inserter, length) -> writeSlice(Passage.Type.INSERTED, inserter, laterCursor.readSlice(length)));
+                    (inserter, length) -> writeText(Passage.Type.INSERTED, inserter, laterCursor, length));
             laterIndex = hunk.laterEnd();
         }
         writeEqualText(laterIndex, laterText.length());
@@ -51,9 +49,9 @@ public final class RedlineWriter {
     }
 
     /** Returns the encoded passages, or nothing if they exceed {@link Limits#MAX_CONTENT_BYTES}. */
-    public static Optional<byte[]> encodePassages(VersionComparison comparison) {
+    public static Optional<ByteChunks> encodePassages(VersionComparison comparison) {
         var writer = new RedlineWriter(comparison);
-        return writer.isTooLarge() ? Optional.empty() : Optional.of(writer.output.toByteArray());
+        return writer.isTooLarge() ? Optional.empty() : Optional.of(writer.output.build());
     }
 
     private void indexAuthors(ChangeList edits) {
@@ -81,37 +79,39 @@ public final class RedlineWriter {
         int index = laterStart;
         while (index < laterEnd) {
             int length = Math.min(laterEnd - index, Math.min(earlierCursor.getRunLength(), laterCursor.getRunLength()));
-            Attributes earlierAttributes = earlierCursor.readRun(length).attributes();
+            Attributes earlierAttributes = earlierCursor.getAttributes();
+            earlierCursor.skipText(length);
             if (earlierAttributes.equals(laterCursor.getAttributes())) {
-                writeRun(Passage.Type.UNCHANGED, ChangeList.NO_AUTHOR, laterCursor.readRun(length));
+                writeText(Passage.Type.UNCHANGED, ChangeList.NO_AUTHOR, laterCursor, length);
             } else {
                 formatters.visitAuthors(
                         index,
                         index + length,
                         (formatter, spanLength) ->
-                                writeRun(Passage.Type.FORMATTED, formatter, laterCursor.readRun(spanLength)));
+                                writeText(Passage.Type.FORMATTED, formatter, laterCursor, spanLength));
             }
             index += length;
         }
     }
 
-    private void writeSlice(Passage.Type sliceType, int sliceAuthor, Delta slice) {
-        slice.getComponents().forEach(run -> writeRun(sliceType, sliceAuthor, run));
-    }
-
-    private void writeRun(Passage.Type runType, int runAuthor, Component run) {
+    private void writeText(Passage.Type runType, int runAuthor, ContentCursor cursor, int length) {
+        if (length == 0) {
+            return;
+        }
         if (runType != type || runAuthor != author) {
             finishPassage();
             type = runType;
             author = runAuthor;
         }
-        content.append(run);
+        cursor.readText(length, content::appendText);
     }
 
     private void finishPassage() {
-        Delta passageContent = content.build();
-        if (!passageContent.isEmpty() && !isTooLarge()) {
-            new Passage(type, tracker.getUser(author), passageContent).writeTo(output);
+        if (!content.isEmpty()) {
+            ByteChunks passageContent = content.build();
+            if (!isTooLarge()) {
+                Passage.writeEncoded(output, type, tracker.getUser(author), passageContent);
+            }
         }
     }
 

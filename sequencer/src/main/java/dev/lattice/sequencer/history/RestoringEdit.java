@@ -33,15 +33,20 @@ public final class RestoringEdit {
     }
 
     private static Delta invertChanges(VersionComparison comparison, ChangeList changes) {
-        var earlier = new ContentCursor(comparison.getEarlierContent().toDelta());
-        var later = new ContentCursor(comparison.getLaterContent().toDelta());
+        var earlier = new ContentCursor(comparison.getEarlierContent());
+        var later = new ContentCursor(comparison.getLaterContent());
         DeltaBuilder edit = Delta.builder();
         for (int index = 0; index <= changes.getSpanCount(); index++) {
             int length = changes.getLength(index);
             switch (changes.getKind(index)) {
                 case ChangeList.DELETE ->
-                    earlier.readSlice(length).getComponents().forEach(edit::append);
-                case ChangeList.INSERT -> edit.delete(later.readSlice(length).getInsertedLength());
+                    earlier.readText(
+                            length,
+                            (text, start, end, attributes) -> edit.insert(text.subSequence(start, end), attributes));
+                case ChangeList.INSERT -> {
+                    edit.delete(length);
+                    later.skipText(length);
+                }
                 default -> restoreFormats(edit, earlier, later, length);
             }
         }
@@ -52,8 +57,10 @@ public final class RestoringEdit {
         int remainingLength = maxLength;
         while (remainingLength > 0 && later.hasRemaining()) {
             int length = Math.min(remainingLength, Math.min(earlier.getRunLength(), later.getRunLength()));
-            Attributes target = earlier.readRun(length).attributes();
-            Attributes current = later.readRun(length).attributes();
+            Attributes target = earlier.getAttributes();
+            Attributes current = later.getAttributes();
+            earlier.skipText(length);
+            later.skipText(length);
             edit.retain(length, target.equals(current) ? Attributes.NONE : computeChange(current, target));
             remainingLength -= length;
         }

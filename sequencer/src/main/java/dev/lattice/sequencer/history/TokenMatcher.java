@@ -34,12 +34,12 @@ final class TokenMatcher {
         private static final long serialVersionUID = 1;
     }
 
-    private final String earlier;
-    private final String later;
+    private final ChunkedText earlier;
+    private final ChunkedText later;
     private long cost;
     private long costLimit;
 
-    TokenMatcher(String earlier, String later) {
+    TokenMatcher(ChunkedText earlier, ChunkedText later) {
         this.earlier = earlier;
         this.later = later;
     }
@@ -91,13 +91,13 @@ final class TokenMatcher {
         return matches;
     }
 
-    private List<Token> splitText(String text, int start, int end, Unit unit) {
+    private List<Token> splitText(ChunkedText text, int start, int end, Unit unit) {
         List<Token> tokens = new ArrayList<>();
         int tokenStart = start;
         for (int index = start + 1; index <= end; index++) {
             if (index == end
                     || (unit == Unit.LINE ? text.charAt(index - 1) == '\n' : WordBoundaries.isBoundary(text, index))) {
-                String tokenText = text.substring(tokenStart, index);
+                String tokenText = text.subSequence(tokenStart, index);
                 // Among words, a newline keeps a change within its line.
                 if (!tokenText.isBlank() || (unit == Unit.WORD && tokenText.equals("\n"))) {
                     addCost(TOKEN_COST);

@@ -11,15 +11,15 @@ final class WordBoundaries {
 
     private WordBoundaries() {}
 
-    static boolean isBoundary(String text, int index) {
+    static boolean isBoundary(CharSequence text, int index) {
         if (index == 0 || index == text.length()) {
             return true;
         }
         if (isAsciiLetter(text.charAt(index - 1)) && isAsciiLetter(text.charAt(index))) {
             return false;
         }
-        int previous = text.codePointBefore(index);
-        int next = text.codePointAt(index);
+        int previous = Character.codePointBefore(text, index);
+        int next = Character.codePointAt(text, index);
         if (previous == '\n' || next == '\n') {
             return true;
         }
@@ -34,12 +34,12 @@ final class WordBoundaries {
         return (unit >= 'a' && unit <= 'z') || (unit >= 'A' && unit <= 'Z');
     }
 
-    private static boolean isInnerPunctuation(String text, int index) {
+    private static boolean isInnerPunctuation(CharSequence text, int index) {
         return INNER_PUNCTUATION.indexOf(text.charAt(index)) >= 0
                 && index > 0
                 && index + 1 < text.length()
-                && isWordPart(text.codePointBefore(index))
-                && isWordPart(text.codePointAt(index + 1));
+                && isWordPart(Character.codePointBefore(text, index))
+                && isWordPart(Character.codePointAt(text, index + 1));
     }
 
     private static boolean isWordPart(int codePoint) {

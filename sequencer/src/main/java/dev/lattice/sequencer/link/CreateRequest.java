@@ -6,6 +6,7 @@ import dev.lattice.protocol.Entry;
 import dev.lattice.protocol.ErrorCode;
 import dev.lattice.protocol.Limits;
 import dev.lattice.protocol.StagedContent;
+import dev.lattice.protocol.codec.ByteChunks;
 import dev.lattice.protocol.codec.ContentCodec;
 import dev.lattice.protocol.link.DocumentRequest;
 import dev.lattice.protocol.link.DocumentResponse;
@@ -78,7 +79,7 @@ record CreateRequest(ServiceContext context, DocumentLog document, Responder res
                 .runInBackground(
                         respond.job(),
                         TaskClass.selectForContent(request.content().length),
-                        () -> new Prepared(validateDelta(request.content()), entry.toBytes()),
+                        () -> new Prepared(validateDelta(ByteChunks.wrap(request.content())), entry.toBytes()),
                         prepared -> prepared.validation()
                                 .violation()
                                 .ifPresentOrElse(
@@ -114,7 +115,7 @@ record CreateRequest(ServiceContext context, DocumentLog document, Responder res
                         respond.job(),
                         TaskClass.CONTENT,
                         reader -> {
-                            byte[] content = reader.readStagedContent(request.content());
+                            ByteChunks content = reader.readStagedContent(request.content());
                             return content == null ? expiry : validateDelta(content);
                         },
                         result -> {
@@ -135,7 +136,7 @@ record CreateRequest(ServiceContext context, DocumentLog document, Responder res
         return new Entry(user, "", 0, Math.max(0, context.loop().getWallClockMillis()), delta);
     }
 
-    private static Validation validateDelta(byte[] content) {
+    private static Validation validateDelta(ByteChunks content) {
         try {
             return new Validation(
                     Optional.empty(), ContentCodec.scanContent(content).schemaVersion());

@@ -2,7 +2,6 @@ package dev.lattice.sequencer.link;
 
 import dev.lattice.ot.Document;
 import dev.lattice.protocol.ErrorCode;
-import dev.lattice.protocol.codec.ByteChunks;
 import dev.lattice.protocol.link.DocumentResponse;
 import dev.lattice.runtime.budget.Job;
 import dev.lattice.sequencer.document.ContentLoader;
@@ -123,8 +122,7 @@ record ReadRequest(ServiceContext context, DocumentLog document, Responder respo
     }
 
     static DocumentResponse createContent(long generation, long seq, int schemaVersion, EncodedContent content) {
-        return new DocumentResponse.Content(
-                generation, seq, content.checksum(), ByteChunks.wrap(content.delta()), schemaVersion);
+        return new DocumentResponse.Content(generation, seq, content.checksum(), content.delta(), schemaVersion);
     }
 
     private void readPage(long afterSeq, int maxCount) {
@@ -148,17 +146,15 @@ record ReadRequest(ServiceContext context, DocumentLog document, Responder respo
     }
 
     private DocumentResponse readStoredPage(DocumentReader reader, long generation, long afterSeq, int count) {
-        List<DocumentResponse> largeEntries = new ArrayList<>(0);
+        if (afterSeq == 0
+                && !respond.job().getUser().equals(Job.NO_USER)
+                && reader.readFirstContentSize() > MAX_PAGE_BYTES) {
+            DocumentReader.FirstEntry first = reader.readFirstEntry();
+            return new DocumentResponse.LargeEntry(generation, 1, first.header(), first.content());
+        }
         List<byte[]> entries = new ArrayList<>();
         long[] byteCount = {0};
         reader.visitEntries(afterSeq, afterSeq + count, (seq, entry) -> {
-            if (seq == 1
-                    && entry.delta().length > MAX_PAGE_BYTES
-                    && !respond.job().getUser().equals(Job.NO_USER)) {
-                largeEntries.add(new DocumentResponse.LargeEntry(
-                        generation, seq, entry.withDelta(new byte[0]), ByteChunks.wrap(entry.delta())));
-                return false;
-            }
             byte[] encoded = entry.toBytes();
             byteCount[0] += encoded.length;
             if (entries.isEmpty() || byteCount[0] <= MAX_PAGE_BYTES) {
@@ -166,8 +162,6 @@ record ReadRequest(ServiceContext context, DocumentLog document, Responder respo
             }
             return byteCount[0] < MAX_PAGE_BYTES;
         });
-        return largeEntries.isEmpty()
-                ? new DocumentResponse.Entries(generation, afterSeq + 1, entries)
-                : largeEntries.get(0);
+        return new DocumentResponse.Entries(generation, afterSeq + 1, entries);
     }
 }

@@ -5,8 +5,8 @@ import dev.lattice.ot.InvalidDeltaException;
 import dev.lattice.protocol.Conflict;
 import dev.lattice.protocol.Entry;
 import dev.lattice.protocol.StagedContent;
+import dev.lattice.protocol.codec.ByteChunks;
 import dev.lattice.protocol.codec.ByteReader;
-import dev.lattice.protocol.codec.ByteWriter;
 import dev.lattice.protocol.codec.ContentCodec;
 import dev.lattice.protocol.codec.DeltaCodec;
 import dev.lattice.protocol.codec.MalformedDataException;
@@ -19,7 +19,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -37,6 +36,9 @@ public final class DocumentReader {
         /** Returns whether to continue. */
         boolean visitEntry(long seq, Entry entry);
     }
+
+    /** Entry 1, whose {@code header} has an empty delta. */
+    public record FirstEntry(Entry header, ByteChunks content) {}
 
     private record Snapshot<T>(long seq, T content) {}
 
@@ -123,9 +125,7 @@ public final class DocumentReader {
     public @Nullable EncodedContent findEncodedContent(long seq) {
         if (seq == 1) {
             snapshotReadCount++;
-            List<Entry> entries = new ArrayList<>(1);
-            visitEntries(0, 1, (entrySeq, entry) -> entries.add(entry));
-            return EncodedContent.fromDelta(entries.get(0).delta());
+            return EncodedContent.fromDelta(readFirstEntry().content());
         }
         byte[] stored = store.get(keys.createSnapshotKey(seq));
         Snapshot<EncodedContent> snapshot =
@@ -141,19 +141,12 @@ public final class DocumentReader {
     public Document readContent(long seq) {
         snapshotReadCount++;
         Snapshot<Document> snapshot = findSnapshot(seq);
-        var replay = new Object() {
-            @Nullable
-            BufferedDocument content = snapshot == null ? null : new BufferedDocument(snapshot.content());
-        };
-        visitEntries(snapshot == null ? 0 : snapshot.seq(), seq, (entrySeq, entry) -> {
-            if (replay.content == null) {
-                replay.content = new BufferedDocument(ContentCodec.decode(new ByteReader(entry.delta())));
-            } else {
-                replay.content.applyAccepted(DeltaCodec.decode(entry.delta()));
-            }
-            return true;
-        });
-        return Objects.requireNonNull(replay.content, "seq must be positive").createSnapshot();
+        return readContent(
+                seq,
+                snapshot == null
+                        ? new DocumentVersion(
+                                1, ContentCodec.decode(readFirstEntry().content()))
+                        : new DocumentVersion(snapshot.seq(), snapshot.content()));
     }
 
     /** Returns version {@code seq}, from {@code base} if there is one, which must not be later. */
@@ -181,15 +174,33 @@ public final class DocumentReader {
         visitStoredEntries(
                 afterSeq,
                 lastSeq,
-                (seq, entry) -> visitor.visitEntry(seq, seq == 1 ? resolveFirstEntry(entry) : entry));
+                (seq, entry) -> visitor.visitEntry(
+                        seq, seq == 1 ? entry.withDelta(resolveContent(entry).joinChunks()) : entry));
+    }
+
+    /** Returns the encoded size of version 1, without reading its parts. */
+    public int readFirstContentSize() {
+        byte[] delta = readStoredFirstEntry().delta();
+        StagedContent staged = StagedContent.parseStoredDelta(delta);
+        return staged == null ? delta.length : staged.byteCount();
+    }
+
+    /** Like {@link #visitEntries} for entry 1, but does not join a large content in one array. */
+    public FirstEntry readFirstEntry() {
+        Entry stored = readStoredFirstEntry();
+        return new FirstEntry(stored.withDelta(new byte[0]), resolveContent(stored));
     }
 
     /** Returns whether entry 1 has the user and the stored delta of {@code creation}. */
     public boolean isCreatedBy(Entry creation) {
+        Entry stored = readStoredFirstEntry();
+        return stored.user().equals(creation.user()) && Arrays.equals(stored.delta(), creation.delta());
+    }
+
+    private Entry readStoredFirstEntry() {
         List<Entry> entries = new ArrayList<>(1);
         visitStoredEntries(0, 1, (seq, entry) -> entries.add(entry));
-        return entries.get(0).user().equals(creation.user())
-                && Arrays.equals(entries.get(0).delta(), creation.delta());
+        return entries.get(0);
     }
 
     /** Like {@link #visitEntries}, but entry 1 may refer to its parts instead of containing them. */
@@ -220,19 +231,19 @@ public final class DocumentReader {
         }
     }
 
-    /** Returns the joined parts of {@code content}, or null if one is missing. */
-    public byte @Nullable [] readStagedContent(StagedContent content) {
+    /** Returns the parts of {@code content}, or null if one is missing. */
+    public @Nullable ByteChunks readStagedContent(StagedContent content) {
         reserveWorkingMemory(content.byteCount());
-        var joined = new ByteWriter(content.byteCount());
+        var joined = new ByteChunks.Builder();
         for (int index = 0; joined.size() < content.byteCount(); index++) {
             job.requireActive();
             ByteReader part = findPart(content.uploadId(), index);
             if (part == null) {
                 return null;
             }
-            joined.writeRaw(part.getBuffer(), part.getPosition(), part.getRemainingBytes());
+            joined.appendBytes(part.getBuffer(), part.getPosition(), part.getRemainingBytes());
         }
-        return joined.size() == content.byteCount() ? joined.getBuffer() : null;
+        return joined.size() == content.byteCount() ? joined.build() : null;
     }
 
     /** Returns the stored row of {@code client}. The overlay supersedes it; see {@link #readOverlayClients}. */
@@ -313,16 +324,16 @@ public final class DocumentReader {
         job.addBytes((long) WORKING_MEMORY_FACTOR * contentBytes);
     }
 
-    private Entry resolveFirstEntry(Entry entry) {
+    private ByteChunks resolveContent(Entry entry) {
         StagedContent staged = StagedContent.parseStoredDelta(entry.delta());
         if (staged == null) {
-            return entry;
+            return ByteChunks.wrap(entry.delta());
         }
-        byte[] content = readStagedContent(staged);
+        ByteChunks content = readStagedContent(staged);
         if (content == null) {
             throw new MalformedDataException("Document %s lacks a part of %s".formatted(documentId, staged));
         }
-        return entry.withDelta(content);
+        return content;
     }
 
     private @Nullable ByteReader findPart(long uploadId, int index) {

@@ -5,6 +5,7 @@ import dev.lattice.protocol.codec.ByteReader;
 import dev.lattice.protocol.codec.ByteWriter;
 import dev.lattice.protocol.codec.MalformedDataException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -118,10 +119,11 @@ final class HistoryChunk {
         }
         author.position += readSigned(reader);
         buffer.clear();
-        return buffer.writeByte(KEYSTROKE_COMPONENT_COUNT)
-                .writeVarint(author.position << COMPONENT_KIND_BITS)
-                .writeRaw(reader.getBuffer(), reader.skipBytes(length), length)
-                .toByteArray();
+        buffer.writeByte(KEYSTROKE_COMPONENT_COUNT).writeVarint(author.position << COMPONENT_KIND_BITS);
+        int offset = reader.skipBytes(length);
+        byte[] delta = Arrays.copyOf(buffer.getBuffer(), buffer.size() + length);
+        System.arraycopy(reader.getBuffer(), offset, delta, buffer.size(), length);
+        return delta;
     }
 
     private static void writeSigned(ByteWriter writer, long value) {

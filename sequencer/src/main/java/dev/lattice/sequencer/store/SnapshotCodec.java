@@ -1,7 +1,9 @@
 package dev.lattice.sequencer.store;
 
 import dev.lattice.ot.Document;
+import dev.lattice.protocol.codec.ByteChunks;
 import dev.lattice.protocol.codec.ByteReader;
+import dev.lattice.protocol.codec.ByteWriter;
 import dev.lattice.protocol.codec.ContentCodec;
 import dev.lattice.protocol.codec.MalformedDataException;
 
@@ -10,11 +12,14 @@ final class SnapshotCodec {
     private SnapshotCodec() {}
 
     static byte[] encode(Document content) {
-        byte[] delta = ContentCodec.encode(content);
-        return StoredFormat.startValue(16 + delta.length)
-                .writeInt32(content.getChecksum())
-                .writeBytes(delta)
-                .toByteArray();
+        ByteChunks delta = ContentCodec.encode(content);
+        ByteWriter header =
+                StoredFormat.startValue(16).writeInt32(content.getChecksum()).writeVarint(delta.size());
+        return new ByteChunks.Builder()
+                .appendBytes(header.toByteArray())
+                .appendChunks(delta)
+                .build()
+                .joinChunks();
     }
 
     static Document decode(byte[] value) {
@@ -29,7 +34,7 @@ final class SnapshotCodec {
     static EncodedContent extractContent(byte[] value) {
         ByteReader reader = StoredFormat.openValue(value);
         int expectedChecksum = reader.readInt32();
-        var content = EncodedContent.fromDelta(reader.readBytes());
+        var content = EncodedContent.fromDelta(reader.readDelimited().readRemainingChunks());
         requireChecksum(content.checksum(), expectedChecksum);
         return content;
     }

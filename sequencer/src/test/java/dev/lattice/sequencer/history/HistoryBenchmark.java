@@ -6,6 +6,7 @@ import dev.lattice.log.rocksdb.RocksDbStore;
 import dev.lattice.ot.Attributes;
 import dev.lattice.ot.Delta;
 import dev.lattice.ot.Document;
+import dev.lattice.protocol.codec.ByteChunks;
 import dev.lattice.protocol.history.Passage;
 import dev.lattice.protocol.link.DocumentRequest;
 import dev.lattice.runtime.storage.KeyValueStore;
@@ -97,7 +98,7 @@ public final class HistoryBenchmark {
                         .orElseThrow();
         measureOperation(name, operation);
         System.out.println("  inserted characters: "
-                + Passage.decodeAll((byte[]) operation.apply(0)).stream()
+                + Passage.decodeAll((ByteChunks) operation.apply(0)).stream()
                         .filter(passage -> passage.type() == Passage.Type.INSERTED)
                         .mapToInt(passage -> passage.content().getInsertedLength())
                         .sum());

@@ -87,6 +87,18 @@ class RedlineTest {
     }
 
     @Test
+    void comparesTextAcrossChunks() {
+        // Each chunk of 2^15 characters would end within a surrogate pair or a word.
+        String start = "x" + "😀".repeat(32_766) + " ";
+        String end = " " + "😀".repeat(40_000) + "¶";
+
+        assertThat(new Draft(start + "Buyer" + end)
+                        .replaceRange("a", start.length(), 3, "Sell")
+                        .formatRedline())
+                .isEqualTo(start + "[-Buyer-]a[+Seller+]a" + end);
+    }
+
+    @Test
     void ignoresTextThatWasDeletedAndCameBack() {
         Draft draft = new Draft("Term: 24 months¶Fees¶")
                 .replaceRange("a", 6, 9, "")
