@@ -17,7 +17,7 @@ import picocli.CommandLine.Option;
 @Command(
         name = "noisy-neighbor",
         description = "Runs one user at the limits of each endpoint. Fails if a node exits, if other users' p99 reaches"
-                + " 200 ms, if their open or first keystroke takes 1 s, or if a refusal takes 6 s per heavy user.")
+                + " 200 ms, if their open or first keystroke takes 1 s, or if a refusal takes 6 s.")
 final class NoisyNeighborCommand implements Callable<Integer> {
     private static final int GATEWAY_COUNT = 2;
     private static final int SEQUENCER_COUNT = 3;

@@ -41,7 +41,7 @@ final class HeavyUser implements AutoCloseable {
     }
 
     /** @param outcomeCounts by HTTP status, or by the error code of a stream */
-    record Result(SortedMap<String, Integer> outcomeCounts, long maxRefusalMillis, int userCount) {}
+    record Result(SortedMap<String, Integer> outcomeCounts, long maxRefusalMillis) {}
 
     private final List<URI> gatewayUrls;
     private final String user;
@@ -101,7 +101,7 @@ final class HeavyUser implements AutoCloseable {
     }
 
     synchronized Result getResult() {
-        return new Result(new TreeMap<>(outcomeCounts), maxRefusalMillis, tokens.size());
+        return new Result(new TreeMap<>(outcomeCounts), maxRefusalMillis);
     }
 
     /** Disconnects without waiting for answers. */

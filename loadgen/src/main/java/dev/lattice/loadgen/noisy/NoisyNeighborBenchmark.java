@@ -14,7 +14,7 @@ public final class NoisyNeighborBenchmark {
     private static final long MAX_KEY_P99_MILLIS = 200;
     private static final long MAX_OPEN_MILLIS = 1_000;
 
-    /** A request may upload its body, and then wait 2 s on the gateway and 2 s on the owner. Each further heavy user has a turn too. */
+    /** A request may upload its body, and then wait 2 s on the gateway and 2 s on the owner.  */
     private static final long MAX_REFUSAL_MILLIS = 6_000;
 
     /** The first four components are the other users', and the rest the heavy user's. */
@@ -24,14 +24,14 @@ public final class NoisyNeighborBenchmark {
             long maxFirstKeyMillis,
             int unfinishedCount,
             long maxRefusalMillis,
-            int heavyUserCount,
+
             Map<String, Integer> outcomeCounts) {
         public boolean hasPassed() {
             return keyP99Millis < MAX_KEY_P99_MILLIS
                     && maxOpenMillis < MAX_OPEN_MILLIS
                     && maxFirstKeyMillis < MAX_OPEN_MILLIS
                     && unfinishedCount == 0
-                    && maxRefusalMillis < MAX_REFUSAL_MILLIS * heavyUserCount
+                    && maxRefusalMillis < MAX_REFUSAL_MILLIS
                     && !outcomeCounts.containsKey(HeavyUser.NO_RESPONSE)
                     && !outcomeCounts.containsKey("500");
         }
@@ -68,7 +68,6 @@ public final class NoisyNeighborBenchmark {
                     latency.maxFirstKeyMillis(),
                     latency.unfinishedCount(),
                     answers.maxRefusalMillis(),
-                    answers.userCount(),
                     answers.outcomeCounts());
         }
     }
