@@ -12,6 +12,7 @@ import dev.lattice.protocol.client.ClientMessage;
 import dev.lattice.protocol.codec.ByteChunks;
 import dev.lattice.protocol.link.DocumentRequest;
 import dev.lattice.protocol.link.DocumentResponse;
+import dev.lattice.protocol.link.GatewayMessage;
 import dev.lattice.runtime.budget.Job;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -53,6 +54,50 @@ class FairShareTest {
         assertThat(readers.subList(0, 4))
                 .allSatisfy(reader -> assertThat(reader.received.getSeq()).isEqualTo(1));
         assertThat(fixture.budget.getUsedBytes()).isBetween((long) LARGE_BYTES, LARGE_BYTES + 100L);
+    }
+
+    @Test
+    void opensDocumentForRefusedReaderOnceShareIsFree() {
+        List<FakeConnection> readers = IntStream.range(0, 4)
+                .mapToObj(index -> openStalled("heavy", "large-" + index))
+                .toList();
+        assertThat(openStalled("heavy", "large-4").received.getErrorCode()).isEqualTo("rate_limited");
+
+        readers.get(0).disconnect();
+        FakeConnection retry = openStalled("heavy", "large-4");
+        retry.setWritable(true);
+        fixture.runMillis(100);
+
+        assertThat(retry.received.getSeq()).isEqualTo(1);
+    }
+
+    @Test
+    void refusesExportWith503WhileOtherUsersFillNode() {
+        fixture.first.splitsContents = true;
+        List<Job> jobs = IntStream.range(0, 5)
+                .mapToObj(index ->
+                        fixture.budget.startJob("user-" + index, ((96L << 20) - fixture.budget.getUsedBytes()) / 2))
+                .toList();
+        startExport("other");
+        fixture.runMillis(1_000);
+        jobs.forEach(Job::close);
+        startExport("other");
+        fixture.runMillis(1_000);
+
+        assertThat(statuses).containsExactly(503, 200);
+    }
+
+    @Test
+    void tellsOwnerWhenConnectionThatSentEditCloses() {
+        FakeConnection editor = fixture.openEditor("alice");
+        editor.submitInsert(1, 1, "x");
+        fixture.openEditor("bob").disconnect();
+        editor.disconnect();
+        fixture.runMillis(100);
+
+        assertThat(fixture.first.messages)
+                .filteredOn(GatewayMessage.Disconnected.class::isInstance)
+                .hasSize(1);
     }
 
     @Test

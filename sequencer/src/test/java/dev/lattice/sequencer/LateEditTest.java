@@ -68,6 +68,38 @@ class LateEditTest {
     }
 
     @Test
+    void stopsOnceItsClientHasLeftButOnlyOnce() {
+        disconnectDuringRebase(100);
+        assertThat(fixture.log.getCommittedSeq(DOCUMENT_ID)).isEqualTo(HEAD_SEQ);
+        assertThat(fixture.getMetric("rebases")).isEqualTo(1);
+        assertThat(fixture.getMetric("waiting.bytes")).isZero();
+
+        disconnectDuringRebase(100);
+        assertThat(gateway.readText(DOCUMENT_ID)).isEqualTo("a" + OTHER_TEXT + "bL\n");
+    }
+
+    @Test
+    void outlivesConnectionThatClientReplacesAfterItsTimeouts() {
+        disconnectDuringRebase(7_000);
+
+        assertThat(gateway.readText(DOCUMENT_ID)).isEqualTo("a" + OTHER_TEXT + "bL\n");
+    }
+
+    private void disconnectDuringRebase(long delayMillis) {
+        // A gap makes the owner load the client's row, which it could not while the disk is stalled.
+        gateway.submitEdit("late", 2, 1, Delta.EMPTY);
+        fixture.runForMillis(100);
+        fixture.disk.setStalled(true);
+        gateway.submitEdit("late", 1, 1, Delta.insertAt(2, "L"));
+        gateway.submitEdit("late", 1, 1, Delta.insertAt(2, "L"));
+        fixture.runForMillis(delayMillis);
+        gateway.sendMessage(new GatewayMessage.Disconnected(subscriptionId, 1));
+        fixture.runForMillis(100);
+        fixture.disk.setStalled(false);
+        fixture.runForMillis(100);
+    }
+
+    @Test
     void editPipelinedBehindItIsAskedForBaseThatCoversIt() {
         gateway.submitEdit("late", 1, 1, Delta.insertAt(2, "1"));
         gateway.submitEdit("late", 2, 1, Delta.insertAt(3, "2"));

@@ -82,6 +82,13 @@ public final class Subscription {
         return true;
     }
 
+    /** Tells the owner that a connection has closed, unless the link is full. */
+    public void reportDisconnect(long connectionId) {
+        if (accepted && link != null && link.hasCapacity()) {
+            link.send(new GatewayMessage.Disconnected(id, connectionId));
+        }
+    }
+
     /** Forwards encoded participants, or drops them if the link is busy. */
     public void sendPresence(List<byte[]> participants) {
         markUsed();

@@ -159,6 +159,9 @@ final class ClientSession extends TimerWheel.Task implements ConnectionListener,
             return;
         }
         state = State.CLOSED;
+        if (editForwarder != null && !moving) {
+            editForwarder.handleClose();
+        }
         if (stream != null) {
             // A client that was asked to move is already present through another gateway.
             if (hasPresence && !moving) {

@@ -71,6 +71,10 @@ final class EditForwarder {
         }
     }
 
+    void handleClose() {
+        subscription.reportDisconnect(session.getConnectionId());
+    }
+
     private static void requireValidSize(int deltaBytes) {
         if (deltaBytes > Limits.MAX_EDIT_BYTES) {
             throw new RefusalException(

@@ -28,6 +28,7 @@ public sealed interface GatewayMessage extends TypedMessage {
                         fields.readBytes(),
                         fields.hasRemaining() && fields.readBoolean());
             case Presence.TYPE -> new Presence(fields.readVarint32(), fields.readList(ByteReader::readBytes));
+            case Disconnected.TYPE -> new Disconnected(fields.readVarint32(), fields.readVarint());
             // Feature level 1 sends types 6 and 7, which only show that the gateway is alive.
             case Probe.TYPE ->
                 new Probe(fields.readList(ByteReader::readString), fields.readList(ByteReader::readString));
@@ -145,6 +146,21 @@ public sealed interface GatewayMessage extends TypedMessage {
                     .writeVarint(attempt)
                     .writeBytes(delta)
                     .writeBoolean(continuation);
+        }
+    }
+
+    /** A connection that has sent an edit has closed, so the owner may stop rebasing that edit. */
+    record Disconnected(int subscriptionId, long connectionId) implements GatewayMessage {
+        public static final int TYPE = 8;
+
+        @Override
+        public int getType() {
+            return TYPE;
+        }
+
+        @Override
+        public void writeFields(ByteWriter writer) {
+            writer.writeVarint(subscriptionId).writeVarint(connectionId);
         }
     }
 

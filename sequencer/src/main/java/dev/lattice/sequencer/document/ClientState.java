@@ -23,4 +23,7 @@ final class ClientState {
 
     long lastUsedAtNanos;
     boolean isRebasing;
+
+    /** The last edit whose rebase was cancelled, or 0. */
+    long cancelledClientSeq;
 }

@@ -61,7 +61,7 @@ final class DocumentSequencer {
         this.loop = loop;
         this.settings = settings;
         this.queue = new SubmissionQueue(waitingBytes, log.getBudget(), settings);
-        this.rebaser = new LateEditRebaser(log, queue, settings);
+        this.rebaser = new LateEditRebaser(log, loop, queue, settings);
         this.onGrowth = onGrowth;
         this.recentEntries = new RecentEntries(log.getAssignedSeq(), settings.maxTransformEntries());
     }
@@ -317,7 +317,7 @@ final class DocumentSequencer {
             refuseEdit(submission, Submission.Refusal.BASE_TOO_OLD);
         } else {
             client.isRebasing = true;
-            rebaser.rebaseEdit(submission, rebased -> {
+            rebaser.rebaseEdit(submission, client, rebased -> {
                 client.isRebasing = false;
                 if (rebased != null) {
                     client.waitingSubmissions.add(0, rebased);

@@ -1,6 +1,7 @@
 package dev.lattice.sequencer.document;
 
 import dev.lattice.protocol.Limits;
+import dev.lattice.runtime.EventLoop;
 import dev.lattice.runtime.budget.Job;
 import dev.lattice.sequencer.SequencerSettings;
 import dev.lattice.sequencer.shard.DocumentLog;
@@ -24,14 +25,19 @@ final class LateEditRebaser {
     /** A small edit that is this few entries behind, as after a failover, does not wait for long rebases. */
     private static final int MAX_LOOKUP_ENTRY_COUNT = 256;
 
+    /** A client resumes elsewhere after 7 s without an acknowledgement, so a rebase that has run this long must outlive its connection. */
+    private static final long MAX_CANCELLED_AGE_NANOS = TimeUnit.SECONDS.toNanos(5);
+
     private final DocumentLog log;
+    private final EventLoop loop;
     private final SubmissionQueue queue;
     private final SequencerSettings settings;
     private int runningCount;
     private long overloadedUntilNanos = Long.MIN_VALUE;
 
-    LateEditRebaser(DocumentLog log, SubmissionQueue queue, SequencerSettings settings) {
+    LateEditRebaser(DocumentLog log, EventLoop loop, SubmissionQueue queue, SequencerSettings settings) {
         this.log = log;
+        this.loop = loop;
         this.queue = queue;
         this.settings = settings;
     }
@@ -45,16 +51,15 @@ final class LateEditRebaser {
     }
 
     /** Passes {@code onDone} the admitted replacement of {@code submission}, or null once its listener has been told why not. */
-    void rebaseEdit(Submission submission, Consumer<@Nullable Submission> onDone) {
+    void rebaseEdit(Submission submission, ClientState client, Consumer<@Nullable Submission> onDone) {
         long lastSeq = log.getCommittedSeq();
         long entryCount = lastSeq - submission.baseSeq();
         boolean isLookup = isSmall(submission) && entryCount <= MAX_LOOKUP_ENTRY_COUNT;
         long maxCost = isLookup ? settings.maxInlineCost() : Edits.MAX_REBASE_COST;
-        runningCount++;
-        submission.listener().onRebase();
+        Job job = startJob(submission, client);
         log.getTasks()
                 .readCommitted(
-                        Job.createUnmetered(submission.client().user()),
+                        job,
                         isLookup ? TaskClass.LOOKUP : TaskClass.HISTORY,
                         reader -> Edits.rebaseEdit(
                                 reader,
@@ -64,8 +69,7 @@ final class LateEditRebaser {
                                 lastSeq,
                                 maxCost),
                         delta -> {
-                            runningCount--;
-                            Submission.Listener listener = queue.releaseSubmission(submission);
+                            Submission.Listener listener = finishJob(submission);
                             Submission rebased = delta.map(bytes -> submission.withBase(lastSeq, bytes))
                                     .orElse(null);
                             if (rebased == null) {
@@ -77,10 +81,36 @@ final class LateEditRebaser {
                             onDone.accept(rebased);
                         },
                         failure -> {
-                            runningCount--;
-                            queue.releaseSubmission(submission).onFailure(failure);
+                            finishJob(submission).onFailure(failure);
+                            if (job.isCancelled()) {
+                                // Each resend from the closed connection would start the rebase again.
+                                client.waitingSubmissions.forEach(waiting ->
+                                        queue.releaseSubmission(waiting).onFailure(failure));
+                                client.waitingSubmissions.clear();
+                            }
                             onDone.accept(null);
                         });
+    }
+
+    /** An edit is cancelled only once, or a client whose connections are shorter than its rebase would never save it. */
+    private Job startJob(Submission submission, ClientState client) {
+        runningCount++;
+        Job job = Job.createUnmetered(submission.client().user());
+        long startNanos = loop.getNanoTime();
+        submission.listener().onRebaseStart(() -> {
+            if (client.cancelledClientSeq != submission.clientSeq()
+                    && loop.getNanoTime() - startNanos < MAX_CANCELLED_AGE_NANOS) {
+                client.cancelledClientSeq = submission.clientSeq();
+                job.cancel();
+            }
+        });
+        return job;
+    }
+
+    private Submission.Listener finishJob(Submission submission) {
+        runningCount--;
+        submission.listener().onRebaseEnd();
+        return queue.releaseSubmission(submission);
     }
 
     private boolean tryAdmitSmallEdit(long nowNanos) {

@@ -67,8 +67,10 @@ public record Submission(
      * listener must wait for them before it reveals a number.
      */
     public interface Listener {
-        /** Not an outcome: the edit is being transformed through stored history. */
-        default void onRebase() {}
+        /** Not an outcome: the edit is being transformed through stored history. Run {@code onDisconnect} if its sender leaves. */
+        default void onRebaseStart(Runnable onDisconnect) {}
+
+        default void onRebaseEnd() {}
 
         void onAppended(long seq);
 

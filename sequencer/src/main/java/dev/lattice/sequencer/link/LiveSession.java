@@ -63,6 +63,8 @@ final class LiveSession implements LinkListener {
             handleSubscribe(subscribe);
         } else if (message instanceof GatewayMessage.Unsubscribe unsubscribe) {
             removeSubscription(unsubscribe.subscriptionId());
+        } else if (message instanceof GatewayMessage.Disconnected disconnected) {
+            handleDisconnect(disconnected);
         } else if (message != null) {
             service.health.handleMessage(this, message);
         }
@@ -197,9 +199,18 @@ final class LiveSession implements LinkListener {
         }
     }
 
+    private void handleDisconnect(GatewayMessage.Disconnected message) {
+        Subscription subscription = subscriptions.get(message.subscriptionId());
+        Runnable handler = subscription == null ? null : subscription.disconnectHandlers.get(message.connectionId());
+        if (handler != null) {
+            handler.run();
+        }
+    }
+
     private void removeSubscription(int subscriptionId) {
         Subscription subscription = subscriptions.remove(subscriptionId);
         if (subscription != null && subscription.topic != null) {
+            subscription.disconnectHandlers.values().forEach(Runnable::run);
             laggingSubscriptions.remove(subscription);
             subscription.topic.removeSubscription(subscription);
         }

@@ -18,8 +18,14 @@ record StreamEditListener(
     private static final int OLD_BASE_RETRY_MILLIS = 50;
 
     @Override
-    public void onRebase() {
+    public void onRebaseStart(Runnable onDisconnect) {
         metrics.recordRebase();
+        subscription.disconnectHandlers.put(submit.connectionId(), onDisconnect);
+    }
+
+    @Override
+    public void onRebaseEnd() {
+        subscription.disconnectHandlers.remove(submit.connectionId());
     }
 
     @Override

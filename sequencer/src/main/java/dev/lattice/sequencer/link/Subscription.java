@@ -1,7 +1,9 @@
 package dev.lattice.sequencer.link;
 
 import dev.lattice.ot.Schema;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** One gateway link's cursor into a document's log. */
@@ -23,6 +25,9 @@ final class Subscription {
     /** The users to name in the next {@code ConflictsChanged}, or null if none is due. */
     @Nullable
     List<String> conflictUsers;
+
+    /** By connection ID, what to run if a connection closes while its edit is being rebased. */
+    final Map<Long, Runnable> disconnectHandlers = new HashMap<>(0);
 
     Subscription(LiveSession session, int id) {
         this.session = session;
