@@ -119,6 +119,8 @@ test.for(["at once", "in turn"])("two undos of one deletion, %s, restore it once
   if (order === "at once") aliceLink.holdMessages();
   await bob.press("Mod+z");
   await scenario.expectConvergence(order === "at once" ? bob : alice, "For 24 months only.\n");
+  // Firefox ignores End in a window without the focus.
+  await alice.page.bringToFront();
   await alice.press("Mod+z", "End", "!");
   aliceLink.restore();
 
