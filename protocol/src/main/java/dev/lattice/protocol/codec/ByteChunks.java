@@ -13,7 +13,7 @@ import java.util.function.Consumer;
  * An immutable byte sequence in several arrays, so that no thread allocates or copies megabytes at once.
  * The JVM cannot reach a safepoint while any thread clears a new array. See journal/fair-shares.md.
  */
-public final class ByteChunks {
+public final class ByteChunks implements ByteSource {
     private final List<byte[]> chunks;
     private final int size;
 
@@ -30,6 +30,7 @@ public final class ByteChunks {
         return new ByteChunks(List.of(bytes));
     }
 
+    @Override
     public int size() {
         return size;
     }
@@ -49,7 +50,7 @@ public final class ByteChunks {
         return chunks.size() == 1 ? chunks.get(0) : copyRange(0, size);
     }
 
-    /** Returns {@code maxBytes} from {@code offset}, or fewer at the end. */
+    @Override
     public byte[] copyRange(int offset, int maxBytes) {
         var range = new byte[Math.min(maxBytes, size - offset)];
         int chunkStart = 0;

@@ -2,13 +2,13 @@ package dev.lattice.protocol.codec;
 
 import dev.lattice.ot.Attributes;
 
-/** Reads an encoded delta in {@link ByteChunks} through a contiguous copy of the bytes around the current offset. */
+/** Reads an encoded delta in a {@link ByteSource} through a contiguous copy of the bytes around the current offset. */
 final class ChunkWindow {
 
     /** Holds a header, a piece and its attributes. */
     private static final int MIN_WINDOW_BYTES = 4 * Utf8Pieces.MAX_PIECE_BYTES;
 
-    private final ByteChunks bytes;
+    private final ByteSource bytes;
     private final int endOffset;
     private ByteReader reader;
 
@@ -16,7 +16,7 @@ final class ChunkWindow {
     private int bufferStart;
     private int bufferEnd;
 
-    ChunkWindow(ByteChunks bytes) {
+    ChunkWindow(ByteSource bytes) {
         this.bytes = bytes;
         endOffset = bytes.size();
         reader = new ByteReader(new byte[0]);

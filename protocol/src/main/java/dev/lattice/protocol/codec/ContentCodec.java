@@ -37,7 +37,7 @@ public final class ContentCodec {
     }
 
     /** Makes the checks of {@link #decode}, but retains nothing. */
-    public static ContentScanner.Summary scanContent(ByteChunks bytes) {
+    public static ContentScanner.Summary scanContent(ByteSource bytes) {
         var scanner = new ContentScanner();
         readRuns(new ChunkWindow(bytes), scanner);
         return scanner.finishContent();

@@ -7,6 +7,7 @@ import dev.lattice.protocol.ErrorCode;
 import dev.lattice.protocol.Limits;
 import dev.lattice.protocol.StagedContent;
 import dev.lattice.protocol.codec.ByteChunks;
+import dev.lattice.protocol.codec.ByteSource;
 import dev.lattice.protocol.codec.ContentCodec;
 import dev.lattice.protocol.link.DocumentRequest;
 import dev.lattice.protocol.link.DocumentResponse;
@@ -115,7 +116,7 @@ record CreateRequest(ServiceContext context, DocumentLog document, Responder res
                         respond.job(),
                         TaskClass.CONTENT,
                         reader -> {
-                            ByteChunks content = reader.readStagedContent(request.content());
+                            ByteSource content = reader.openStagedContent(request.content());
                             return content == null ? expiry : validateDelta(content);
                         },
                         result -> {
@@ -136,7 +137,7 @@ record CreateRequest(ServiceContext context, DocumentLog document, Responder res
         return new Entry(user, "", 0, Math.max(0, context.loop().getWallClockMillis()), delta);
     }
 
-    private static Validation validateDelta(ByteChunks content) {
+    private static Validation validateDelta(ByteSource content) {
         try {
             return new Validation(
                     Optional.empty(), ContentCodec.scanContent(content).schemaVersion());

@@ -7,6 +7,7 @@ import dev.lattice.protocol.Entry;
 import dev.lattice.protocol.StagedContent;
 import dev.lattice.protocol.codec.ByteChunks;
 import dev.lattice.protocol.codec.ByteReader;
+import dev.lattice.protocol.codec.ByteSource;
 import dev.lattice.protocol.codec.ContentCodec;
 import dev.lattice.protocol.codec.DeltaCodec;
 import dev.lattice.protocol.codec.MalformedDataException;
@@ -231,12 +232,16 @@ public final class DocumentReader {
         }
     }
 
+    /** Like {@link #readStagedContent}, but holds no part, so that a complete upload is never refused for lack of memory. */
+    public @Nullable ByteSource openStagedContent(StagedContent content) {
+        return StagedParts.openParts(content.byteCount(), index -> findPart(content.uploadId(), index));
+    }
+
     /** Returns the parts of {@code content}, or null if one is missing. */
     public @Nullable ByteChunks readStagedContent(StagedContent content) {
         reserveWorkingMemory(content.byteCount());
         var joined = new ByteChunks.Builder();
         for (int index = 0; joined.size() < content.byteCount(); index++) {
-            job.requireActive();
             ByteReader part = findPart(content.uploadId(), index);
             if (part == null) {
                 return null;
@@ -337,6 +342,7 @@ public final class DocumentReader {
     }
 
     private @Nullable ByteReader findPart(long uploadId, int index) {
+        job.requireActive();
         for (int overlayIndex = overlay.size() - 1; overlayIndex >= 0; overlayIndex--) {
             LogRecord record = overlay.get(overlayIndex);
             if (record instanceof LogRecord.UploadExpiry) {
