@@ -7,6 +7,8 @@ export const POLL_OPTIONS = { timeout: 20_000, interval: 20 };
 
 const LINE_SELECTOR = "p, blockquote, h1, h2, h3, h4, h5, h6";
 
+const CARET_KEY = /Arrow|Page|Home|End/;
+
 /** Operates one page of the editor as a user would, and reads only what the page displays. */
 export class EditorWindow {
   readonly textbox: Locator;
@@ -92,6 +94,8 @@ export class EditorWindow {
   }
 
   async press(...keys: string[]): Promise<void> {
+    // Firefox moves the caret only in the window that has the focus. Chromium emulates the focus in every page.
+    if (getBrowserName() === "firefox" && keys.some((key) => CARET_KEY.test(key))) await this.page.bringToFront();
     for (const key of keys) await this.page.keyboard.press(key.replace("Mod", "ControlOrMeta"));
   }
 
