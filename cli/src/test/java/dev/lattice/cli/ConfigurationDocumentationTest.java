@@ -20,7 +20,7 @@ class ConfigurationDocumentationTest {
         var commands = LatticeCommand.createCommandLine().getSubcommands();
         Set<String> actualOptions = Stream.of("coordinator", "sequencer", "gateway")
                 .flatMap(role -> Objects.requireNonNull(commands.get(role)).getCommandSpec().options().stream())
-                .filter(option -> !option.usageHelp() && !option.versionHelp())
+                .filter(option -> !option.usageHelp() && !option.versionHelp() && !option.hidden())
                 .map(OptionSpec::longestName)
                 .collect(Collectors.toSet());
 
