@@ -112,3 +112,17 @@ windows, whose group boundaries depend on their history. New tests in `long-docu
 - **A jump to a line missed it** by 660 pixels. Lines skipped within a group got their heights a frame after the group,
   and a fixed estimate of a group's height left an error of 300. The estimate now comes from the text, and the error
   was 1 pixel. It assumes the page's full width, so the participant list scrolls a second time.
+
+### After those corrections
+
+Commit `2a070e8`, three runs of 15 s, with three documents at once on separate clusters, which loads the machine more
+than the comparison above. The real contract is the ILPA model limited partnership agreement: 235,566 characters in 853 lines.
+Remote p99 in ms, with the acknowledgement's p99 in parentheses:
+
+| CPU wait in s | 300,000 | 1,000,000 | Real contract |
+|---|---|---|---|
+| 486 | 205 (134) | 190 (66) | 192 (91) |
+| 196 | 77 (27) | 91 (20) | 71 (29) |
+| 3 | 62 (15) | 72 (16) | 59 (19) |
+
+The first run misses the target at 300,000. The load generator exited with an error in all of it, and at 1,000,000 in the second.

@@ -49,3 +49,29 @@ which would be wrong once another user has deleted the same text, and the checks
 
 Catching up behind a pending edit of 200 inserts costs 32 µs per entry, mostly to scan and copy its 400 components, once for the
 edit and once for its undo step. Catch-up yields every 8 ms, so this delays saving but does not block the page.
+
+## Edits that change the tree, and the cost of correctness fixes
+
+A review found that `flatMap` in `rope/branch.ts` took half of an edit's time. The benchmark could not show it: its typists
+nearly always extend a leaf. Two new cases split a run with each edit, in 1,000,000 formatted characters. CPU time in µs
+per edit, one run each at a load average of about 70:
+
+| Change | Inserts in italics | Format changes |
+|---|---|---|
+| Before | 163 | 165 |
+| A loop instead of `flatMap` | 76 | 80 |
+| The leaves of one branch are replaced in place, without rebuilding the levels above | 29 | 27 |
+
+Ordinary keystrokes gain nothing from either: 1.6 µs per entry with 100 copies, before and after. Some 60% of that is in
+the rope. I guessed that moving the rest of a leaf was the cost, but a gap buffer measured 1.63 and 1.80 µs against 1.68 and
+1.69, and was not kept. Mapping a position without building a `Delta`, and `isEmpty` without reading the components, had no
+gain above the noise: 0.25 cores at 5,000 edits/s with 1,000 undo steps and 300 cursors, before and after.
+
+The benchmark had stopped with the status "offline". Nothing acknowledged its own edits, so the sender left the gateway
+after three timeouts. The undo steps are now acknowledged, and a catch-up announces its head, as a gateway does.
+
+Once repaired, the catch-up of 100,000 entries behind one edit of 200 inserts did not finish in 100 s. For an edit with
+more than eight hunks, the conflict detector read everything between the first and the last, here 12,000 segments, and
+scanned them for most entries. It now reads only the hunks' lines, in one pass, and the case takes 20 s on the same busy
+machine. That is still six times the 3.2 s from before the detector: an entry near a pending change costs time in
+proportion to all segments.

@@ -121,7 +121,11 @@ test.for(DOCUMENTS)(
       `--set=groups.0.typists=${TYPIST_COUNT}`,
       "--set=groups.0.sendsPresence=true",
       `--duration=${LOAD_SECONDS}s`,
-    );
+    ).catch((error: unknown) => {
+      throw new Error(`The load generator failed with this report:\n${(error as { stdout: string }).stdout}`, {
+        cause: error,
+      });
+    });
     const measurement = measureEditor(scenario).then((report) => console.log(`Document ${lengthOrPath}\n${report}`));
     // Both are awaited, so that a failed measurement leaves no load running.
     await Promise.allSettled([load, measurement]);
