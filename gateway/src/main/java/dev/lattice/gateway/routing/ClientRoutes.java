@@ -41,7 +41,7 @@ public final class ClientRoutes {
     /** Returns the key of the document's routes, which changes when it moves to another cell, or 0 without an owner. */
     public int identifyPool(String documentId) {
         SequencerLink owner = findOwner(documentId);
-        return owner == null ? 0 : Math.max(1, owner.getCell().hashCode() >>> 1);
+        return owner == null ? 0 : computePoolKey(owner.getCell());
     }
 
     /**
@@ -77,6 +77,11 @@ public final class ClientRoutes {
                 !target.equals(identity),
                 pool.stream().map(GatewayIdentity::url).toList(),
                 key);
+    }
+
+    /** Keeps the lowest bit, in which the hashes of consecutively numbered cells differ. */
+    static int computePoolKey(String cell) {
+        return Math.max(1, cell.hashCode() & Integer.MAX_VALUE);
     }
 
     private @Nullable SequencerLink findOwner(String documentId) {
