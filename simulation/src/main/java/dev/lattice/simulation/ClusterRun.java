@@ -1,6 +1,7 @@
 package dev.lattice.simulation;
 
 import dev.lattice.simulation.check.DocumentHistory;
+import dev.lattice.simulation.cluster.GatewayHost;
 import dev.lattice.simulation.cluster.SequencerHost;
 import dev.lattice.simulation.cluster.SimulatedCluster;
 import dev.lattice.simulation.cluster.StoredReplicas;
@@ -25,6 +26,7 @@ final class ClusterRun {
     /** A client returns to its preferred gateway within 60 s, and may be redirected from there. */
     private static final Duration ROUTING_TIMEOUT = Duration.ofSeconds(65);
 
+    private static final Duration PROBATION_TIMEOUT = Duration.ofSeconds(640);
     private static final Duration CONVERGENCE_TIME = Duration.ofSeconds(2);
     private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
 
@@ -67,8 +69,17 @@ final class ClusterRun {
             listReplicas(history).forEach(replicas -> replicas.checkDocument(history));
         }
         waitUntil("the expiry of abandoned uploads", REPAIR_TIMEOUT, this::areUploadsExpired);
-        waitUntil("every editor's move to its cell", ROUTING_TIMEOUT, this::areEditorsRouted);
+        waitForRoutes();
         checkBackgroundFailures();
+    }
+
+    /** A gateway on probation refuses the clients that return to it, so their time starts when no gateway is degraded. */
+    private void waitForRoutes() {
+        waitUntil(
+                "the end of every probation",
+                PROBATION_TIMEOUT,
+                () -> areEditorsRouted() || cluster.getGateways().stream().noneMatch(GatewayHost::isDegraded));
+        waitUntil("every editor's move to its cell", ROUTING_TIMEOUT, this::areEditorsRouted);
     }
 
     private boolean areEditorsRouted() {

@@ -192,8 +192,12 @@ final class DocumentStream extends TimerWheel.Task implements SubscriptionListen
         fanOut.copyReaders().forEach(reader -> reader.getSession().sendReset(reset));
         int previousPoolId = poolId;
         poolId = context.routes().identifyPool(documentId);
-        if (poolId != previousPoolId) {
-            fanOut.copyReaders().forEach(reader -> hub.requestRoute(reader.getSession()));
+        if (poolId != 0) {
+            // A client gets no route while its document is between owners.
+            fanOut.copyReaders().stream()
+                    .map(StreamReader::getSession)
+                    .filter(session -> poolId != previousPoolId || session.lacksRoute())
+                    .forEach(hub::requestRoute);
         }
         endOutage();
     }
