@@ -1,5 +1,6 @@
 package dev.lattice.cli.local;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.lattice.runtime.netty.PortRange;
 import java.util.List;
 import java.util.function.Function;
@@ -10,10 +11,15 @@ import java.util.stream.Stream;
  * The nodes of a local cluster and their ports, which all lie in {@code [basePort, basePort + 198]}, so they fit a {@link PortRange}.
  *
  * @param shardCount used only when the cluster is created
- * @param cellCount 0 for no cells, and no routing of clients
+ * @param cellCount 0 for no cells, and no routing of clients. It is then not stored, because release 0.1.0 refuses unknown fields
  */
 public record LocalClusterSpec(
-        int gatewayCount, int sequencerCount, int coordinatorCount, int basePort, int shardCount, int cellCount) {
+        int gatewayCount,
+        int sequencerCount,
+        int coordinatorCount,
+        int basePort,
+        int shardCount,
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) int cellCount) {
     public static final int DEFAULT_SHARD_COUNT = 256;
     public static final String HOST = "127.0.0.1";
 
