@@ -76,4 +76,4 @@ document, and `admin restore` refused the cluster because of it. The suspicion t
 ## Not solved
 
 The gateway's parser and the owner's validation still allocate whole-document arrays on other threads. Safepoints that normally take a few milliseconds then took up to 340 ms, presumably because G1 zeroes
-such an array without polling. Streaming the JSON into parts would end that. Snapshots are still single values, and an edit is one entry.
+such an array without polling. [Fair shares](fair-shares.md#large-arrays) later removed those arrays. Snapshots are still single values, and an edit is one entry.
