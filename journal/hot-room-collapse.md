@@ -26,6 +26,18 @@ Lag also changes the edits. A client that waits pipelines its keystrokes and the
 |---|---|---|---|
 | Pending edits as the bridge, hunks, larger window | 1,802 | 3,871 | 1.69 |
 | + hunks of composed entries packed, Java client's shift | 1,239 | 3,195 | 1.68 |
+| + block summaries (three runs, warm-up of 8 s instead of 6 s, contended host) | 134, 556, 8,274 | 3,604, 1,812, 15,729 | 1.64, 1.53, 0.73 |
+
+Every run is invalid through generator lag, so none meets the target. The difference is in the course of a run. Without summaries the median stayed above 1 s to the end. With
+them, two runs left the collapse that the cold start causes, after 14 to 16 s, and their last 2 s had a median of 35 to 37 ms and a p99 of 97 to 103 ms at the full rate. In the third
+the generator stalled for 22 s. The sandbox's CPUs waited 12 to 459 s for their host in these runs, against at most 2.5 s before.
+
+## What remains
+
+- Recovery takes far longer than 2 s from cold JVMs. The owner was not profiled again after the summaries. The generator needs a JIT warm-up of its own: it lags by 1.4 s or more in the first 2 s.
+- In peer-bench the SDK's 28 driver processes are the limit. 1,200 typists kept them up to 83% busy (p99 240 ms, one run, with a profiler), and 1,500 saturated them in every run (p99 2.5 s or more; with the last
+  version, 6.2 s once and undelivered keystrokes twice). That is about 2.7 µs per delivery, where 2,000 typists allow 1.2 µs. `24faa12` left them 83 to 88% busy at 1,500, so the SDK has become dearer per entry or lags more. The profile is flat: rope 17%, authors 7%, adapter and harness 9%.
+- The changes in the SDK and the Java client were not timed separately. The percentages above are from profiles on an overloaded machine.
 
 ## Wrong guesses
 
