@@ -51,7 +51,7 @@ I had guessed that frames starved the socket's tasks. They run after every frame
 
 The earlier figures mostly measured the shared machine. On an idle one, alternating, the remote p99 at 300,000 characters was 81, 88 and 108 ms for release 0.1.0, and 75, 90 and 138 ms for `57f7b0a`.
 
-## Groups of lines
+## Groups of lines (tried and removed)
 
 The targets were then raised to a remote p99 of 100 ms at 300,000 characters and 200 ms at 1,000,000. The benchmark had
 meanwhile become easier: the editor lists only clients that send presence, and the load generator sent none. It now
@@ -126,3 +126,15 @@ Remote p99 in ms, with the acknowledgement's p99 in parentheses:
 | 3 | 62 (15) | 72 (16) | 59 (19) |
 
 The first run misses the target at 300,000. The load generator exited with an error in all of it, and at 1,000,000 in the second.
+
+### Why groups were removed
+
+The editor's DOM structure is a public interface: `.lattice-document` has one child element per paragraph. Groups broke
+it in every document of more than 64 lines, and with it any style sheet or script that reads those children. The browser
+tests did not report this, because their selector for lines was changed along with the editor. `long-document.test.ts`
+now asserts the structure, and the tests select lines as children again.
+
+The mark, its step and its plugin are gone, and every line has `content-visibility` again. The figures with groups above
+therefore do not describe the editor. These changes did not depend on groups and remain: less work per frame in clause
+numbers, the outline and the conflict highlight; one pass over the lines for a frame's edits; rendering the two sides of
+a composition in turn; and redrawing remote cursors when skipped lines get their heights.

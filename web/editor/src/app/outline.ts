@@ -1,6 +1,5 @@
 import type { Node } from "prosemirror-model";
 import { TextSelection } from "prosemirror-state";
-import { getLineElement } from "../binding/line-elements.js";
 import { findHeadingType, getLineFormat } from "../binding/schema.js";
 import { getTextDirection } from "../binding/text-direction.js";
 import { computeClauseNumbers } from "../editing/clause-numbers.js";
@@ -47,7 +46,7 @@ export function createOutline({ binding }: EditorContext): HTMLElement {
     const selection = TextSelection.create(doc, getLineStart(doc, positionsByButton.get(button)!));
     view.dispatch(tr.setSelection(selection));
     view.focus();
-    getLineElement(view, selection.$from.index(0))?.scrollIntoView();
+    view.dom.children[selection.$from.index(0)]?.scrollIntoView();
   };
   const createEntryButton = () => {
     const button = createElement("button", { type: "button", onclick: () => moveToLine(button) });

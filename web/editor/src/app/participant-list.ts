@@ -1,6 +1,5 @@
 import type { Participant } from "@lattice-docs/client";
 import { convertIndexToPosition } from "../binding/conversion.js";
-import { getLineElement } from "../binding/line-elements.js";
 import { getParticipantColor, getParticipantName } from "../presence/participant-color.js";
 import type { EditorContext } from "./context.js";
 import { createElement, throttleCalls } from "./dom.js";
@@ -28,11 +27,7 @@ export function createParticipantList({ liveDocument, binding }: EditorContext):
     if (!selection) return;
     const { view } = binding;
     const lineIndex = view.state.doc.resolve(convertIndexToPosition(view.state.doc, selection.head)).index(0);
-    const line = getLineElement(view, lineIndex);
-    const centerLine = () => line?.scrollIntoView({ block: "center" });
-    centerLine();
-    // The lines above it get their real heights in the next frame.
-    requestAnimationFrame(() => requestAnimationFrame(centerLine));
+    view.dom.children[lineIndex]?.scrollIntoView({ block: "center" });
   };
   const createListItem = (participant: Participant) =>
     createElement(

@@ -13,7 +13,6 @@ import {
   isLineStart,
 } from "./conversion.js";
 import { applyDelta } from "./delta-to-transaction.js";
-import { assignLineGroups, createLineGroupPlugin, GroupLinesStep } from "./line-groups.js";
 import { createLineViewPlugin } from "./line-view-plugin.js";
 import { PointerTracker } from "./pointer-tracker.js";
 import { ReadOnlyGuard } from "./read-only-guard.js";
@@ -66,13 +65,8 @@ export class EditorBinding {
     liveDocument.enableLineFormatRepair();
     this.view = new EditorView(container, {
       state: EditorState.create({
-        doc: assignLineGroups(convertDeltaToNode(liveDocument.getContents())),
-        plugins: [
-          createLineViewPlugin(),
-          createLineGroupPlugin(() => this.view.composing),
-          ...this.#createUndoPlugins(),
-          ...(options.plugins ?? []),
-        ],
+        doc: convertDeltaToNode(liveDocument.getContents()),
+        plugins: [createLineViewPlugin(), ...this.#createUndoPlugins(), ...(options.plugins ?? [])],
       }),
       editable: () => this.#isEditable(),
       attributes: () => ({
@@ -267,10 +261,8 @@ export class EditorBinding {
   }
 
   #applyWithoutSubmitting(transaction: Transaction): void {
-    const { state, transactions } = this.view.state.applyTransaction(transaction);
-    const addedSteps = transactions.slice(1).flatMap(({ steps }) => steps);
-    const isFiltered = transactions.length === 0 && transaction.docChanged;
-    if (isFiltered || addedSteps.some((step) => !(step instanceof GroupLinesStep))) {
+    const state = this.view.state.apply(transaction);
+    if (state.doc !== transaction.doc) {
       throw new Error("A plugin filtered or amended a transaction that the LatticeDocument has already applied");
     }
     this.#updateState(state, [transaction]);

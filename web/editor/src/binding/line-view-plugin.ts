@@ -1,7 +1,6 @@
 import { DOMSerializer } from "prosemirror-model";
 import { Plugin } from "prosemirror-state";
 import type { EditorView, NodeViewConstructor } from "prosemirror-view";
-import { getLineElements, isLineGroup } from "./line-elements.js";
 import { getTextDirection } from "./text-direction.js";
 
 /** More lines than Page Up and Page Down pass on a tall screen. */
@@ -33,11 +32,6 @@ const createLineView: NodeViewConstructor = (line, view) => {
   };
 };
 
-function getLinesAndGroups(view: EditorView, firstIndex: number, endIndex: number): Element[] {
-  const lines = getLineElements(view, firstIndex, endIndex);
-  return [...lines, ...new Set(lines.map((line) => line.parentElement!).filter(isLineGroup))];
-}
-
 /**
  * Exempts the lines around a caret from `content-visibility` while a key moves it. The browser
  * passes over skipped lines, so Down would take a caret outside the viewport to the last line.
@@ -51,8 +45,12 @@ function bindCaretKeys(view: EditorView, signal: AbortSignal): void {
   const markLines = ({ key }: KeyboardEvent) => {
     if (!/^(Arrow|Page)/.test(key)) return;
     const lineIndex = view.state.selection.$head.index(0);
+    const lines = [...view.dom.children].slice(
+      Math.max(0, lineIndex - NEAR_CARET_LINE_COUNT),
+      lineIndex + NEAR_CARET_LINE_COUNT,
+    );
     unmarkLines();
-    markedLines = getLinesAndGroups(view, lineIndex - NEAR_CARET_LINE_COUNT, lineIndex + NEAR_CARET_LINE_COUNT);
+    markedLines = lines;
     for (const line of markedLines) line.setAttribute(NEAR_CARET_ATTRIBUTE, "");
   };
   view.dom.addEventListener("keydown", markLines, { signal, capture: true });
@@ -64,13 +62,13 @@ function bindCaretKeys(view: EditorView, signal: AbortSignal): void {
  * new line until its next frame, and leaves the caret before a letter that is typed there meanwhile.
  */
 function createCaretLineMarker(view: EditorView): () => void {
-  let markedElements: Element[] = [];
+  let markedLine: Element | undefined;
   return () => {
-    const lineIndex = view.state.selection.$head.index(0);
-    const elements = getLinesAndGroups(view, lineIndex, lineIndex + 1);
-    for (const element of markedElements) if (!elements.includes(element)) element.removeAttribute(CARET_ATTRIBUTE);
-    for (const element of elements) element.toggleAttribute(CARET_ATTRIBUTE, true);
-    markedElements = elements;
+    const line = view.dom.children[view.state.selection.$head.index(0)];
+    if (line === markedLine) return;
+    markedLine?.removeAttribute(CARET_ATTRIBUTE);
+    line?.setAttribute(CARET_ATTRIBUTE, "");
+    markedLine = line;
   };
 }
 

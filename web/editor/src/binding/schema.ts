@@ -62,10 +62,9 @@ function defineFlagMark(tag: string): MarkSpec {
  */
 export const schema = new Schema({
   nodes: {
-    doc: { content: "line+", marks: "lineGroup" },
+    doc: { content: "line+" },
     line: {
       content: "text*",
-      marks: "link bold italic underline strike script",
       attrs: { block: { default: null }, indent: { default: null }, align: { default: null } },
       defining: true,
       selectable: false,
@@ -115,7 +114,5 @@ export const schema = new Schema({
       ],
       toDOM: (mark) => [mark.attrs.value === "sub" ? "sub" : "sup", 0],
     },
-    // See line-groups.ts. It has no `toDOM`, so that it stays out of the clipboard.
-    lineGroup: { attrs: { id: {}, lineCount: {}, rowCount: {} } },
   },
 });

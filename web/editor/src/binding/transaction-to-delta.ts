@@ -11,7 +11,6 @@ import {
   getLineAttributes,
   isLineStart,
 } from "./conversion.js";
-import { GroupLinesStep } from "./line-groups.js";
 import { diffWords, replaceChangedText } from "./word-diff.js";
 
 /** `[from, oldEnd)` of the old document became `[from, newEnd)` of the new one. */
@@ -69,7 +68,6 @@ function convertFollowingLines(range: ChangedRange, before: Node, after: Node, d
 }
 
 function findChangedPositions(step: Step, before: Node, after: Node): ChangedRange | null {
-  if (step instanceof GroupLinesStep) return null;
   if (step instanceof ReplaceStep) {
     // A diff cannot tell which of two equal characters was typed, but the step can.
     return { from: step.from, oldEnd: step.to, newEnd: step.from + step.slice.size };

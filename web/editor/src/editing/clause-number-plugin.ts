@@ -1,7 +1,6 @@
 import type { Node } from "prosemirror-model";
 import { Plugin, type PluginView } from "prosemirror-state";
 import type { EditorView } from "prosemirror-view";
-import { getLineElements } from "../binding/line-elements.js";
 import { getDrawnLineCount } from "../binding/line-view-plugin.js";
 import { computeClauseNumbers } from "./clause-numbers.js";
 
@@ -28,12 +27,13 @@ function createClauseNumberView(view: EditorView): PluginView {
     if (hasSameFormats && drawnLineCount === getDrawnLineCount(view)) return;
     if (!hasSameFormats) clauseNumbers = computeClauseNumbers(doc);
     drawnLineCount = getDrawnLineCount(view);
-    getLineElements(view).forEach((element, lineIndex) => {
-      const clauseNumber = clauseNumbers[lineIndex];
-      if (!clauseNumber || writtenNumbers.get(element) === clauseNumber) return;
+    let lineIndex = 0;
+    for (let element = view.dom.firstElementChild; element; element = element.nextElementSibling) {
+      const clauseNumber = clauseNumbers[lineIndex++];
+      if (!clauseNumber || writtenNumbers.get(element) === clauseNumber) continue;
       element.setAttribute("data-number", clauseNumber);
       writtenNumbers.set(element, clauseNumber);
-    });
+    }
   };
   update();
   return { update };

@@ -2,7 +2,6 @@ import type { LatticeDocument, Participant, Selection } from "@lattice-docs/clie
 import { Plugin, type PluginView } from "prosemirror-state";
 import type { EditorView } from "prosemirror-view";
 import { convertIndexToPosition, convertPositionToIndex } from "../binding/conversion.js";
-import { findLineElementAt } from "../binding/line-elements.js";
 import { getParticipantColor, getParticipantName } from "./participant-color.js";
 
 const MAX_DRAWN_CURSORS = 40;
@@ -89,10 +88,20 @@ class RemoteCursorOverlay implements PluginView {
     this.#overlay.replaceChildren(...shapes.map((shape) => renderShape(shape, origin)));
   }
 
+  /** Measures only line elements, since measuring text would lay out lines that `content-visibility` skips. */
   #findVisibleRange(): IndexRange {
     const { doc } = this.#view.state;
-    const findLineAt = (viewportY: number) =>
-      doc.resolve(this.#view.posAtDOM(findLineElementAt(this.#view, viewportY), 0));
+    const lines = this.#view.dom.children;
+    const findLineAt = (viewportY: number) => {
+      let low = 0;
+      let high = lines.length - 1;
+      while (low < high) {
+        const middle = (low + high) >> 1;
+        if (lines[middle]!.getBoundingClientRect().bottom < viewportY) low = middle + 1;
+        else high = middle;
+      }
+      return doc.resolve(this.#view.posAtDOM(lines[low]!, 0));
+    };
     return {
       from: convertPositionToIndex(doc, findLineAt(0).start()),
       to: convertPositionToIndex(doc, findLineAt(window.innerHeight).end()),

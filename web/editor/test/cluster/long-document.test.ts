@@ -1,4 +1,4 @@
-// A long document's lines are wrapped in groups, which must make no difference to its user.
+// The browser skips the layout of lines outside the viewport, which must not affect editing or the DOM structure.
 import { Delta } from "@lattice-docs/client";
 import { expect } from "vitest";
 import { startBusyDocument } from "../support/busy-document.js";
@@ -9,13 +9,35 @@ import { test } from "../support/scenario.js";
 const LINES = Array.from({ length: 400 }, (_, index) => `line ${String(index).padStart(4, "0")}`);
 const LINE_LENGTH = LINES[0]!.length + 1;
 const TEXT = `${LINES.join("\n")}\n`;
-/** The first line of a group, far outside the viewport. */
+/** A line far outside the viewport. */
 const LINE_INDEX = 320;
-const BOUNDARY = LINE_INDEX * LINE_LENGTH;
+const LINE_START = LINE_INDEX * LINE_LENGTH;
 
 function spliceText(from: number, to: number, insertedText: string): string {
   return TEXT.slice(0, from) + insertedText + TEXT.slice(to);
 }
+
+test("the editable element has one child per paragraph, also after a local and a remote Enter", async ({
+  scenario,
+}) => {
+  const { editor, remote } = await scenario.start(TEXT);
+  const getChildTexts = () =>
+    editor.page.evaluate(() =>
+      [...document.querySelector(".lattice-document")!.children].map((child) => child.textContent),
+    );
+  const expectedTexts = [...LINES];
+  expect(await getChildTexts()).toEqual(expectedTexts);
+
+  await editor.select(LINE_START + "line".length);
+  await editor.press("Enter");
+  expectedTexts.splice(LINE_INDEX, 1, "line", " 0320");
+  await expect.poll(getChildTexts, POLL_OPTIONS).toEqual(expectedTexts);
+
+  await remote.submit(new Delta().retain(100 * LINE_LENGTH + "line".length).insert("\n"));
+  expectedTexts.splice(100, 1, "line", " 0100");
+  await expect.poll(getChildTexts, POLL_OPTIONS).toEqual(expectedTexts);
+  await scenario.expectConvergence(editor, `${expectedTexts.join("\n")}\n`);
+});
 
 test.for([
   { from: 0, to: 0, keys: ["Enter", "a", "b"], removed: [0, 0], text: "\nab" },
@@ -27,35 +49,32 @@ test.for([
   { from: 0, to: 0, keys: ["ArrowUp", "a", "b"], removed: [-LINE_LENGTH, -LINE_LENGTH], text: "ab" },
   { from: -3, to: 2, keys: ["a", "b"], removed: [-3, 2], text: "ab" },
   { from: -1003, to: 402, keys: ["a", "b"], removed: [-1003, 402], text: "ab" },
-])("$keys from $from to $to around the start of a group", async ({ from, to, keys, removed, text }, { scenario }) => {
+])("$keys from $from to $to around a distant line's start", async ({ from, to, keys, removed, text }, { scenario }) => {
   const { editor, expectContents } = await startBusyDocument(scenario, TEXT);
-  expect(
-    await editor.lines.nth(LINE_INDEX).evaluate((line) => line.matches(".lattice-line-group > :first-child")),
-  ).toBe(true);
-  await editor.select(BOUNDARY + from, BOUNDARY + to);
+  await editor.select(LINE_START + from, LINE_START + to);
 
   await editor.press(...keys);
 
-  await expectContents(spliceText(BOUNDARY + removed[0]!, BOUNDARY + removed[1]!, text));
+  await expectContents(spliceText(LINE_START + removed[0]!, LINE_START + removed[1]!, text));
 });
 
-test("a composition replaces a selection across groups", async ({ scenario }) => {
+test("a composition replaces a selection across lines", async ({ scenario }) => {
   const { editor, expectContents } = await startBusyDocument(scenario, TEXT);
-  await editor.select(BOUNDARY - 3, BOUNDARY + 2);
+  await editor.select(LINE_START - 3, LINE_START + 2);
 
   await editor.compose("ni");
   await editor.commitComposition("你");
 
-  await expectContents(spliceText(BOUNDARY - 3, BOUNDARY + 2, "你"));
+  await expectContents(spliceText(LINE_START - 3, LINE_START + 2, "你"));
 });
 
 test.for([
-  { name: "overfills its group", edit: new Delta().retain(BOUNDARY + LINE_LENGTH).insert("new\n".repeat(100)) },
-  { name: "deletes one group above", edit: new Delta().retain(BOUNDARY - 500).delete(400) },
-  { name: "deletes many groups above", edit: new Delta().retain(100).delete(3000) },
+  { name: "inserts 100 lines below", edit: new Delta().retain(LINE_START + LINE_LENGTH).insert("new\n".repeat(100)) },
+  { name: "deletes 40 lines above", edit: new Delta().retain(LINE_START - 500).delete(400) },
+  { name: "deletes 300 lines above", edit: new Delta().retain(100).delete(3000) },
 ])("a composition survives a remote edit that $name", async ({ edit }, { scenario }) => {
   const { editor, remote } = await scenario.start(TEXT);
-  const index = BOUNDARY + 5 * LINE_LENGTH + 2;
+  const index = LINE_START + 5 * LINE_LENGTH + 2;
   const applyEdit = (text: string, remoteEdit: Delta) =>
     new Delta().insert(text).compose(remoteEdit).ops[0]!.insert as string;
   await editor.select(index);
@@ -76,7 +95,7 @@ test.for([
   await scenario.expectConvergence(editor, applyEdit(`${spliceText(index, index, "你好").slice(0, -1)}!\n`, edit));
 });
 
-test("clauses are renumbered, found and copied across groups", async ({ scenario }) => {
+test("clauses are renumbered, found and copied outside the viewport", async ({ scenario }) => {
   const { editor, remote } = await scenario.start(createLines(...LINES.map((line) => [line, CLAUSE] as const)));
   await remote.submit(createLines(["first", CLAUSE]));
   const expectedNumbers = Array.from({ length: LINES.length + 1 }, (_, index) => String(index + 1));
@@ -92,12 +111,11 @@ test("clauses are renumbered, found and copied across groups", async ({ scenario
   await expect
     .poll(async () => (await editor.copy())["text/plain"], POLL_OPTIONS)
     .toBe("321\tline 0319\n322\tline 0320");
-  expect((await editor.copy())["text/html"]).not.toContain("<div");
 });
 
-test("a remote cursor is drawn on its line in a group", async ({ scenario }) => {
+test("a remote cursor is drawn on its line after a scroll", async ({ scenario }) => {
   const { editor, remote } = await scenario.start(TEXT);
-  remote.setSelection(BOUNDARY);
+  remote.setSelection(LINE_START);
   const line = editor.lines.nth(LINE_INDEX);
   await line.evaluate((element) => element.scrollIntoView({ block: "center" }));
 

@@ -5,8 +5,6 @@ import { getBrowserName } from "./browser.js";
 /** Only bounds a failing test; it includes a failover. */
 export const POLL_OPTIONS = { timeout: 20_000, interval: 20 };
 
-const LINE_SELECTOR = "p, blockquote, h1, h2, h3, h4, h5, h6";
-
 const CARET_KEY = /Arrow|Page|Home|End/;
 
 /** Operates one page of the editor as a user would, and reads only what the page displays. */
@@ -23,7 +21,7 @@ export class EditorWindow {
     readonly skipTest?: (reason: string) => void,
   ) {
     this.textbox = page.locator(".lattice-document");
-    this.lines = this.textbox.locator(LINE_SELECTOR);
+    this.lines = this.textbox.locator("> *");
   }
 
   async load(url: string): Promise<void> {
@@ -43,10 +41,7 @@ export class EditorWindow {
   }
 
   getText(): Promise<string> {
-    return this.textbox.evaluate(
-      (root, selector) => [...root.querySelectorAll(selector)].map((line) => `${line.textContent}\n`).join(""),
-      LINE_SELECTOR,
-    );
+    return this.textbox.evaluate((root) => [...root.children].map((line) => `${line.textContent}\n`).join(""));
   }
 
   getMarkup(): Promise<string> {
@@ -68,10 +63,10 @@ export class EditorWindow {
   /** Selects by Delta indexes. */
   async select(anchor: number, head = anchor): Promise<void> {
     await this.textbox.evaluate(
-      (root, { lineSelector, ...indexes }) => {
+      (root, indexes) => {
         const findPoint = (index: number): [Node, number] => {
           let offset = index;
-          for (const line of root.querySelectorAll(lineSelector)) {
+          for (const line of root.children) {
             const walker = document.createTreeWalker(line, NodeFilter.SHOW_TEXT);
             for (let text = walker.nextNode() as Text | null; text; text = walker.nextNode() as Text | null) {
               if (offset <= text.length) return [text, offset];
@@ -85,7 +80,7 @@ export class EditorWindow {
         getSelection()!.setBaseAndExtent(...findPoint(indexes.anchor), ...findPoint(indexes.head));
         document.dispatchEvent(new Event("selectionchange"));
       },
-      { anchor, head, lineSelector: LINE_SELECTOR },
+      { anchor, head },
     );
   }
 
