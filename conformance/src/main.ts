@@ -123,6 +123,17 @@ function printViolations(violations: Violation[]): void {
   }
 }
 
+/** Yields the JSON in pieces, because a long run exceeds the maximum length of a string. */
+function* serializeRecords(violations: Violation[], { faults, workload }: Run): Generator<string> {
+  const replaceCollection = (_: string, value: unknown) =>
+    value instanceof Map || value instanceof Set ? [...value.values()] : value;
+  yield `{"violations":${JSON.stringify(violations)},"faults":${JSON.stringify(faults)},"records":[`;
+  for (const [index, record] of workload.records.entries()) {
+    yield (index > 0 ? "," : "") + JSON.stringify(record, replaceCollection);
+  }
+  yield "]}";
+}
+
 async function runConformanceTest(): Promise<boolean> {
   const options = parseOptions();
   if (options.isHelpRequested) {
@@ -158,11 +169,7 @@ async function runConformanceTest(): Promise<boolean> {
   if (isPassed) {
     await rm(directory, { recursive: true });
   } else {
-    const replaceMap = (_: string, value: unknown) => (value instanceof Map ? [...value.values()] : value);
-    await writeFile(
-      join(directory, "record.json"),
-      JSON.stringify({ violations, faults: run.faults, records }, replaceMap),
-    );
+    await writeFile(join(directory, "record.json"), serializeRecords(violations, run));
     console.log(`The record and the nodes' logs and data are in ${directory}`);
   }
   return isPassed;
