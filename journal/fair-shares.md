@@ -41,7 +41,8 @@ request counts. Almost none knew the user, several had an exception for small it
 
 - Reserving a body's own size, and the parsed form only later, gave 95 refusals and no creation in 10 s: new uploads kept taking the room that a complete one needed. A body now reserves twice its size.
 - The benchmark first used one heavy user for all cases. Its abandoned stream uploads still held its share, so the later cases tested only refusals.
-- The limit of 6 s on refusals failed with five heavy users (9.6 s), because a large body waits for the others' to be parsed. It is now 6 s per heavy user.
+- The limit of 6 s on refusals failed with five heavy users (9.6 s), because a large body waits for the others' to be parsed. The limit became 6 s per heavy user, which accepted 30 s; a review
+  restored the flat 6 s and [removed the causes](#slow-refusals).
 
 ## Measurements
 
@@ -69,8 +70,60 @@ other user's operation failed.
 A third run of those four, at a load of about 48 with a p99 of 8 ms for `none`, gave 208 ms for `creations`, 287 for `large-edits`, 166 for `small-requests` and 248 for `five-users`. Three
 cases therefore miss the target for reasons other than the machine. The cause for `large-edits` was not isolated; an edit still crosses each link in one piece.
 
+## Large arrays
+
+Safepoint logs separate the time to reach a safepoint from the pause itself, and JFR's `ObjectAllocationOutsideTLAB` names each large array. In the three failing cases, at a load of 100, nodes waited
+up to 408 ms to reach a safepoint. The waits fit a thread clearing a new array in pages that the heap had just returned. `large-edits` had the same cause, in other places:
+
+| Arrays of over 3 MB, in one run with its setup | Before: MB in all, largest | After |
+|---|---|---|
+| Decoding a long insert: `new String` takes up to three times the bytes | 4,993, 22 | 503, 7: pieces, joined once |
+| Joining a run in `Utf8RunMerger`, for reads and snapshots | 3,028, 58 | None: the visitor takes pieces |
+| A creation: the joined body, its string and the normalized copy | Over 3,000, 63 | None: Jackson reads a stream and writes to `PlainTextEncoder` |
+| Joining staged parts | 958, 45 | None: `ChunkWindow` reads chunks |
+| A redline: two texts, two deltas and the output | Over 2,000, 45 | None: `ChunkedText` and `ContentEncoder` |
+
+Afterwards the longest such wait was 76 ms, at a load of 117. That run still failed (p99 of 378 to 512 ms), with pauses of up to 225 ms while other builds held the cores. At a load of 50 the three
+cases had 111, 155 and 118 ms, and no safepoint exceeded 63 ms. The changes were measured only together.
+
+Giving local clusters the pretouched heap of dedicated nodes was not tried: it would have changed the benchmark's conditions and left the copies.
+
+## Slow refusals
+
+By reading, a large creation could be refused after its whole upload: the owner reserved four times its size to validate it, and the gateway repeated the refused completion for 5 s. Validation now reads the
+stored parts on demand (`StagedParts`) and reserves nothing for them. The shorter parse also shortens the wait behind other users' bodies.
+
+## Cancelling a late stream edit
+
+The gateway sends `Disconnected` when a connection that has sent an edit closes; older owners ignore it. Cancelling at every close was the first plan, and is wrong: a live client resumes elsewhere after
+7 s without an acknowledgement, so a rebase of 8 s would restart forever. A rebase is cancelled only in its first 5 s, and only once per edit. Resends that wait behind it fail with it.
+
+## On an idle machine
+
+32 cores (AMD EPYC), every heap 1 GiB, 10 s per case, in the order of the columns. Cells are the others' p99, their slowest open and the slowest refusal, in ms.
+
+| Case | `42b1347` | `4eee6ad` | `42b1347` | `4eee6ad` |
+|---|---|---|---|---|
+| `none` | | 9, 82, 0 | | |
+| `exports` | | 39, 152, 2,248 | | |
+| `log-reads` | | 31, 111, 2,248 | | |
+| `content-reads` | | 33, 101, 2,345 | | |
+| `history` | | 23, 59, 2,036 | | |
+| `rebases` | | 18, 68, 2,343 | | |
+| `slow-readers` | | 16, 83, not timed | | |
+| `stalled-uploads` | | 10, 57, not seen | | |
+| `creations` | 134, 120, 871 | 30, 92, 326 | 37, 131, 992 | 39, 155, 805 |
+| `large-edits` | 144, 345, 1,587 | 58, 107, 854 | 52, 121, 860 | 53, 103, 1,916 |
+| `small-requests` | | 51, 73, 2,033 | | |
+| `five-users` | **211**, 363, 6,616 | 48, 99, 2,286 | 78, 108, 5,097 | 44, 108, 2,215 |
+| `stalled-pastes` | | 7, 44, not timed | | |
+
+The old code passed its second run, and its first ran on memory that the virtual machine had never touched. So on an idle machine only `five-users` shows a clear gain; the rest of the gain is under load.
+
+`reconnect-storm` passed there with 1 GiB heaps (longest pause 2.4 s). At 0.3 of its scale on the shared machine it was invalid, with a generator lag of 210 ms, and a keystroke waited 13.4 s.
+
 ## What remains
 
-The safepoint logs show waits of 100 to 360 ms to reach a safepoint while 48 MB documents are created or compared. They fit the allocation of arrays of 32 to 96 MB in a heap that is
-growing. A creation still parses into one string on the gateway and is joined into one array on the owner, and a redline builds whole strings on the owner. A late stream edit is
-rebased to its end after its client has left, on its user's one thread.
+- A stored snapshot is one value, so writing or reading it allocates one array of up to 48 MB. An edit is one array of up to 16 MiB, which the owner's event loop copies.
+- A creation in the `content` form holds each insert as one string.
+- In `stalled-uploads` the JDK's client reads no response before its body ends, so the benchmark sees no refusal. `HttpServerTest` checks that one.
