@@ -17,7 +17,7 @@ over 40% of it validating text: three passes of `charAt` or `codePointAt`, which
 | Documents up to 128 KiB load in the `LOOKUP` class | `CONTENT` admits four tasks per round trip through the event loop, and small documents waited behind large ones |
 
 They were measured only together, on loopback, where round trips cost nothing. The p50 halved for both sizes. Sequencer CPU fell by a third for small documents and by half for large ones,
-short of the several times that were the aim: over half of what remains for a small one is the event loop, much of it wakeups. [Performance](../docs/performance.md#large-documents-long-histories-and-moves) has the table.
+short of the several times that were the aim: over half of what remains for a small one is the event loop, much of it wakeups. [Performance](performance-0.1.0.md#large-documents-long-histories-and-moves) has the table.
 
 ## Not done
 

@@ -44,7 +44,7 @@ in any second when repeated on them. So the aim was that no event loop allocates
 - `ContentScanner` validates without retaining components. With the 90,000 components of a 10-million-character contract alive, collector threads took 2.4 s in a 10 s profile.
 - Old journal files are deleted off the journal's thread, where they took 50 ms per node after an upload.
 
-These changes were measured only together; [performance](../docs/performance.md#large-documents-long-histories-and-moves) has the table. The worst second beside the creations fell from 1,905 ms to 84, 223 and 324 ms.
+These changes were measured only together; [performance](performance-0.1.0.md#large-documents-long-histories-and-moves) has the table. The worst second beside the creations fell from 1,905 ms to 84, 223 and 324 ms.
 
 ## Abandoned parts
 

@@ -1,7 +1,7 @@
 # The peak on real machines: what broke at each size
 
 The machines are small virtual machines whose traffic runs through a user-space tunnel on their own cores, so a packet costs far more
-than on a real network. Reports are in `bench/results/cluster`, and those up to release 0.1.0 in its directory `0.1.0`.
+than on a real network. Reports are in `results-0.1.0/cluster`, and those up to release 0.1.0 in its directory `0.1.0`.
 
 | Layout | Coordinators | Sequencers | Gateway machines | Server cores |
 |---|---|---|---|---|

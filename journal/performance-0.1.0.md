@@ -1,10 +1,10 @@
-# Performance
+# Measurements of 0.1.0, up to commit 24faa12
 
 ## One machine
 
 Each product gets the same 4 cores of an otherwise idle virtual machine (32 AMD EPYC cores, Linux 6.18, loopback), and 28 cores drive it. Lattice runs 3 coordinators, 3 sequencers and
 2 gateways there on JDK 17, with three replicas, fsync and authentication. The peers run on Node.js 24, and keep documents in memory only. Each run starts new processes, types for 5 s
-and measures 10 s. Figures are the worst of three runs of `428525c`; [all runs](../bench/results/one-machine) are kept. "Warm" means `--jit-warmup`, which the peers have no equivalent of and were not given.
+and measures 10 s. Figures are the worst of three runs of `428525c`; [all runs](results-0.1.0/one-machine) are kept. "Warm" means `--jit-warmup`, which the peers have no equivalent of and were not given.
 
 ```sh
 DRIVER_CORES=4-31 bench/peer-adapter/run-comparison.sh HARNESS_DIRECTORY OUTPUT_DIRECTORY
@@ -20,7 +20,7 @@ node bench/charts/plot-latency-against-load.js bench/results/one-machine/peers.c
 | Added memory per idle connection, documents included | ShareDB: 48 to 51 kB | 24 to 27 kB | Half | **Missed** narrowly (0.54) |
 | 10,000 clients resume | y-websocket: 1.04 s, 3.4 CPU s | 1.37 s, 4.8 CPU s | No slower, with an unsaturated driver | **Missed,** and the driver saturated for both |
 
-![Worst p99 against load, for Lattice and the peers](images/latency-against-load.svg)
+![Worst p99 against load, for Lattice and the peers](results-0.1.0/latency-against-load.svg)
 
 - **Lattice runs as a local cluster,** with its defaults except where a cell says otherwise. A deployed node also warms up, and starts with a larger heap (`conf/*-dedicated.jvm`),
   so the memory figure does not apply to it.
@@ -48,12 +48,12 @@ node bench/charts/plot-latency-against-load.js bench/results/one-machine/peers.c
 | `--commit-tick 50ms` | | About 40% less CPU than with 15 ms, at a p99 of 64 ms |
 | `--poll-interval 5ms` | Off | With that tick, another 30% less CPU, for up to 10 ms more |
 
-Each row compares single runs. No [other collector, compact object headers or the AOT cache](../journal/jvm-settings.md) did clearly better, and neither did [io_uring](../journal/wakeup-cost.md#io_uring).
+Each row compares single runs. No [other collector, compact object headers or the AOT cache](jvm-settings.md) did clearly better, and neither did [io_uring](wakeup-cost.md#io_uring).
 
 ## Roofline
 
 The floor is set by socket calls. One costs about 12 µs on this machine, because a loopback `send` also runs the receiver's TCP input and wakes its core. A journal append with fsync costs
-85 µs of CPU, sequencing an edit 6.5 µs, replicating it up to 13 µs, and storing it 1 µs per replica (from the benchmarks in the [journal](../journal/README.md)).
+85 µs of CPU, sequencing an edit 6.5 µs, replicating it up to 13 µs, and storing it 1 µs per replica (from the benchmarks in the [journal](README.md)).
 
 | Unit | Necessary work | Floor | Measured | Ratio |
 |---|---|---|---|---|
@@ -72,12 +72,12 @@ CPU seconds in 10 s, in the runs above:
 | 50,000 edits/s, warm | 17.3 | 13.8 to 14.3 | 0.4 | 14.9 to 15.8 |
 
 At the default tick, the floor alone is over half of Hocuspocus's CPU per delivery, so the latency and CPU targets need different settings. The target of twice the floor is missed in a cold or tuned room:
-the distance is mostly [wakeups for single keystrokes](../journal/wakeup-cost.md), and compilation when cold. Over many documents, the two gateway loops fill first. 60,000 edits/s would take 72% of four cores at the floor.
+the distance is mostly [wakeups for single keystrokes](wakeup-cost.md), and compilation when cold. Over many documents, the two gateway loops fill first. 60,000 edits/s would take 72% of four cores at the floor.
 
 ## A cluster at peak load
 
-`peak` is 400,000 connections on 40 gateways, 60,000 keystrokes/s and 5.5 million deliveries/s, with mutual TLS between nodes, on JDK 25. [Benchmarks](benchmarks.md#distributed-runs) gives the commands,
-and [the reports](../bench/results/cluster) are kept. Stored documents are shorter than real contracts, to fit the disks and the preload time, except for 400 to 2,000 documents of 350,000 characters. Documents with typists have real lengths.
+`peak` is 400,000 connections on 40 gateways, 60,000 keystrokes/s and 5.5 million deliveries/s, with mutual TLS between nodes, on JDK 25. [Benchmarks](../docs/benchmarks.md#distributed-runs) gives the commands,
+and [the reports](results-0.1.0/cluster) are kept. Stored documents are shorter than real contracts, to fit the disks and the preload time, except for 400 to 2,000 documents of 350,000 characters. Documents with typists have real lengths.
 
 The machines are virtual (AMD EPYC, 4 GiB per core), and their speeds differ by up to two times. Their traffic passes through a user-space tunnel on their own cores. At peak load a bare round trip between two
 of them took 5 to 14 ms at the median and 14 to 36 ms at p98, against 3 ms when idle. **A keystroke makes three such round trips, so the network sets most of the latency below.**
@@ -104,7 +104,7 @@ With the kernel and the tunnel, the machines of the 110 cores were 55% busy.
 | TLS to the clients | 223, `da0f885` | 38 | 151 | 315 | 200 | 20.8 + 10.5 | 50, **missed** | Passed |
 | Rolling restart of all 52 nodes in 220 s | 110, `f5de8bf` with the changes of `c003d44` and `a60618e`, and 400,000 stored documents | 59 | 242 | 1,167 | 1,096 | | 200 throughout, **missed** | **Broke promise 5;** 279 ms during the restarts alone. Longest pause 3.4 s |
 | The same in 230 s | 190, `428525c` | 47 | 228 | 661 | 727 | | 200 throughout, **missed** | Invalid: generator lag of 22 ms. 247 ms during the restarts alone. Longest pause 1.5 s |
-| Rolling restart of all 58 nodes in 345 s | 223, `8bb5f7e` | 38 | 184 | 415 | 321 | 13.4 + 11.6 | 200 throughout, **missed** | **Broke promise 5,** also [before the first restart](../bench/results/cluster/peak-rolling-restart-seconds.csv): the hosts of two gateway machines withheld 1.7 cores from each. Longest pause 1.5 s |
+| Rolling restart of all 58 nodes in 345 s | 223, `8bb5f7e` | 38 | 184 | 415 | 321 | 13.4 + 11.6 | 200 throughout, **missed** | **Broke promise 5,** also [before the first restart](results-0.1.0/cluster/peak-rolling-restart-seconds.csv): the hosts of two gateway machines withheld 1.7 cores from each. Longest pause 1.5 s |
 | The same cluster, with no clients on those two gateways | 215, `8bb5f7e` | 39 | 85 | 122 | 108 | 13.3 + 10.7 | 200 throughout, met | Passed. One second had a p99 of 317 ms; longest pause 0.7 s |
 
 None of these runs lost, duplicated or reordered an edit, or broke promises 3 or 4. No rolling restart lost a connection or showed a typist an error.
@@ -128,7 +128,7 @@ Each sequencer was chosen because it owned a room of 300 when the run began. The
 | Coordinator leader killed | 10 s | 0.4 s | |
 | Gateway killed: about 10,000 clients resume, none by snapshot | 3 s | 1.2 s | 1.3 s |
 
-![p99 of each second at peak load, with the faults marked](images/peak-faults.svg)
+![p99 of each second at peak load, with the faults marked](results-0.1.0/peak-faults.svg)
 
 Cutting the power of all nine servers of a cluster at 5% of the peak (`e504306`) lost no edit, and `admin verify` found no difference. The nodes were ready 14 s after their processes were started again, and the last of 20,000 clients
 was current 7 s later. The generators lagged during those reconnects, so the run is invalid.
@@ -228,7 +228,7 @@ and took the steps in this order, so nine nodes shared the 4 cores. All runs pas
 | The next 15 s, in which that node purges its replicas | | 23, 24 and 37 ms | 18 ms |
 | Repair of a sequencer's emptied disk | 2.1 GB copied in 43 s | 57, 83 and 108 ms | 28 ms |
 
-- The worst seconds of a drain come while three nodes receive up to 64 MiB/s each, which saturates the 4 cores. [The profile](../journal/shard-copies.md) shows no single stall; the drain that it was taken from reached 172 ms.
+- The worst seconds of a drain come while three nodes receive up to 64 MiB/s each, which saturates the 4 cores. [The profile](shard-copies.md) shows no single stall; the drain that it was taken from reached 172 ms.
 - The SIGKILL before the repair is a failover, with 134 to 230 ms in that second.
 - **Beside `hot-room`** (`e93a331`, three runs, nodes on 3 cores), small documents had 33, 48 and 77 ms while the room typed; the room's generator was invalid in one run.
   **Missed** while the room was created and its 300 clients connected: 86, 253 and 302 ms, which was not profiled. With the nodes on 4 cores and a saturated generator for the room, the worst second of either period had 47 ms.
@@ -244,7 +244,7 @@ and took the steps in this order, so nine nodes shared the 4 cores. All runs pas
 
 ### Soak
 
-One run of `./lattice bench soak` on `8bb5f7e` ([report](../bench/results/one-machine/soak.txt)), with the nodes and the generator on 12 cores of a shared machine (JDK 17): 30 minutes, 7,476 connections,
+One run of `./lattice bench soak` on `8bb5f7e` ([report](results-0.1.0/one-machine/soak.txt)), with the nodes and the generator on 12 cores of a shared machine (JDK 17): 30 minutes, 7,476 connections,
 6,900 keystrokes/s, 508,000 deliveries/s, 121,000 opens and 29 faults. It was valid and kept all five promises. The table shows the lowest sample of each 10 minutes, on the nodes that never restarted.
 
 | Target: flat | Gateway | Sequencer | Sequencer that is paused every 4 minutes | Result |
@@ -255,7 +255,7 @@ One run of `./lattice bench soak` on `8bb5f7e` ([report](../bench/results/one-ma
 | File descriptors | 3,690, 3,705, 3,616 | 50, 50, 50 | 51, 49, 48 | Met |
 | Resident memory, MiB (no target) | 322, 337, 310 | 269, 288, 308 | 243, 254, 268 | |
 
-- **A sequencer's heap grows by 0.8 MiB a minute,** because the typists lengthen the same documents throughout. [Class histograms](../journal/soak.md) show no other class that keeps growing.
+- **A sequencer's heap grows by 0.8 MiB a minute,** because the typists lengthen the same documents throughout. [Class histograms](soak.md) show no other class that keeps growing.
   Active documents are limited to three eighths of the heap limit, and leave memory a minute after their last edit.
 - **No compaction stall:** outside faults, p99 was 85 ms in the hot room and 88 ms in small documents, and 100 and 124 ms in the worst 10 s. The longest delay there was 330 ms.
 - The longest pause was 2.1 s with the owner paused, 1.0 s with a gateway killed, and 0.31 s with a sequencer killed.
