@@ -13,6 +13,8 @@ time of writing; [docs/](../README.md#documentation) has the current ones.
 | [shard-copies](shard-copies.md) | What adding, draining and repairing a sequencer cost other documents; smaller chunks and an adaptive pace |
 | [log-flush-interval](log-flush-interval.md) | The interval between group commits: latency against CPU |
 | [segment-journal](segment-journal.md) | Preallocated segment files instead of RocksDB for the journal |
+| [store-without-wal](store-without-wal.md) | Running RocksDB without its write-ahead log, so that a power loss leaves no gap |
+| [witnesses](witnesses.md) | Detecting a machine that returned to a snapshot |
 
 ## Coordination and operations
 
@@ -23,6 +25,10 @@ time of writing; [docs/](../README.md#documentation) has the current ones.
 | [placement](placement.md) | Balancing replicas, ownership and load, with hysteresis |
 | [replica-ring](replica-ring.md) | How many peers a sequencer replicates with: commit latency against the spread of a failover |
 | [backup](backup.md) | Online backup, restore, replica verification and generations |
+| [feature-levels](feature-levels.md) | Changing stored formats and protocols during a rolling upgrade |
+| [degraded-nodes](degraded-nodes.md) | One outlier rule that takes the work from a slow node |
+| [cells](cells.md) | Groups of sequencers and gateways, routing by document, and co-location |
+| [fair-shares](fair-shares.md) | A share of memory and threads for each user's large requests |
 
 ## Transformation, sequencing and history
 
@@ -30,14 +36,18 @@ time of writing; [docs/](../README.md#documentation) has the current ones.
 |---|---|
 | [transform-fast-path](transform-fast-path.md) | Transforming keystrokes as packed integers |
 | [lazy-bridges](lazy-bridges.md) | Eager or lazy bridges for pipelined edits |
+| [insert-ties](insert-ties.md) | Keeping each person's text contiguous when several type at one position |
+| [hot-room-collapse](hot-room-collapse.md) | Why a room of 1,500 typists collapsed, and transforming by blocks |
 | [large-edits](large-edits.md) | Transforming an edit of 200,000 components in a hot document |
 | [large-creations](large-creations.md) | Creating, pasting and opening megabytes without stalling other documents |
 | [cold-opens](cold-opens.md) | The round trips and the CPU of opening a stored document |
+| [cold-loads](cold-loads.md) | Loading a document for its first keystroke |
 | [document-rope](document-rope.md) | The immutable rope, and the limit on formatting |
 | [sequencer-hot-path](sequencer-hot-path.md) | The owner's CPU per edit: garbage collection, rope copies and cache misses |
 | [document-storage](document-storage.md) | History chunks and two tiers of snapshots |
 | [generations](generations.md) | New generations after a recovery of the coordinators; HTTP requests that name none |
 | [history](history.md) | Redlines, versions by time, freezing, and purging deleted text |
+| [redline-net-difference](redline-net-difference.md) | Redlines as a net difference in whole words |
 
 ## Gateway
 
@@ -47,6 +57,8 @@ time of writing; [docs/](../README.md#documentation) has the current ones.
 | [reconnect-storm](reconnect-storm.md) | Admitting 10,000 reconnecting clients, with and without TLS |
 | [rolling-restart](rolling-restart.md) | Moving a stopping gateway's clients without a pause, and filling it again |
 | [overload](overload.md) | A saturated gateway that accepted nobody, rolling restarts, and slow readers in the kernel |
+| [load-balancers](load-balancers.md) | nginx and HAProxy configurations that notice a paused gateway |
+| [http-streams](http-streams.md) | A transport for proxies that block WebSockets |
 
 ## Clients and editor
 
@@ -55,7 +67,13 @@ time of writing; [docs/](../README.md#documentation) has the current ones.
 | [java-client](java-client.md) | One Java client for applications, the simulator and the load generator |
 | [sdk-entry-cost](sdk-entry-cost.md) | The TypeScript SDK's CPU per received entry |
 | [sdk-unsaved-edits](sdk-unsaved-edits.md) | Applying unsaved edits exactly once after a reload or a crash |
+| [slow-links](slow-links.md) | Transfers that time out by progress, and late edits |
+| [comparing-gateways](comparing-gateways.md) | Clients that move to a faster gateway |
+| [conflict-detection](conflict-detection.md) | Detecting conflicting changes, and telling both users |
 | [editor-binding](editor-binding.md) | The caret and input method composition under remote edits |
+| [editor-stale-state](editor-stale-state.md) | Stale view state, and edits that the user did not make |
+| [editor-page-states](editor-page-states.md) | The editor page's origin and token |
+| [editor-review](editor-review.md) | An independent review of the editor with scripted sessions |
 | [editor-frame-cost](editor-frame-cost.md) | Keystroke-to-paint latency with 300 typists |
 
 ## Performance
@@ -63,11 +81,13 @@ time of writing; [docs/](../README.md#documentation) has the current ones.
 | Entry | Subject |
 |---|---|
 | [baseline](baseline.md) | The first complete version, against which later ones are measured |
+| [performance-0.1.0](performance-0.1.0.md) | Every measurement of release 0.1.0 |
 | [load-generator](load-generator.md) | Simulated typists, and a checker that is independent of the transformation code |
 | [jvm-settings](jvm-settings.md) | Compiler, heap and allocator flags |
 | [soak](soak.md) | Heap growth over 30 minutes: garbage that G1 never marked, and the bounds of what is live |
 | [jit-warmup](jit-warmup.md) | Compiling the edit path before a node joins |
 | [wakeup-cost](wakeup-cost.md) | Latency against CPU in a room, and the client's window |
+| [batching-controller](batching-controller.md) | One controller that sets batching from the measured queueing delay |
 | [handover-at-peak](handover-at-peak.md) | Each step of an owner change under load: deferred subscriptions, standby versions, and the pace of a restart |
 | [peak-on-real-machines](peak-on-real-machines.md) | Peak load on a cluster: packet cost, open storms, faults, rolling restarts and 1,000 machines |
 
