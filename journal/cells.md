@@ -41,3 +41,24 @@ That exposed a fault in eviction, which compared sequencers with the cluster and
 
 Every generator machine still talks to every gateway machine, and that sets the latency here: a bare round trip took 10 to 12 ms at the median and 37 to 39 ms at p99. With each generator limited to a third of the gateways, it was 6 and 25 ms, and a typical second's p99 about 90 ms.
 A document's clients are not kept on one event loop of a gateway, because the default is one loop. Clients remember a route for one session, not across page loads.
+
+## The last runs, and the floor
+
+The same 110 cores in three cells, on another set of machines, in the order run. Worst class, in ms.
+
+| Run | p50 | p99 | With the warm-up | Bare round trip, p50 / p99 |
+|---|---|---|---|---|
+| `bb296f2`, 1.5 keys/s, between seven faults | 50 | 119 | 125 | 10 / 53 |
+| `24faa12`, the same seed | 68 | 3,133 | 3,645 | 19 / infinite |
+| Floor, 25 ms tick | 43 | 102 | 109 | |
+| Floor, 15 ms tick | 42 | 90 | 106 | 12 / 38 |
+| `08e4b7d`, the same seed | 54 | 152 | 270 | 12 / 50 |
+| `08e4b7d`, 5 keys/s | 44 | 157 | 161 | 9 / 34 |
+| `08e4b7d`, 0.5 keys/s | 67 | 280 | 379 | 14 / 83 |
+| `549ad0a`, 2.5 keys/s, TLS | 60 | 159 | 553 | 10 / 43 |
+
+- The floor itself misses 50 ms on this network. Lattice was at 1.3 and 1.7 times its p99.
+- The runs were not alternated, and the hosts took 0.2 to 0.4 cores from each sampled gateway machine under `24faa12`, against under 0.1 in the next run of the new code. Part of that gap may be the hosts'.
+  On the first set of machines, `24faa12` had a p99 of 1,608 ms.
+- The warm-up fails in its first 1 to 9 s, when every document is loaded at once. With TLS the processes were new. I did not profile those seconds after the [cold loads](cold-loads.md) became cheaper.
+- At 0.5 keys/s, clients got 750,000 edit messages per second, against 420,000 at 5 keys/s. A slow typist's room rarely has two entries in one tick, so batching cannot reduce them.

@@ -30,7 +30,7 @@ Lag also changes the edits. A client that waits pipelines its keystrokes and the
 
 Every run is invalid through generator lag, so none meets the target. The difference is in the course of a run. Without summaries the median stayed above 1 s to the end. With
 them, two runs left the collapse that the cold start causes, after 14 to 16 s, and their last 2 s had a median of 35 to 37 ms and a p99 of 97 to 103 ms at the full rate. In the third
-the generator stalled for 22 s. The sandbox's CPUs waited 12 to 459 s for their host in these runs, against at most 2.5 s before.
+the generator stalled for 22 s. The virtual machine's CPUs waited 12 to 459 s for their host in these runs, against at most 2.5 s before.
 
 ## What remains
 
