@@ -70,7 +70,10 @@ describe("behind a proxy without WebSockets", () => {
     proxy.upgradePolicy = "pass";
     await expect.poll(() => readGauges("http_streams"), { timeout: 90_000, interval: 500 }).toEqual([0, 0]);
     await expectConvergence(client, documents, stopTyping());
-    expect(proxy.countExchanges(101)).toBe(1);
+    // A slow edit opens another WebSocket for a comparison, so the number of handshakes depends on the machine's speed.
+    expect(proxy.countExchanges(101)).toBeGreaterThan(0);
+    await expect.poll(() => readGauges("connections")).toEqual([1, 0]);
+    expect(await readGauges("http_streams")).toEqual([0, 0]);
   });
 });
 
