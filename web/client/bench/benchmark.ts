@@ -30,14 +30,15 @@ async function finishCopies(copies: readonly Copy[], entryCount: number): Promis
 }
 
 /** Many copies in one process, as in a load generator. */
-async function measureEntryCost(isFormatted: boolean): Promise<string> {
+async function measureEntryCost(isFormatted: boolean, hasTyped = false): Promise<string> {
   const [length, copyCount, entryCount] = [50_000, 100, 75_000];
-  const frames = recordTyping(length, 1500, entryCount, 50);
+  const frames = recordTyping(length, 1500, entryCount, 50, hasTyped ? 3 : 2);
   const content = createContent(length, isFormatted);
   const copies: Copy[] = [];
   for (let index = 0; index < copyCount; index++) {
     const copy = await openCopy(content, { undoDepth: 0, presence: false });
     let cursor = index * 400;
+    if (hasTyped) saveEdit(copy, new Delta().retain(cursor).insert("x"), 1);
     copy.document.on("change", (change) => (cursor = change.transformPosition(cursor)));
     copies.push(copy);
   }
@@ -46,7 +47,7 @@ async function measureEntryCost(isFormatted: boolean): Promise<string> {
     for (const copy of copies) copy.receiveFrame(frame);
     await yieldToEventLoop();
   }
-  await finishCopies(copies, entryCount);
+  await finishCopies(copies, entryCount + Number(hasTyped));
   return `${((getCpuMicros() - startMicros) / entryCount / copyCount).toFixed(2)} µs of CPU per entry`;
 }
 
@@ -111,6 +112,7 @@ async function measureCatchUp(pendingEditCount: number, insertsPerEdit: number):
 const CASES: Record<string, () => Promise<string>> = {
   "100 copies of a room of 1,500 typists": () => measureEntryCost(false),
   "100 copies of that room in formatted text": () => measureEntryCost(true),
+  "100 copies of that room whose users have typed": () => measureEntryCost(false, true),
   "Scattered inserts in italics": () => measureRopeCost(new Delta().insert("x", { italic: true })),
   "Scattered format changes": () => measureRopeCost(new Delta().retain(5, { italic: true })),
   "5,000 edits/s on 1,000,000 characters with 300 cursors": () => measureEditorLoad(true),

@@ -303,15 +303,15 @@ export class ConflictDetector {
   }
 
   #acceptPassages(predicate: (segments: Segment[]) => boolean): void {
-    const passages = findPassages(this.#list.items).filter((passage) => predicate(this.#getSegments(passage)));
+    const passages = findPassages(this.#list.items, isChanged).filter((passage) =>
+      predicate(this.#getSegments(passage)),
+    );
     this.#list.acceptChanges(passages, null, this.#savedClientSeq);
   }
 
   /** Returns later passages first, so that a change to one leaves the item indexes of the remaining ones valid. */
   #findPassagesWith(predicate: (segment: Segment) => boolean): ItemRange[] {
-    return findPassages(this.#list.items)
-      .filter((passage) => this.#getSegments(passage).some(predicate))
-      .reverse();
+    return findPassages(this.#list.items, predicate).reverse();
   }
 
   #getSegments({ first, end }: ItemRange): Segment[] {

@@ -11,25 +11,38 @@ export function isWordCharacter(text: string, index: number): boolean {
   return character === "," || character === "." ? /\d/.test(text.charAt(index + 1)) : WORD_CHARACTER.test(character);
 }
 
-/** Returns the first to the last change of each passage. */
-export function findPassages(items: readonly Segment[]): ItemRange[] {
+/** Returns the first to the last change of each passage that has a segment with `predicate`. It reads no other text. */
+export function findPassages(items: readonly Segment[], predicate: (segment: Segment) => boolean): ItemRange[] {
   const passages: ItemRange[] = [];
-  let current: ItemRange | null = null;
-  let unchangedText = "";
-  for (const [itemIndex, segment] of items.entries()) {
-    if (isChanged(segment)) {
-      if (current === null || !areJoined(items[current.end - 1]!.text!, unchangedText, segment.text!)) {
-        passages.push((current = { first: itemIndex, end: 0 }));
-      }
-      current.end = itemIndex + 1;
-      unchangedText = "";
-    } else if (segment.text === null || unchangedText.length + segment.length > MAX_JOINING_LENGTH) {
-      current = null;
-    } else {
-      unchangedText += segment.text;
-    }
+  let lastChange = -1;
+  for (let itemIndex = 0; itemIndex < items.length; itemIndex++) {
+    if (isChanged(items[itemIndex]!)) lastChange = itemIndex;
+    if (lastChange < 0 || !predicate(items[itemIndex]!)) continue;
+    const last = findPassageEnd(items, lastChange, 1);
+    if (last < itemIndex) continue;
+    passages.push({ first: findPassageEnd(items, lastChange, -1), end: last + 1 });
+    itemIndex = lastChange = last;
   }
   return passages;
+}
+
+/** Returns the index of the last change, or for `step` -1 of the first, in the passage of the change at `changeIndex`. */
+function findPassageEnd(items: readonly Segment[], changeIndex: number, step: 1 | -1): number {
+  let unchangedText = "";
+  for (let itemIndex = changeIndex + step; itemIndex >= 0 && itemIndex < items.length; itemIndex += step) {
+    const segment = items[itemIndex]!;
+    if (isChanged(segment)) {
+      const [first, second] = step > 0 ? [changeIndex, itemIndex] : [itemIndex, changeIndex];
+      if (!areJoined(items[first]!.text!, unchangedText, items[second]!.text!)) break;
+      changeIndex = itemIndex;
+      unchangedText = "";
+    } else if (segment.text === null || unchangedText.length + segment.length > MAX_JOINING_LENGTH) {
+      break;
+    } else {
+      unchangedText = step > 0 ? unchangedText + segment.text : segment.text + unchangedText;
+    }
+  }
+  return changeIndex;
 }
 
 /** Returns whether two changes are in one word, or in two with a space between: "24 months" may become "12 weeks". */
