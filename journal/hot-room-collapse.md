@@ -39,6 +39,21 @@ the generator stalled for 22 s. The virtual machine's CPUs waited 12 to 459 s fo
   version, 6.2 s once and undelivered keystrokes twice). That is about 2.7 µs per delivery, where 2,000 typists allow 1.2 µs. `24faa12` left them 83 to 88% busy at 1,500, so the SDK has become dearer per entry or lags more. The profile is flat: rope 17%, authors 7%, adapter and harness 9%.
 - The changes in the SDK and the Java client were not timed separately. The percentages above are from profiles on an overloaded machine.
 
+## Against `24faa12`
+
+peer-bench with 1,500 typists, alternating with `1426d7e` on an idle machine. Each commit's drivers ran its own SDK.
+
+| Commit | p99, ms | Drivers busy | Host CPU s, median |
+|---|---|---|---|
+| `24faa12` | 4,882, 819, 692 | 78 to 88% | 451 |
+| `1426d7e` | Timeout, 5,636, 4,391 | 100% | 546 |
+
+This is a regression, and the saturated drivers point to the SDK. The run that timed out had undelivered keystrokes and so unequal copies; the other five had equal ones.
+
+The SDK's benchmark had hidden one cause, because its copies never typed, which leaves the conflict detector empty. After one keystroke in a very long paragraph, a remote entry cost 13.4 to 15.8 µs instead of about 2:
+each nearby entry searched every passage's words three times. Searching only the passages that it touches gives 6.5 to 9.5 µs (12 copies, three runs each, a busy machine). In paragraphs of 340 characters
+the change was within the noise, so it probably does not remove the regression.
+
 ## Wrong guesses
 
 - I first rejected a block index: at an expected 2 ns per step, a plain loop would take a quarter of a core. It stayed at a whole core. A lagging client has three or four
