@@ -4,7 +4,7 @@
 
 The servers, both SDKs and the benchmark's checker share codecs, transformation code and their authors' assumptions. A mistake common to
 them passes all their tests. So a model that wrote none of that code built `conformance/` from the targets and `docs/`, and read no product
-source until its client and checker had passed a first run. It had seen the design document and the authors' status notes.
+source until its client and checker had passed a first run.
 
 ## Promises listed
 
@@ -131,7 +131,7 @@ A model that did not write them read the changes that made the editor's browser 
 | 54073ff | The 8 s token is signed in the test's process, not by a JVM | As strict: the lifetime and every assertion are unchanged |
 | 2b65962 | The name field is selected by role and exact name | Stricter: the selector matches less |
 
-## Check of the changes after 0.1.0
+## Check of the changes up to 24faa12
 
 Two more models, which wrote none of the product, extended the test and ran it. The second continued from the first one's logs. Unless the table says otherwise, a run is
 `conformance/run.sh --namespaces --sequencers 4 --seed N --duration 420`. From seed 308 on, up to two ran at once on 10 cores of a shared machine.
@@ -218,3 +218,77 @@ the cut, the reader leaves 5.5 s later. That allows 9.5 s plus a reconnection, s
 | 99a3aa9, f4abe76 | Staged parts expire | No defect found. The simulator's checks only gained conditions |
 | 104172a | A recovered shard requires the generation for every document | The replaced test asserted the old rule; the new one is stricter |
 | 8bb5f7e | The Java client leaves a blocked uplink behind a full buffer | Correct. The TypeScript SDK still waits whenever its socket has buffered bytes, whatever the edit's size |
+
+## Check of the changes after 24faa12
+
+A model that wrote none of these changes read them, extended the tests and ran them. It wrote the fixes under [Defects found](#defects-found), which have had no second reader.
+
+**Result on `1426d7e`.** In 7 runs with 36 kinds of fault and 992,370 entries, no acknowledged edit was lost, duplicated or reordered, and no edit took over 10 s outside an outage.
+Three runs passed. **Four failed time bounds,** so promises 3 and 5 are shown only by the other three. 40,000 new simulator seeds, from 1,000,000, passed.
+
+### Runs
+
+All used the long form, with 10 typists (5 for seed 105), on 32 cores at load averages of 100 to 170. Seeds 401 to 404 ran together, beside a 12-thread seed search; the other three ran together afterwards.
+"Loop" is the p99 delay of the test's own event loop, which is part of every latency.
+
+| Seed | Form | Faults | Entries | Wait | Delivery | HTTP | Copies matched | Steady p99 | Loop | Result |
+|---|---|---|---|---|---|---|---|---|---|---|
+| 401 | Crashes and disks, 4 sequencers | 8 | 94,323 | 7.0 s | 5.3 s | 7.3 s | 2,372 ms | 473 ms | 224 ms | **failed** convergence, idle readers (2.1 s after recovery) and p99 |
+| 402 | Cells and partitions | 8 | 132,926 | 7.4 s | 7.4 s | 12.1 s | 1,555 ms | 919 ms | 318 ms | **failed** the HTTP bound and p99 |
+| 403 | Slow machines | 8 | 146,427 | 3.3 s | 3.3 s | 3.7 s | 672 ms | 293 ms | 189 ms | **failed** p99, also during 5 of its faults |
+| 404 | Cells behind nginx | 11 | 140,474 | 6.7 s | 5.3 s | 10.0 s | 552 ms | 371 ms | 194 ms | **failed** p99, also during `starve-gateway` |
+| 405 | All 9 slow machines | 9 | 222,669 | 2.0 s | 2.0 s | 2.6 s | 227 ms | 120 ms | 67 ms | passed; p99 of 44 to 183 ms from 5 s into each fault |
+| 406 | Partitions, disks and drains, 4 sequencers | 10 | 182,749 | 7.3 s | 8.0 s | 6.4 s | 146 ms | 176 ms | 69 ms | passed |
+| 105 | A gateway stops hearing its clients | 5 | 72,802 | 7.3 s | 7.8 s | 6.9 s | 176 ms | 188 ms | 65 ms | passed |
+
+The failed runs are those in which the test's own loop was about 200 ms late, so an overloaded machine is the likely cause. That is not proven, and no long run with cells or a load balancer has met the p99 bound.
+An earlier one (seed 104, cells, `93673d9`, 36 faults, 535,710 entries, loop 125 ms) also broke only p99 bounds. Two short runs with cells passed, one of them behind nginx.
+
+- **Seed 402:** one `GET` was answered 12.1 s after every node had been killed and was ready again; the next slowest took under 6 s. The cause was not found.
+- **Seed 404:** the request of 10.0 s fell into a gateway's restart. The other gateway had just started and missed nginx's probes, so nginx also tried the stopped one.
+
+`scripts/test-upgrade.sh 24faa12` passed on `08320ee`, which has the same server code, with 54,035 entries and no lost connection.
+
+### Promises
+
+| Source | Promise | Evidence |
+|---|---|---|
+| Targets 1, 2 and 4 | No loss, one order, a resend applies once, no number twice | All 7 records; the simulator |
+| guarantees.md | Reads are linearizable; a rejected edit never applies; old and empty disks catch up | All 7 records; the simulator |
+| Targets 3 | Copies match within 2 s | 6 of 7 runs; the simulator |
+| Targets 4 | Edits wait at most 10 s, also on their way to an idle reader | All 7 runs; the simulator |
+| Targets 5 | p99 under 200 ms, also from 5 s after a machine becomes slow | Seeds 405, 406 and 105, at a small load and without cells |
+| guarantees.md | The tighter bound of each fault; a conversion, a new cell or a rise of the level delays no edit by 200 ms | The simulator |
+| architecture.md | Replicas and clients reach their cell; other cells serve one without gateways | Seeds 402 and 404; the simulator; the SDK's `cells.test.ts` |
+| guarantees.md | A machine that returns to a snapshot is exposed; typing is not interleaved; large edits resume | The simulator. The conformance client speaks feature level 1 |
+| Targets | Everything at peak load, the pauses on real machines, the browser | Not checked |
+| Various | Backup, generations, conflicts, HTTP streams, HAProxy, a real power loss | Not checked |
+
+### Defects found
+
+| Found by | Defect | Fix |
+|---|---|---|
+| Conformance, seed 105 | An idle heartbeat of 5.25 s let a delivery take 11.4 s, as [predicted above](#seed-305-a-delivery-took-111-s). It needs a typist and a reader on the same deaf gateway, so the workload now has such pairs | 4 s again: 7.8 s on the same seed |
+| Reading, then `RequestTest` | A continuation that was resent over HTTP got `client_seq_reused`, whose message asks for a duplicate. So did a pipelined edit | Both values of the flag are tried; a pipelined edit is compared by its text |
+| Simulator | A cell's only gateway was never degraded, and routes kept clients on it | Its peers are the other cells' gateways |
+| Simulator | A lost sequencer without a cell blocked a conversion forever | It is ignored once it holds no replica |
+| Simulator | A client got no route if its cell had no gateway, or its document no owner, when it opened | The route follows. A first fix polled, and missed a gateway that returned within a second |
+| Simulator | Any gateway kept a client with an outdated route | `OPEN` echoes the route's key. The first key was equal for `cell-1` and `cell-2` |
+| Upgrade test | The earlier release could not read a local cluster's manifest | `cellCount` is omitted without cells |
+
+Two new simulator checks were wrong at first. The HTTP user's random retries could pick a dead cell repeatedly, and now alternate between cells. The time for clients to reach their cell ran during a
+gateway's probation, and now starts after it.
+
+Reading found no way to lose, duplicate or reorder an edit in the store without a WAL, the witnesses, late rebases, uploads in parts, claims from a degraded owner, or a follower's immediate sync.
+The transformation by blocks of 64 entries equalled the one-by-one transformation in 400,000 random pipelines.
+
+### Second reading of changed tests
+
+| Test | Change | Verdict |
+|---|---|---|
+| `syncedEmptyWriteSyncsEarlierWrites` | Opens a crash image instead of counting WAL syncs | As strict for Lattice's code. It relies on RocksDB to fsync a flush |
+| Conformance, slow gateway | Only typists counted | Weaker. Now only a client that sent straight to the slow gateway is exempt, and none behind a load balancer |
+| Conformance, probations | Waited up to 640 s before any fault | Weaker. The wait is now what the earlier faults can explain, and 120 s in the short form as before |
+| `test-upgrade.sh` | A load of 180 s instead of 120 s | As strict: the load must still outlast the upgrade. But its stop ignored a node that had crashed, which fails again |
+| `StoredFormatTest`, `BackupTest` | Resend the real delta | As strict: only an intact deduplication table returns the original `seq` |
+| The SDK's `cluster.test.ts` | | Each gateway fault now requires a client on that gateway, and waits for entries. One sleep remains, in which a late checksum error would show |
