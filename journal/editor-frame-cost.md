@@ -138,3 +138,14 @@ The mark, its step and its plugin are gone, and every line has `content-visibili
 therefore do not describe the editor. These changes did not depend on groups and remain: less work per frame in clause
 numbers, the outline and the conflict highlight; one pass over the lines for a frame's edits; rendering the two sides of
 a composition in turn; and redrawing remote cursors when skipped lines get their heights.
+
+### Without groups
+
+`e1f2de7` alternating with `24faa12` on a nearly idle host, 15 s, both sizes at once. Remote p99 in ms:
+
+| Commit | 300,000 | 1,000,000 |
+|---|---|---|
+| `e1f2de7` | 81, 75, 72 | 164, 183, 149 |
+| `24faa12` | 81, 97, 75 | 206, 206, 157 |
+
+The ranges overlap. The whole benchmark took 696 CPU seconds against 518, for a reason that was not found.
