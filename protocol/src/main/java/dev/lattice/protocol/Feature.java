@@ -9,7 +9,9 @@ public enum Feature {
     /** SUBMIT_PART, EDITS_PART and PONG. */
     TRANSFER_PARTS(2),
     /** A gateway cancels a request to an owner. */
-    CANCELLATION(2);
+    CANCELLATION(2),
+    /** The owner checks original edits for conflicts, and sends the changes of its list of marks. */
+    CONFLICT_CHECKS(3);
 
     private final int level;
 
