@@ -47,6 +47,9 @@ public final class GatewayCommand implements Callable<Integer> {
             description = "Where clients reach this gateway. Turns on the routing of clients by document.")
     private @Nullable URI advertisedUrl;
 
+    @Option(names = "--zone", description = "The failure domain. Default: the host of --advertise-url.")
+    private String zone = "";
+
     @Option(names = "--id", description = "The node's name. Default: host name and port.")
     private @Nullable String nodeId;
 
@@ -125,7 +128,7 @@ public final class GatewayCommand implements Callable<Integer> {
                         sequencers,
                         createVerifier(),
                         readResumeSecret(credentials))
-                .route(cell.getName(), getAdvertisedUrl())
+                .route(cell.getName(), getAdvertisedUrl(), zone)
                 .eventLoopCount(eventLoopCount)
                 .gatewayUrls(gatewayUrls)
                 .allowedOrigins(allowedOrigins)

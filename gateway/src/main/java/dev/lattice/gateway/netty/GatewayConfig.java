@@ -104,10 +104,10 @@ public record GatewayConfig(
             return this;
         }
 
-        /** Puts the gateway in a cell, and gives the URL to which the others send clients. Either may be empty. */
-        public Builder route(String cell, String url) {
+        /** Sets the cell, the URL to which the other gateways send clients, and the zone. Each may be empty. */
+        public Builder route(String cell, String url, String zone) {
             settings = new GatewaySettings(
-                    new GatewayIdentity(settings.identity().gatewayId(), cell, url),
+                    new GatewayIdentity(settings.identity().gatewayId(), cell, url, zone),
                     settings.sequencerAddresses(),
                     settings.tokenVerifier(),
                     settings.resumeSecret(),

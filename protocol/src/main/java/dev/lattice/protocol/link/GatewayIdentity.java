@@ -10,27 +10,40 @@ import dev.lattice.protocol.codec.Encodable;
  *
  * @param cell the group within which its health is judged; empty by default
  * @param url where clients reach it, or empty if it advertises none
+ * @param zone its failure domain; empty by default, and when a node of release 0.2.0 has relayed the identity
  */
-public record GatewayIdentity(String gatewayId, String cell, String url, NodeRelease release) implements Encodable {
+public record GatewayIdentity(String gatewayId, String cell, String url, NodeRelease release, String zone)
+        implements Encodable {
+    public GatewayIdentity(String gatewayId, String cell, String url, String zone) {
+        this(gatewayId, cell, url, NodeRelease.CURRENT, zone);
+    }
+
     public GatewayIdentity(String gatewayId, String cell, String url) {
-        this(gatewayId, cell, url, NodeRelease.CURRENT);
+        this(gatewayId, cell, url, "");
     }
 
     public GatewayIdentity(String gatewayId) {
         this(gatewayId, "", "");
     }
 
-    /** Reads all that remains of {@code reader}. A gateway of feature level 1 sends only its ID. */
+    /** Reads all that remains of {@code reader}. A gateway of feature level 1 sends only its ID, and one of level 2 no zone. */
     public static GatewayIdentity readFrom(ByteReader reader) {
         String gatewayId = reader.readString();
-        return reader.hasRemaining()
-                ? new GatewayIdentity(gatewayId, reader.readString(), reader.readString(), NodeRelease.readFrom(reader))
-                : new GatewayIdentity(gatewayId, "", "", NodeRelease.INITIAL);
+        if (!reader.hasRemaining()) {
+            return new GatewayIdentity(gatewayId, "", "", NodeRelease.INITIAL, "");
+        }
+        return new GatewayIdentity(
+                gatewayId,
+                reader.readString(),
+                reader.readString(),
+                NodeRelease.readFrom(reader),
+                reader.hasRemaining() ? reader.readString() : "");
     }
 
     @Override
     public void writeTo(ByteWriter writer) {
         writer.writeString(gatewayId).writeString(cell).writeString(url);
         release.writeTo(writer);
+        writer.writeString(zone);
     }
 }
