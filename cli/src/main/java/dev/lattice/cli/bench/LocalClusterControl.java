@@ -1,6 +1,7 @@
 package dev.lattice.cli.bench;
 
 import dev.lattice.cli.local.LocalCluster;
+import dev.lattice.cli.local.LocalClusterSpec;
 import dev.lattice.loadgen.cluster.ClusterControl;
 import java.net.URI;
 import java.nio.file.Path;
@@ -10,10 +11,12 @@ import java.util.List;
 record LocalClusterControl(LocalCluster cluster) implements ClusterControl {
     @Override
     public List<Node> listNodes() {
+        LocalClusterSpec spec = cluster.getSpec();
         return cluster.getNodes().stream()
                 .map(node -> new Node(
                         node.id(),
                         node.role(),
+                        spec.getZone(node.id()),
                         node.pid(),
                         URI.create(node.monitoringUrl() + "/metrics"),
                         Path.of(node.dataDir())))

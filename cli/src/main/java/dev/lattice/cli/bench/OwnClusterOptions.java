@@ -15,6 +15,7 @@ import picocli.CommandLine.Option;
 /** Runs a benchmark on the selected cluster, or else on one that it starts and removes. */
 final class OwnClusterOptions {
     private static final int COORDINATOR_COUNT = 3;
+    private static final int ZONE_COUNT = 3;
 
     /** A benchmark, which returns its exit code. {@code cluster} is null if only URLs are known. */
     interface Benchmark {
@@ -82,7 +83,8 @@ final class OwnClusterOptions {
                 COORDINATOR_COUNT,
                 firstPort,
                 LocalClusterSpec.DEFAULT_SHARD_COUNT,
-                cellCount);
+                cellCount,
+                ZONE_COUNT);
     }
 
     private static int runOnOwnCluster(LocalClusterSpec spec, Path directory, Benchmark benchmark)

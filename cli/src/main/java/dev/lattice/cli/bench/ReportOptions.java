@@ -21,8 +21,8 @@ import picocli.CommandLine.Option;
 
 /** Turns merged results into the printed report, the JSON report and the exit code. */
 final class ReportOptions {
-    private static final Pattern DECLARED_FAULT =
-            Pattern.compile("(failure|outage|overload|planned),(\\d+(?:\\.\\d+)?),(\\d+(?:\\.\\d+)?),(.+)");
+    private static final Pattern DECLARED_FAULT = Pattern.compile(
+            "(failure|zone|slowness|stall|outage|overload|planned),(\\d+(?:\\.\\d+)?),(\\d+(?:\\.\\d+)?),(.+)");
 
     /** Smaller times count from the start of typing; no run lasts 30 years. */
     private static final double MIN_EPOCH_SECONDS = 1e9;
@@ -38,7 +38,7 @@ final class ReportOptions {
             paramLabel = "KIND,START,END,LABEL",
             converter = FaultParser.class,
             description =
-                    "A fault that something else injected. KIND is failure, slowness, outage, overload or planned. "
+                    "A fault that something else injected. KIND is failure, zone, slowness, stall, outage, overload or planned. "
                             + "Times are Unix seconds, or seconds since typing started. Repeatable.")
     private List<FaultEvent> declaredFaults = new ArrayList<>();
 

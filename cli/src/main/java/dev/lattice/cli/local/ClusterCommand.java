@@ -92,7 +92,8 @@ public final class ClusterCommand {
                     Objects.requireNonNullElse(coordinatorCount, defaults.coordinatorCount()),
                     Objects.requireNonNullElse(basePort, defaults.basePort()),
                     defaults.shardCount(),
-                    cells);
+                    cells,
+                    defaults.zoneCount());
         }
     }
 

@@ -12,6 +12,7 @@ import java.util.stream.Stream;
  *
  * @param shardCount used only when the cluster is created
  * @param cellCount 0 for no cells, and no routing of clients. It is then not stored, because release 0.1.0 refuses unknown fields
+ * @param zoneCount the zones over which each role is dealt; 0, which is not stored either, for as many as it has nodes
  */
 public record LocalClusterSpec(
         int gatewayCount,
@@ -19,7 +20,8 @@ public record LocalClusterSpec(
         int coordinatorCount,
         int basePort,
         int shardCount,
-        @JsonInclude(JsonInclude.Include.NON_DEFAULT) int cellCount) {
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) int cellCount,
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) int zoneCount) {
     public static final int DEFAULT_SHARD_COUNT = 256;
     public static final String HOST = "127.0.0.1";
 
@@ -30,7 +32,7 @@ public record LocalClusterSpec(
     private static final int MONITORING_PORT_OFFSET = 100;
 
     /** One node. {@code role} is also the command that runs it. */
-    record NodeSpec(String id, String role, int port, String cell) {
+    record NodeSpec(String id, String role, int port, String cell, String zone) {
         String getAddress() {
             return HOST + ":" + port;
         }
@@ -51,7 +53,7 @@ public record LocalClusterSpec(
     }
 
     public LocalClusterSpec(int gatewayCount, int sequencerCount, int coordinatorCount, int basePort) {
-        this(gatewayCount, sequencerCount, coordinatorCount, basePort, DEFAULT_SHARD_COUNT, 0);
+        this(gatewayCount, sequencerCount, coordinatorCount, basePort, DEFAULT_SHARD_COUNT, 0, 0);
     }
 
     List<NodeSpec> listNodes() {
@@ -70,18 +72,36 @@ public record LocalClusterSpec(
                 .toList();
     }
 
+    public String getZone(String nodeId) {
+        return getNode(nodeId).zone();
+    }
+
+    NodeSpec getNode(String nodeId) {
+        return listNodes().stream()
+                .filter(node -> node.id().equals(nodeId))
+                .findFirst()
+                .orElseThrow();
+    }
+
     private Stream<NodeSpec> createNodes(String role, int nodeCount, int portOffset, int portStride) {
         return IntStream.range(0, nodeCount)
                 .mapToObj(index -> new NodeSpec(
                         role + "-" + (index + 1),
                         role,
                         basePort + portOffset + index * portStride,
-                        getCell(role, index)));
+                        getCell(role, index),
+                        getZone(role, index)));
     }
 
     /** Sequencers are dealt in threes, so that a larger cluster keeps the cells of a smaller one. */
     private String getCell(String role, int index) {
         return cellCount == 0 ? "" : "cell-" + ((role.equals("sequencer") ? index / 3 : index) % cellCount + 1);
+    }
+
+    /** The gateways and the sequencers of each cell span the zones. */
+    private String getZone(String role, int index) {
+        int zoneIndex = role.equals("gateway") && cellCount > 0 ? index / cellCount + index % cellCount : index;
+        return "zone-" + ((zoneCount == 0 ? index : zoneIndex % zoneCount) + 1);
     }
 
     private static void requireRange(String option, int value, int minimum, int maximum) {

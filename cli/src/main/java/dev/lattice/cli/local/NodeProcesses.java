@@ -23,10 +23,7 @@ final class NodeProcesses {
 
     /** Starts a node, with its output appended to {@link #getLogFile}, and returns its process ID. */
     static long startProcess(ClusterManifest manifest, LocalNode node, Path secretFile) {
-        NodeSpec spec = manifest.spec().listNodes().stream()
-                .filter(candidate -> candidate.id().equals(node.id()))
-                .findFirst()
-                .orElseThrow();
+        NodeSpec spec = manifest.spec().getNode(node.id());
         for (int port : List.of(spec.port(), spec.getMonitoringPort())) {
             if (!PortRange.isPortFree(port)) {
                 throw new IllegalStateException(
@@ -45,7 +42,7 @@ final class NodeProcesses {
                     case "sequencer" ->
                         List.of(
                                 "--id=" + node.id(),
-                                "--zone=" + node.id(),
+                                "--zone=" + spec.zone(),
                                 "--data-dir=" + node.dataDir(),
                                 "--coordinators=" + manifest.coordinators(),
                                 "--port=" + spec.port());

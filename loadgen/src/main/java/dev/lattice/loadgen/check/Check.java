@@ -8,6 +8,7 @@ public enum Check {
     CONVERGENCE_TIME("promise 3, within 2 s of the last keystroke", true),
     FAILOVER_TIME("promise 4, a fault delays edits by at most 10 s", true),
     LATENCY("promise 5, p99 under 200 ms in steady state", true),
+    TARGETS("the targets of this workload", true),
     TEXT("typed text is present exactly once", false),
     CLIENT_ERRORS("every client opens, saves and sees no error", false),
     WORKLOAD("faults and counters behave as the workload states", false);

@@ -7,7 +7,7 @@ import java.util.List;
 /** The processes of a cluster on this machine. */
 public interface ClusterControl {
     /** @param metricsUrl its Prometheus endpoint; {@code /readyz} is on the same port */
-    record Node(String id, String role, long pid, URI metricsUrl, Path dataDirectory) {}
+    record Node(String id, String role, String zone, long pid, URI metricsUrl, Path dataDirectory) {}
 
     /** Returns every node, with its latest process ID. Thread-safe. */
     List<Node> listNodes();

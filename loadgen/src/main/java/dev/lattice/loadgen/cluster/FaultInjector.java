@@ -28,6 +28,7 @@ import java.util.function.Consumer;
 public final class FaultInjector {
     private static final int READY_TIMEOUT_SECONDS = 60;
     private static final String LEADER_METRIC = "lattice_coordination_zookeeper_leader";
+    private static final String OWNER_ZONE = "owner-zone";
 
     private record ScheduledFault(int second, FaultSpec spec) {}
 
@@ -96,14 +97,8 @@ public final class FaultInjector {
         switch (spec.action()) {
             case KILL -> interruptNodes(spec, nodes, cluster::killNode, cluster::startNode);
             case PAUSE -> interruptNodes(spec, nodes, cluster::pauseNode, cluster::resumeNode);
-            case STARVE -> {
-                var starvations = new ArrayDeque<Starvation>();
-                interruptNodes(
-                        spec,
-                        nodes,
-                        nodeId -> starvations.add(new Starvation(cluster, nodeId)),
-                        nodeId -> starvations.remove().end());
-            }
+            case STARVE -> pausePeriodically(spec, nodes, 900, 930);
+            case STALL -> pausePeriodically(spec, nodes, spec.stallMillis(), spec.periodMillis());
             case STOP -> interruptNodes(spec, nodes, cluster::stopNode, cluster::startNode);
             case EMPTY_DISK ->
                 interruptNodes(spec, nodes, cluster::killNode, nodeId -> {
@@ -117,6 +112,16 @@ public final class FaultInjector {
                 }
             }
         }
+    }
+
+    private void pausePeriodically(FaultSpec spec, List<Node> nodes, long pauseMillis, long periodMillis)
+            throws IOException, InterruptedException {
+        var pauses = new ArrayDeque<PeriodicPause>();
+        interruptNodes(
+                spec,
+                nodes,
+                nodeId -> pauses.add(new PeriodicPause(cluster, nodeId, pauseMillis, periodMillis)),
+                nodeId -> pauses.remove().end());
     }
 
     private void restoreOldDisks(FaultSpec spec, List<Node> nodes) throws IOException, InterruptedException {
@@ -144,7 +149,13 @@ public final class FaultInjector {
         Kind kind = switch (spec.action()) {
             case ROLLING_RESTART -> Kind.PLANNED;
             case STARVE -> Kind.SLOWNESS;
-            default -> spec.targets().contains("all") ? Kind.OUTAGE : Kind.FAILURE;
+            case STALL -> Kind.STALL;
+            default -> {
+                if (spec.targets().contains("all")) {
+                    yield Kind.OUTAGE;
+                }
+                yield spec.targets().contains(OWNER_ZONE) ? Kind.ZONE : Kind.FAILURE;
+            }
         };
         boolean isNamed = kind == Kind.OUTAGE || nodeIds.equals(spec.targets());
         String label = spec.getLabel() + (isNamed ? "" : " (" + String.join(", ", nodeIds) + ")");
@@ -159,7 +170,7 @@ public final class FaultInjector {
                 interrupt.apply(nodeId);
             }
             double restoreSecond = clock.getElapsedSeconds() + spec.downSeconds();
-            if ((kind == Kind.FAILURE || kind == Kind.SLOWNESS) && nodeIds.contains(placement.owner())) {
+            if (kind != Kind.OUTAGE && kind != Kind.PLANNED && nodeIds.contains(placement.owner())) {
                 checkOwnershipMoves(label, placement, restoreSecond);
             }
             clock.sleepUntilSecond(restoreSecond);
@@ -215,6 +226,12 @@ public final class FaultInjector {
             switch (target) {
                 case "all" -> nodes.addAll(cluster.listNodes());
                 case "owner" -> nodes.add(findNode(placement.owner()));
+                case OWNER_ZONE -> {
+                    String zone = findNode(placement.owner()).zone();
+                    cluster.listNodes().stream()
+                            .filter(node -> node.zone().equals(zone))
+                            .forEach(nodes::add);
+                }
                 case "replica" ->
                     nodes.add(findNode(placement.replicas().stream()
                             .filter(replica -> !replica.equals(placement.owner()))

@@ -8,9 +8,16 @@ public record FaultEvent(String label, Kind kind, double startSecond, double end
     /** How long a slow node may keep its work. */
     private static final int DEGRADATION_SECONDS = 5;
 
+    /** How long a stalling node may keep its work. */
+    private static final int STALL_DETECTION_SECONDS = 15;
+
     public enum Kind {
         /** The cluster must recover within 10 s of the start, even while the fault lasts. */
         FAILURE,
+        /** The failure of a zone, which has targets for its pauses and for its return. */
+        ZONE,
+        /** A node stalls periodically, and the cluster must recover within 15 s of the start. */
+        STALL,
         /** A node is slow, and the cluster must recover within 5 s of the start. */
         SLOWNESS,
         /** The cluster cannot serve while the fault lasts, and must recover within 10 s of the end. */
@@ -24,7 +31,8 @@ public record FaultEvent(String label, Kind kind, double startSecond, double end
     /** Returns the time from which the bounds of steady state apply again. */
     double computeRecoverySecond() {
         return switch (kind) {
-            case FAILURE -> startSecond + RECOVERY_SECONDS;
+            case FAILURE, ZONE -> startSecond + RECOVERY_SECONDS;
+            case STALL -> startSecond + STALL_DETECTION_SECONDS;
             case SLOWNESS -> startSecond + DEGRADATION_SECONDS;
             case OUTAGE, OVERLOAD -> endSecond + RECOVERY_SECONDS;
             case PLANNED -> startSecond;

@@ -14,13 +14,16 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.function.IntPredicate;
+import java.util.function.ToDoubleFunction;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /** Splits merged latencies into steady state and what is left out, and checks the bounds of promises 4 and 5. */
 final class LatencyAnalysis {
     private static final double MAX_P99_MILLIS = 200;
     private static final int INTERVAL_SECONDS = 10;
+    private static final double ZONE_TYPIST_PAUSE_MILLIS = 4000;
+    private static final double ZONE_READER_PAUSE_MILLIS = 8000;
 
     private final Workload workload;
     private final Measurements measurements;
@@ -87,6 +90,61 @@ final class LatencyAnalysis {
         return faults.stream().map(this::summarizeFault).toList();
     }
 
+    /** Returns the figures of each stall and lost zone, in the worst class. */
+    List<TargetResult> listFaultTargets() {
+        var targets = new ArrayList<TargetResult>();
+        for (FaultEvent fault : faults) {
+            if (fault.kind() == FaultEvent.Kind.STALL) {
+                IntPredicate isBounded =
+                        second -> second >= fault.computeRecoverySecond() && second < fault.endSecond();
+                targets.add(new TargetResult(
+                        "p99 from 15 s into '" + fault.label() + "'",
+                        findHighest(name -> name, isBounded, LatencySummary::p99Millis),
+                        MAX_P99_MILLIS,
+                        "ms"));
+            } else if (fault.kind() == FaultEvent.Kind.ZONE) {
+                targets.addAll(listZoneTargets(fault));
+            }
+        }
+        return targets;
+    }
+
+    /** A typist waits for its acknowledgement. Every other client of the document is a reader of that keystroke. */
+    private List<TargetResult> listZoneTargets(FaultEvent fault) {
+        double returnP99Millis = IntStream.rangeClosed(
+                        (int) fault.endSecond(), (int) fault.endSecond() + INTERVAL_SECONDS)
+                .mapToDouble(
+                        selected -> findHighest(name -> name, second -> second == selected, LatencySummary::p99Millis))
+                .max()
+                .orElseThrow();
+        return List.of(
+                new TargetResult(
+                        "Lost zone, longest pause of a typist",
+                        findHighest(Measurements::buildSaveName, fault::affectsSecond, LatencySummary::maxMillis),
+                        ZONE_TYPIST_PAUSE_MILLIS,
+                        "ms"),
+                new TargetResult(
+                        "Lost zone, longest pause of a reader",
+                        findHighest(name -> name, fault::affectsSecond, LatencySummary::maxMillis),
+                        ZONE_READER_PAUSE_MILLIS,
+                        "ms"),
+                new TargetResult(
+                        "Lost zone, p99 of the worst second after its return", returnP99Millis, MAX_P99_MILLIS, "ms"));
+    }
+
+    private double findHighest(
+            UnaryOperator<String> buildTimelineName,
+            IntPredicate isIncluded,
+            ToDoubleFunction<LatencySummary> getFigure) {
+        return listBoundedGroups().stream()
+                .map(group -> measurements
+                        .getTimeline(buildTimelineName.apply(group.name()))
+                        .summarize(isIncluded))
+                .mapToDouble(getFigure)
+                .max()
+                .orElse(0);
+    }
+
     void checkBounds(Violations violations) {
         for (DocumentGroup group : listBoundedGroups()) {
             LatencyTimeline timeline = measurements.getTimeline(group.name());
@@ -144,12 +202,10 @@ final class LatencyAnalysis {
     }
 
     private double findLongestPause(int second) {
-        return listBoundedGroups().stream()
-                .flatMap(group -> Stream.of(group.name(), Measurements.buildSaveName(group.name())))
-                .map(name -> measurements.getTimeline(name).summarize(second, second + 1))
-                .mapToDouble(LatencySummary::maxMillis)
-                .max()
-                .orElse(0);
+        IntPredicate isSelected = candidate -> candidate == second;
+        return Math.max(
+                findHighest(name -> name, isSelected, LatencySummary::maxMillis),
+                findHighest(Measurements::buildSaveName, isSelected, LatencySummary::maxMillis));
     }
 
     private Report.FaultImpact summarizeFault(FaultEvent fault) {

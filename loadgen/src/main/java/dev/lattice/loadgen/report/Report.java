@@ -29,6 +29,7 @@ public record Report(
         List<Latency> operations,
         List<LeftOut> leftOut,
         List<FaultImpact> faults,
+        List<TargetResult> targets,
         long convergenceMillis,
         Map<Counter, Long> counts,
         double generatorCores,

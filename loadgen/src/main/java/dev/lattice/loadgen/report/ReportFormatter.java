@@ -32,6 +32,7 @@ public final class ReportFormatter {
         formatter.appendLoad();
         formatter.appendLatencies();
         formatter.appendFaults();
+        formatter.appendTargets();
         formatter.appendResources();
         formatter.appendChecks();
         return formatter.text.toString();
@@ -152,6 +153,13 @@ public final class ReportFormatter {
                                     + formatMillis(entry.getValue().p99Millis()))
                             .collect(Collectors.joining(", ")));
         }
+    }
+
+    private void appendTargets() {
+        if (!report.targets().isEmpty()) {
+            appendLine("%nTargets");
+        }
+        report.targets().forEach(target -> appendLine("  %-7s %s", target.isMet() ? "met" : "MISSED", target));
     }
 
     private void appendResources() {

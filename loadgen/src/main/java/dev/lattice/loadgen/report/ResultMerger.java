@@ -104,6 +104,10 @@ public final class ResultMerger {
         faults.sort(Comparator.comparingDouble(FaultEvent::startSecond));
         var analysis = new LatencyAnalysis(workload, measurements, faults);
         analysis.checkBounds(violations);
+        List<TargetResult> targets = analysis.listFaultTargets();
+        targets.stream()
+                .filter(target -> !target.isMet())
+                .forEach(target -> violations.add(Check.TARGETS, target.toString()));
         checkConvergenceTime();
         boolean isComplete = generatorIndexes.size() == plan.generatorCount();
         if (isComplete) {
@@ -124,6 +128,7 @@ public final class ResultMerger {
                 analysis.summarizeOperations(),
                 analysis.listLeftOut(),
                 analysis.summarizeFaults(),
+                targets,
                 Math.max(0, lastApplyMillis - workload.computeStopSecond() * 1000L),
                 measurements.getCounts(),
                 generatorCpuSeconds / workload.durationSeconds(),

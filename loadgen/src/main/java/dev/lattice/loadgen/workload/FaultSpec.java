@@ -7,13 +7,21 @@ import java.util.Locale;
 /**
  * A fault to inject into a local cluster.
  *
- * @param targets node IDs, or {@code owner}, {@code replica}, {@code coordinator-leader} or {@code all}; the owner and
- *     the replica are those of the first group's first document
+ * @param targets node IDs, or {@code owner}, {@code replica}, {@code owner-zone}, {@code coordinator-leader} or
+ *     {@code all}; the owner and the replica are those of the first group's first document
  * @param atSecond the start, in the measured period; a fault waits for the previous one to end
  * @param downSeconds the time until the nodes are restarted or resumed
  * @param repeatSeconds the period with which the fault repeats; 0 for once
+ * @param stallMillis how long a stalling node is paused in each {@code periodMillis}
  */
-public record FaultSpec(Action action, List<String> targets, int atSecond, double downSeconds, int repeatSeconds) {
+public record FaultSpec(
+        Action action,
+        List<String> targets,
+        int atSecond,
+        double downSeconds,
+        int repeatSeconds,
+        int stallMillis,
+        int periodMillis) {
     public enum Action {
         /** SIGKILL, then a restart. */
         KILL,
@@ -21,6 +29,8 @@ public record FaultSpec(Action action, List<String> targets, int atSecond, doubl
         PAUSE,
         /** SIGSTOP for 900 ms of every 930. The bounds of steady state apply from 5 s after the start. */
         STARVE,
+        /** SIGSTOP for {@code stallMillis} of every {@code periodMillis}. Those bounds apply from 15 s. */
+        STALL,
         /** SIGTERM, then a restart. */
         STOP,
         /** SIGKILL, then a restart without the node's data. */
@@ -35,10 +45,12 @@ public record FaultSpec(Action action, List<String> targets, int atSecond, doubl
         Ranges.require("targets.length", targets.size(), 1, 100);
         Ranges.require("downSeconds", downSeconds, 0, 600);
         Ranges.require("repeatSeconds", repeatSeconds, 0, 14_400);
+        Ranges.require("stallMillis", stallMillis, 1, periodMillis - 1);
     }
 
     @JsonIgnore
     public String getLabel() {
-        return action.name().toLowerCase(Locale.ROOT).replace('_', '-') + " " + String.join("+", targets);
+        String label = action.name().toLowerCase(Locale.ROOT).replace('_', '-') + " " + String.join("+", targets);
+        return action == Action.STALL ? label + " for " + stallMillis + " ms of every " + periodMillis : label;
     }
 }

@@ -32,6 +32,9 @@ public final class WorkloadBuilder {
             "slow-owner",
             "slow-gateway",
             "slow-replica",
+            "stalling-owner",
+            "stalling-gateway",
+            "lost-zone",
             "large-pastes",
             "large-opens",
             "reconnect-storm",
@@ -145,9 +148,11 @@ public final class WorkloadBuilder {
 
     /** Adds a fault a third of the way through the measured period. */
     public WorkloadBuilder addFault(FaultSpec.Action action, String target, double downSeconds) {
-        var fault = new FaultSpec(
-                action, List.of(target), root.get("durationSeconds").asInt() / 3, downSeconds, 0);
-        root.withArrayProperty("faults").add(BenchJson.MAPPER.<JsonNode>valueToTree(fault));
+        ObjectNode fault = root.withArrayProperty("faults").addObject();
+        fault.set("action", BenchJson.MAPPER.valueToTree(action));
+        fault.putArray("targets").add(target);
+        fault.put("atSecond", root.get("durationSeconds").asInt() / 3).put("downSeconds", downSeconds);
+        addNestedDefaults();
         return this;
     }
 

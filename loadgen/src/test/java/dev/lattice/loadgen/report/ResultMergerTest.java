@@ -108,6 +108,32 @@ class ResultMergerTest {
     }
 
     @Test
+    void judgesStallFromFifteenSecondsAfterItsStart() {
+        var stall = new FaultEvent("stall", FaultEvent.Kind.STALL, 10, 30);
+        recordLatencies(deliveries, 24, 500, 1000);
+        assertThat(buildReport(stall).verdict()).isEqualTo(Verdict.PASSED);
+
+        recordLatencies(deliveries, 25, 500, 100);
+        assertThat(buildReport(stall).violations().getFailures()).containsOnlyKeys(Check.TARGETS);
+    }
+
+    @Test
+    void judgesLostZoneByTypistsReadersAndReturn() {
+        var zone = new FaultEvent("zone", FaultEvent.Kind.ZONE, 10, 25);
+        LatencyTimeline saves = measurements.getTimeline(Measurements.buildSaveName("hot"));
+        recordLatencies(saves, 10, 3900, 1);
+        recordLatencies(deliveries, 10, 7900, 1);
+        assertThat(buildReport(zone).verdict()).isEqualTo(Verdict.PASSED);
+
+        recordLatencies(saves, 11, 4100, 1);
+        recordLatencies(deliveries, 11, 8100, 1);
+        recordLatencies(deliveries, 27, 300, 20);
+        Report report = buildReport(zone);
+        assertThat(report.targets()).hasSize(3).noneMatch(TargetResult::isMet);
+        assertThat(report.violations().getFailures()).containsOnlyKeys(Check.TARGETS);
+    }
+
+    @Test
     void failsLateConvergence() {
         lastApplyMillis += 2100;
 

@@ -3,16 +3,17 @@ package dev.lattice.loadgen.cluster;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 
-/** Lets one node run for 30 ms of every 930. It answers within every timeout, but far too slowly. */
-final class Starvation {
-    private static final long PAUSE_MILLIS = 900;
-    private static final long RUN_MILLIS = 30;
-
+/** Pauses one node for {@code pauseMillis} of every {@code periodMillis}, so that it still answers within every timeout. */
+final class PeriodicPause {
+    private final long pauseMillis;
+    private final long runMillis;
     private final CountDownLatch ended = new CountDownLatch(1);
     private final Thread thread;
 
-    Starvation(ClusterControl cluster, String nodeId) {
-        thread = new Thread(() -> alternatePauses(cluster, nodeId), "starve-" + nodeId);
+    PeriodicPause(ClusterControl cluster, String nodeId, long pauseMillis, long periodMillis) {
+        this.pauseMillis = pauseMillis;
+        runMillis = periodMillis - pauseMillis;
+        thread = new Thread(() -> alternatePauses(cluster, nodeId), "pause-" + nodeId);
         thread.start();
     }
 
@@ -27,13 +28,13 @@ final class Starvation {
             do {
                 cluster.pauseNode(nodeId);
                 try {
-                    if (ended.await(PAUSE_MILLIS, TimeUnit.MILLISECONDS)) {
+                    if (ended.await(pauseMillis, TimeUnit.MILLISECONDS)) {
                         return;
                     }
                 } finally {
                     cluster.resumeNode(nodeId);
                 }
-            } while (!ended.await(RUN_MILLIS, TimeUnit.MILLISECONDS));
+            } while (!ended.await(runMillis, TimeUnit.MILLISECONDS));
         } catch (InterruptedException exception) {
             Thread.currentThread().interrupt();
         }
