@@ -124,6 +124,7 @@ public final class BenchCommand implements Callable<Integer> {
         // One gateway more than the connections need, so that the others can take over the clients of a failed one.
         int gatewayCount =
                 Math.max(workload.gateways(), countProcesses(workload) > 1 ? countProcesses(workload) + 1 : 1);
+        ownClusterOptions.setDefaultCellCount(workload.cells());
         return ownClusterOptions.runOnCluster(
                 targetOptions,
                 gatewayCount,

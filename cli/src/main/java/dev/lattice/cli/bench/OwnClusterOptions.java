@@ -43,6 +43,10 @@ final class OwnClusterOptions {
             description = "Where that cluster keeps its data.")
     private Path temporaryDirectory;
 
+    void setDefaultCellCount(int count) {
+        cellCount = cellCount == 0 ? count : cellCount;
+    }
+
     /** The counts apply to an own cluster, whose data and logs are kept after a failure. */
     int runOnCluster(TargetOptions targetOptions, int gatewayCount, int sequencerCount, Benchmark benchmark)
             throws IOException, InterruptedException, ExecutionException {

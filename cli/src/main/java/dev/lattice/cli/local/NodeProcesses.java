@@ -49,6 +49,7 @@ final class NodeProcesses {
                     default ->
                         List.of(
                                 "--id=" + node.id(),
+                                "--zone=" + spec.zone(),
                                 "--port=" + spec.port(),
                                 "--sequencers="
                                         + String.join(",", manifest.spec().listAddresses("sequencer")),

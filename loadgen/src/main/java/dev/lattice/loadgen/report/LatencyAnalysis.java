@@ -24,6 +24,7 @@ final class LatencyAnalysis {
     private static final int INTERVAL_SECONDS = 10;
     private static final double ZONE_TYPIST_PAUSE_MILLIS = 4000;
     private static final double ZONE_READER_PAUSE_MILLIS = 8000;
+    private static final int ZONE_RETURN_SECONDS = 20;
 
     private final Workload workload;
     private final Measurements measurements;
@@ -112,7 +113,7 @@ final class LatencyAnalysis {
     /** A typist waits for its acknowledgement. Every other client of the document is a reader of that keystroke. */
     private List<TargetResult> listZoneTargets(FaultEvent fault) {
         double returnP99Millis = IntStream.rangeClosed(
-                        (int) fault.endSecond(), (int) fault.endSecond() + INTERVAL_SECONDS)
+                        (int) fault.endSecond(), (int) fault.endSecond() + ZONE_RETURN_SECONDS)
                 .mapToDouble(
                         selected -> findHighest(name -> name, second -> second == selected, LatencySummary::p99Millis))
                 .max()
@@ -129,7 +130,10 @@ final class LatencyAnalysis {
                         ZONE_READER_PAUSE_MILLIS,
                         "ms"),
                 new TargetResult(
-                        "Lost zone, p99 of the worst second after its return", returnP99Millis, MAX_P99_MILLIS, "ms"));
+                        "Lost zone, p99 of the worst of the 20 seconds after its return",
+                        returnP99Millis,
+                        MAX_P99_MILLIS,
+                        "ms"));
     }
 
     private double findHighest(

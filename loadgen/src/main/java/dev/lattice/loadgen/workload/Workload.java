@@ -12,6 +12,7 @@ import java.util.List;
  * @param maxLagMillis the p99 generator lag above which a run is invalid
  * @param gateways the gateway count of a cluster that the benchmark starts itself
  * @param sequencers the sequencer count of such a cluster
+ * @param cells the cell count of such a cluster; with 0, its gateways advertise no URL and route no clients
  * @param zeroCounters server counters, by Prometheus name, that must not increase in the measured period
  */
 public record Workload(
@@ -24,6 +25,7 @@ public record Workload(
         double maxLagMillis,
         int gateways,
         int sequencers,
+        int cells,
         List<DocumentGroup> groups,
         StoredDocuments stored,
         IdleLoad idle,
