@@ -3,7 +3,7 @@ import type { DeltaLike } from "./delta/delta.js";
 import { LiveDocument } from "./document/live-document.js";
 import { LatticeError, wrapError } from "./errors.js";
 import { HttpHistory } from "./history/http-history.js";
-import type { DocumentHistory } from "./history/types.js";
+import type { AbortOptions, DocumentHistory } from "./history/types.js";
 import { sendRequest } from "./http.js";
 import type { Platform } from "./platform/platform.js";
 import { parseOptions, requireDocumentId, type Settings } from "./settings.js";
@@ -32,12 +32,16 @@ export class BaseClient implements Client {
     return document;
   }
 
-  async createDocument(id: string, content?: string | DeltaLike): Promise<{ id: string; seq: number }> {
+  async createDocument(
+    id: string,
+    content?: string | DeltaLike,
+    { signal }: AbortOptions = {},
+  ): Promise<{ id: string; seq: number }> {
     requireDocumentId(id);
     let body;
     if (typeof content === "string") body = { text: content };
     else if (content !== undefined) body = { content: { ops: canonicalizeDelta(content) } };
-    return this.requestJson(`/v1/documents/${id}`, { method: "PUT", body });
+    return this.requestJson(`/v1/documents/${id}`, { method: "PUT", body, signal });
   }
 
   async deleteDocument(id: string): Promise<void> {

@@ -58,8 +58,23 @@ export async function sendRequest(
     const retryAfterSeconds = result instanceof Response ? Number(result.headers.get("retry-after")) || 0 : 0;
     const delayMillis = retryAfterSeconds * 1000 + getBackoffMillis(failureCount);
     if (!isIdempotent || !isRetryable || performance.now() + delayMillis >= deadlineMillis) throw error;
-    await new Promise((resolve) => setTimeout(resolve, delayMillis));
+    await waitForDelay(delayMillis, signal);
   }
+}
+
+/** Throws as soon as `signal` aborts. */
+async function waitForDelay(delayMillis: number, signal: AbortSignal): Promise<void> {
+  signal.throwIfAborted();
+  await new Promise<void>((resolve) => {
+    const finishWait = () => {
+      clearTimeout(timerId);
+      signal.removeEventListener("abort", finishWait);
+      resolve();
+    };
+    const timerId = setTimeout(finishWait, delayMillis);
+    signal.addEventListener("abort", finishWait);
+  });
+  signal.throwIfAborted();
 }
 
 /** `timeoutMillis` bounds the wait for the headers, and for each part of the body. Throws if `signal` aborts. */

@@ -1,6 +1,6 @@
 import type { Delta, DeltaLike } from "./delta/delta.js";
 import type { LatticeError } from "./errors.js";
-import type { DocumentHistory } from "./history/types.js";
+import type { AbortOptions, DocumentHistory } from "./history/types.js";
 import type { EditStore } from "./storage/edit-store.js";
 
 export interface ClientOptions {
@@ -232,7 +232,11 @@ export interface Client {
   /** Resolves when the content is loaded. Each call opens its own connection and copy. */
   openDocument(id: string, options?: OpenOptions): Promise<LatticeDocument>;
   /** Rejects with the code `document_exists` if the document exists. */
-  createDocument(id: string, content?: string | DeltaLike): Promise<{ id: string; seq: number }>;
+  createDocument(
+    id: string,
+    content?: string | DeltaLike,
+    options?: AbortOptions,
+  ): Promise<{ id: string; seq: number }>;
   /** Deletes the document and its history permanently. Needs the role "admin". */
   deleteDocument(id: string): Promise<void>;
   /**

@@ -26,9 +26,9 @@ export class HttpHistory implements Api.DocumentHistory {
     return { seq, content: new Delta(content) };
   }
 
-  async nameVersion(seq: number, name: string | null): Promise<void> {
+  async nameVersion(seq: number, name: string | null, { signal }: Api.AbortOptions = {}): Promise<void> {
     const options = name === null ? { method: "DELETE" } : { method: "PUT", body: { name } };
-    await this.#client.requestJson(this.#formatPath(`/versions/${seq}/name`, {}), options);
+    await this.#client.requestJson(this.#formatPath(`/versions/${seq}/name`, {}), { ...options, signal });
   }
 
   async readRedline(from: number, to?: number): Promise<Api.Redline> {
@@ -41,17 +41,17 @@ export class HttpHistory implements Api.DocumentHistory {
     return { ...redline, passages };
   }
 
-  async restoreVersion(seq: number, baseSeq: number): Promise<number> {
-    return (await this.#postJson<{ seq: number }>("/restore", { seq, baseSeq })).seq;
+  async restoreVersion(seq: number, baseSeq: number, { signal }: Api.AbortOptions = {}): Promise<number> {
+    return (await this.#postJson<{ seq: number }>("/restore", { seq, baseSeq }, signal)).seq;
   }
 
-  freezeDocument(seq: number | "latest"): Promise<Api.Freeze> {
-    return this.#postJson("/freeze", seq === "latest" ? { latest: true } : { seq });
+  freezeDocument(seq: number | "latest", { signal }: Api.AbortOptions = {}): Promise<Api.Freeze> {
+    return this.#postJson("/freeze", seq === "latest" ? { latest: true } : { seq }, signal);
   }
 
-  async readFreeze(): Promise<Api.Freeze | null> {
+  async readFreeze({ signal }: Api.AbortOptions = {}): Promise<Api.Freeze | null> {
     try {
-      return await this.#readJson<Api.Freeze>("/freeze", {});
+      return await this.#readJson<Api.Freeze>("/freeze", {}, signal);
     } catch (error) {
       if (error instanceof LatticeError && error.code === "not_found") return null;
       throw error;
@@ -63,12 +63,12 @@ export class HttpHistory implements Api.DocumentHistory {
     return (await this.#client.request(path)).text();
   }
 
-  #readJson<Body>(subpath: string, parameters: QueryParameters): Promise<Body> {
-    return this.#client.requestJson(this.#formatPath(subpath, parameters));
+  #readJson<Body>(subpath: string, parameters: QueryParameters, signal?: AbortSignal): Promise<Body> {
+    return this.#client.requestJson(this.#formatPath(subpath, parameters), { signal });
   }
 
-  #postJson<Body>(subpath: string, body: object): Promise<Body> {
-    return this.#client.requestJson(this.#formatPath(subpath, {}), { method: "POST", body, idempotent: true });
+  #postJson<Body>(subpath: string, body: object, signal: AbortSignal | undefined): Promise<Body> {
+    return this.#client.requestJson(this.#formatPath(subpath, {}), { method: "POST", body, idempotent: true, signal });
   }
 
   #formatPath(subpath: string, parameters: QueryParameters): string {

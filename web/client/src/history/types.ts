@@ -49,27 +49,32 @@ export interface Freeze {
 /** "json" is the canonical form of the content, whose SHA-256 a freeze returns. */
 export type ExportFormat = "text" | "html" | "json";
 
+export interface AbortOptions {
+  /** Ends the call and its retries. A request that has been sent may still take effect. */
+  signal?: AbortSignal;
+}
+
 /** The stored versions of one document. Every method is retried across failovers, and takes effect once. */
 export interface DocumentHistory {
   /** Latest first. */
   listVersions(options?: ListVersionsOptions): Promise<Version[]>;
   readVersion(selector: VersionSelector): Promise<{ seq: number; content: Delta }>;
   /** `null` removes the name. */
-  nameVersion(seq: number, name: string | null): Promise<void>;
+  nameVersion(seq: number, name: string | null, options?: AbortOptions): Promise<void>;
   /** `to` defaults to the current version. */
   readRedline(from: number, to?: number): Promise<Redline>;
   /**
    * Reverts the edits after `seq` through `baseSeq` with a new edit, and resolves with its number. Rejects with the code
    * `seq_mismatch` if another restore follows `baseSeq`.
    */
-  restoreVersion(seq: number, baseSeq: number): Promise<number>;
+  restoreVersion(seq: number, baseSeq: number, options?: AbortOptions): Promise<number>;
   /**
    * Permanent. Rejects with the code `seq_mismatch` unless `seq` is the current version. "latest" freezes whichever
    * version is current, including edits that the caller has not seen.
    */
-  freezeDocument(seq: number | "latest"): Promise<Freeze>;
+  freezeDocument(seq: number | "latest", options?: AbortOptions): Promise<Freeze>;
   /** Resolves with null if the document is not frozen. */
-  readFreeze(): Promise<Freeze | null>;
+  readFreeze(options?: AbortOptions): Promise<Freeze | null>;
   /** Renders the selected or else the current version, with clause numbers. */
   exportDocument(format: ExportFormat, selector?: VersionSelector): Promise<string>;
 }

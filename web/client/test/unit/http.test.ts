@@ -42,6 +42,17 @@ it("rejects with the code and detail of a problem", async () => {
   await expect(creation).rejects.toMatchObject({ code: "document_exists", message: "deal exists" });
 });
 
+it("stops at once, and sends no retry, when a request's signal aborts during a backoff", async () => {
+  const cancellation = new AbortController();
+  const { requests, urls } = await startServer((response) => {
+    response.writeHead(503, { "retry-after": "20" }).end();
+    setTimeout(() => cancellation.abort(new Error("cancelled")), 100);
+  });
+  const history = new LatticeClient({ urls, token: "secret" }).getHistory("deal");
+  await expect(history.freezeDocument(3, { signal: cancellation.signal })).rejects.toThrow("cancelled");
+  expect(requests).toHaveLength(1);
+});
+
 it("names the generation in every history request", async () => {
   const { requests, urls } = await startServer([200, {}], [200, {}], [200, {}], [200, {}]);
   const history = new LatticeClient({ urls, token: "secret" }).getHistory("deal", 7);

@@ -49,7 +49,7 @@ export class AccessToken {
   }
 
   /** Rejects unless the gateway lets `token` read the document. */
-  async verifyToken(token: string): Promise<void> {
+  async verifyToken(token: string, signal?: AbortSignal): Promise<void> {
     const client = new LatticeClient({
       urls: this.#gatewayUrls,
       token,
@@ -57,12 +57,12 @@ export class AccessToken {
       timeoutMillis: VERIFY_TIMEOUT_MILLIS,
     });
     // This is the smallest response that every role may read.
-    await client.getHistory(this.link.documentId).readFreeze();
+    await client.getHistory(this.link.documentId).readFreeze({ signal });
   }
 
   /** Takes `token` only once it is verified, because the gateway's refusal would stop the open document. */
-  async renewToken(token: string): Promise<void> {
-    await this.verifyToken(token);
+  async renewToken(token: string, signal?: AbortSignal): Promise<void> {
+    await this.verifyToken(token, signal);
     if (!this.isRenewal(token)) {
       throw new LatticeError(
         "not_a_renewal",

@@ -7,6 +7,7 @@ import { createClauseNumberPlugin } from "../editing/clause-number-plugin.js";
 import { createKeymapPlugins } from "../editing/keymap.js";
 import { createLinkClickPlugin } from "../editing/link-click-plugin.js";
 import { HistoryPanel } from "../history/history-panel.js";
+import { reportRestores } from "../history/restore-notice.js";
 import { createRemoteCursorPlugin } from "../presence/remote-cursors.js";
 import type { EditorContext } from "./context.js";
 import { createElement } from "./dom.js";
@@ -18,6 +19,7 @@ import { createOutline } from "./outline.js";
 import { createParticipantList } from "./participant-list.js";
 import { reportPaste } from "./paste-notice.js";
 import { createSaveStatus } from "./save-status.js";
+import { keepFocusInText } from "./text-focus.js";
 import { createToolbar } from "./toolbar.js";
 
 /** Replaces the body with the editor for `liveDocument`. */
@@ -50,18 +52,22 @@ export function mountEditorPage(client: Client, liveDocument: LatticeDocument): 
   const header = createHeader(context, historyPanel.toggleButton);
   document.body.replaceChildren(header, createToolbar(context), notices.element, workspace);
   reportUnsavedEdits(context);
+  reportRestores(context);
+  keepFocusInText(binding.view);
   binding.view.focus();
   return context;
 }
 
 function createHeader(context: EditorContext, historyButton: HTMLElement): HTMLElement {
   const actions = createElement("div", { className: "header-actions" }, createParticipantList(context), historyButton);
-  if (context.liveDocument.role !== "viewer") actions.append(createNewDocumentButton(context.client));
+  const { client, liveDocument, notices, binding } = context;
+  if (liveDocument.role !== "viewer")
+    actions.append(createNewDocumentButton(client, notices, () => binding.view.focus()));
   return createElement(
     "header",
     { className: "header" },
     createElement("img", { src: logoUrl, alt: "Lattice", width: 30, height: 30 }),
-    createElement("span", { className: "document-name" }, context.liveDocument.id),
+    createElement("span", { className: "document-name" }, liveDocument.id),
     createSaveStatus(context),
     actions,
   );

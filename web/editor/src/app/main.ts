@@ -6,6 +6,7 @@ import { hasStoredEdits, readGatewayOrigins, tryMovingToOrigin } from "./editor-
 import { mountEditorPage } from "./editor-page.js";
 import { canReloadHelp, describeError } from "./error-messages.js";
 import { createNewDocumentButton } from "./new-document.js";
+import { NoticeList } from "./notices.js";
 import { TokenRenewal } from "./token-renewal.js";
 import { connectHostPage } from "./token-sources.js";
 
@@ -51,7 +52,8 @@ async function openLinkedDocument(): Promise<void> {
   } catch (error) {
     const { role, doc } = token.claims;
     const mayCreate = hasCode(error, "document_not_found") && role !== "viewer" && doc?.endsWith("*");
-    const details = mayCreate ? [createNewDocumentButton(client)] : [];
+    const notices = new NoticeList();
+    const details = mayCreate ? [createNewDocumentButton(client, notices), notices.element] : [];
     if (hasCode(error, "token_expired") && (await hasStoredEdits(link.documentId))) {
       details.push(
         createElement("p", {}, "Your unsaved changes stay in this browser until you open the new link here."),

@@ -3,6 +3,7 @@ import { showDialog } from "./dialog.js";
 import { createElement } from "./dom.js";
 
 export const LINK_SHORTCUT = "Mod-k";
+export const TOOLBAR_SHORTCUT = "Alt-F10";
 export const HELP_SHORTCUT = "Mod-/";
 
 const SHORTCUTS = [
@@ -12,7 +13,8 @@ const SHORTCUTS = [
   ...listShortcuts(),
   { label: "Next clause level", shortcut: "Tab" },
   { label: "Previous clause level", shortcut: "Shift-Tab" },
-  { label: "Between text and toolbar", shortcut: "Escape" },
+  { label: "To the toolbar", shortcut: TOOLBAR_SHORTCUT },
+  { label: "Back to the text", shortcut: "Escape" },
   { label: "This list", shortcut: HELP_SHORTCUT },
 ];
 

@@ -71,9 +71,9 @@ export class TokenRenewal {
     return this.#isRefused() || this.#getExpiryMillis() - Date.now() < marginMillis;
   }
 
-  async #renewToken(value: string): Promise<void> {
+  async #renewToken(value: string, signal?: AbortSignal): Promise<void> {
     const { liveDocument, notices } = this.#context;
-    await this.#token.renewToken(value);
+    await this.#token.renewToken(value, signal);
     notices.hide("link");
     this.#outdatedError = liveDocument.connectionError;
     liveDocument.reconnect();
@@ -123,7 +123,8 @@ export class TokenRenewal {
 
   #showLinkDialog(): void {
     const input = createElement("input", { required: true, autocomplete: "off" });
-    const run = () => this.#renewToken(parseEditorLink(input.value.trim().replace(/^[^#]*/, "")).token);
+    const run = (signal: AbortSignal) =>
+      this.#renewToken(parseEditorLink(input.value.trim().replace(/^[^#]*/, "")).token, signal);
     showDialog({
       title: "Continue with a new link",
       content: [createField("Link", input)],

@@ -7,7 +7,13 @@ import { getSelectedFormat, setBlock } from "../editing/commands.js";
 import type { EditorContext } from "./context.js";
 import { createElement, createIcon } from "./dom.js";
 import { showLinkDialog } from "./link-dialog.js";
-import { formatShortcut, HELP_SHORTCUT, LINK_SHORTCUT, showShortcutsDialog } from "./shortcuts-dialog.js";
+import {
+  formatShortcut,
+  HELP_SHORTCUT,
+  LINK_SHORTCUT,
+  showShortcutsDialog,
+  TOOLBAR_SHORTCUT,
+} from "./shortcuts-dialog.js";
 
 const BLOCK_LABELS: Record<BlockType, string> = {
   h1: "Heading 1",
@@ -36,8 +42,6 @@ function createButtonControl(view: EditorView, icon: icons.IconNode, options: Bu
   const { label, shortcut, run, isActive, isEnabled = () => view.editable } = options;
   const title = `${label} (${formatShortcut(shortcut)})`;
   const element = createElement("button", { type: "button", ariaLabel: label, title }, createIcon(icon));
-  // A click leaves the focus and the selection in the text.
-  element.addEventListener("mousedown", (event) => event.preventDefault());
   element.addEventListener("click", () => {
     if (isEnabled()) run();
   });
@@ -129,7 +133,7 @@ function createControlGroups({ binding, liveDocument }: EditorContext): Control[
   ];
 }
 
-/** Makes `elements` one Tab stop, within which the arrow keys move, and Escape switches with the text. */
+/** Makes `elements` one Tab stop, within which the arrow keys move, and from which Escape returns to the text. */
 function bindKeyboard(toolbar: HTMLElement, elements: readonly HTMLElement[], view: EditorView): void {
   let currentElement = elements[0]!;
   const setCurrentElement = (element: HTMLElement) => {
@@ -153,7 +157,7 @@ function bindKeyboard(toolbar: HTMLElement, elements: readonly HTMLElement[], vi
     targets[event.key]?.focus();
   });
   const handleTextKey = keydownHandler({
-    Escape: () => (currentElement.focus(), true),
+    [TOOLBAR_SHORTCUT]: () => (currentElement.focus(), true),
     [LINK_SHORTCUT]: () => view.editable && (showLinkDialog(view), true),
     [HELP_SHORTCUT]: () => (showShortcutsDialog(() => view.focus()), true),
     // Every edit is saved as it is made, so the browser's dialog would only mislead.

@@ -1,4 +1,5 @@
 import type { DocumentHistory } from "@lattice-docs/client";
+import { sendCancellableWrite } from "../app/cancellable-write.js";
 import type { EditorContext } from "../app/context.js";
 import { showDialog } from "../app/dialog.js";
 import { createElement } from "../app/dom.js";
@@ -7,7 +8,8 @@ import { renderPassages } from "./redline-view.js";
 import { isSeqMismatch } from "./version-dialogs.js";
 
 /** Freezes `seq`. If the document has changed since, the dialog displays those changes and then offers the version that has them. */
-export function showFreezeDialog(history: DocumentHistory, { client, liveDocument }: EditorContext, seq: number): void {
+export function showFreezeDialog(history: DocumentHistory, context: EditorContext, seq: number): void {
+  const { client, liveDocument, notices, binding } = context;
   const conflictReview = new ConflictReview(client, liveDocument.id);
   let reviewedSeq = seq;
   const summary = createElement("p");
@@ -37,12 +39,19 @@ export function showFreezeDialog(history: DocumentHistory, { client, liveDocumen
     reviewedSeq = to;
     updateSummary();
   };
-  const run = async () => {
+  const run = async (signal: AbortSignal) => {
+    const version = includesLatest.checked ? "latest" : reviewedSeq;
     // Otherwise the frozen version could lack text that is on this user's screen.
     await liveDocument.waitUntilSaved();
     await conflictReview.requireAcceptance();
     try {
-      await history.freezeDocument(includesLatest.checked ? "latest" : reviewedSeq);
+      await sendCancellableWrite({
+        history,
+        notices,
+        signal,
+        outcomeHint: "If it does, the status changes to “Frozen for signing”.",
+        sendRequest: () => history.freezeDocument(version, { signal }),
+      });
     } catch (cause) {
       if (!isSeqMismatch(cause)) throw cause;
       await showLaterChanges();
@@ -57,5 +66,6 @@ export function showFreezeDialog(history: DocumentHistory, { client, liveDocumen
     title: "Freeze for signing",
     content: [summary, review, conflictReview.element],
     submit: { label: "Freeze", run },
+    onClose: () => binding.view.focus(),
   });
 }

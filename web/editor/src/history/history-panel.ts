@@ -55,7 +55,8 @@ export class HistoryPanel {
   #setOpen(isOpen: boolean): void {
     this.element.hidden = !isOpen;
     this.toggleButton.ariaExpanded = String(isOpen);
-    this.#showLiveDocument();
+    if (isOpen) void this.#reloadList();
+    else this.#showLiveDocument();
     void this.#updateFreezeSection();
     void this.#refreshWhileOpen();
   }
@@ -94,18 +95,18 @@ export class HistoryPanel {
   #showLiveDocument(): void {
     this.#setSelection(null);
     this.preview.hide();
-    if (this.element.hidden) this.#context.binding.view.focus();
-    else void this.#reloadList();
+    this.#context.binding.view.focus();
+    if (!this.element.hidden) void this.#reloadList();
   }
 
   #showVersion(version: Version, previousVersion: Version | undefined): void {
     const { liveDocument } = this.#context;
     const buttons: HTMLElement[] = [];
     if (liveDocument.role !== "viewer") {
-      buttons.push(createButton("Name…", () => void this.#nameVersion(version)));
+      buttons.push(createButton("Name…", () => this.#nameVersion(version)));
       if (liveDocument.frozenSeq === null) {
         const restoreVersion = () =>
-          showRestoreDialog(this.#history, liveDocument, version.seq, () => this.#showLiveDocument());
+          showRestoreDialog(this.#history, this.#context, version.seq, () => this.#showLiveDocument());
         buttons.push(createButton("Restore…", restoreVersion));
       }
     }
@@ -114,18 +115,13 @@ export class HistoryPanel {
     this.preview.show(version, previousVersion, buttons);
   }
 
-  async #nameVersion(version: Version): Promise<void> {
-    const { liveDocument, notices } = this.#context;
-    try {
-      await showNameDialog(this.#history, liveDocument, version.seq, (name) => {
-        void this.#reloadList();
-        if (this.#selectedSeq !== version.seq) return;
-        this.#setSelection({ ...version, name });
-        this.preview.setTitle({ ...version, name });
-      });
-    } catch (error) {
-      notices.show("version-name", { title: "The version's name could not be read.", message: describeError(error) });
-    }
+  #nameVersion(version: Version): void {
+    showNameDialog(this.#history, this.#context, version, (name) => {
+      void this.#reloadList();
+      if (this.#selectedSeq !== version.seq) return;
+      this.#setSelection({ ...version, name });
+      this.preview.setTitle({ ...version, name });
+    });
   }
 
   #setSelection(version: Version | null): void {

@@ -1,22 +1,36 @@
-import { type DocumentHistory, type LatticeDocument, LatticeError } from "@lattice-docs/client";
+import { type DocumentHistory, LatticeError, type Version } from "@lattice-docs/client";
+import { sendCancellableWrite } from "../app/cancellable-write.js";
+import type { EditorContext } from "../app/context.js";
 import { createField, showDialog } from "../app/dialog.js";
 import { createElement } from "../app/dom.js";
 import { readVersionName } from "./read-versions.js";
 
 const MAX_NAME_LENGTH = 200;
 
-/** Reads the name first, because anybody may have changed it since the version was listed. */
-export async function showNameDialog(
+export function showNameDialog(
   history: DocumentHistory,
-  liveDocument: LatticeDocument,
-  seq: number,
+  { liveDocument, notices }: EditorContext,
+  { seq, name: listedName = "" }: Version,
   onSaved: (name: string | undefined) => void,
-): Promise<void> {
-  const storedName = await readVersionName(history, seq);
-  const input = createElement("input", { value: storedName, maxLength: MAX_NAME_LENGTH, autocomplete: "off" });
-  const run = async () => {
+): void {
+  const input = createElement("input", { defaultValue: listedName, maxLength: MAX_NAME_LENGTH, autocomplete: "off" });
+  // Anybody may have changed the name since it was listed. The dialog does not wait for it, since one that opened late
+  // would take the focus from whatever the user does by then. A default value does not replace typed text.
+  readVersionName(history, seq).then(
+    (storedName) => (input.defaultValue = storedName),
+    () => undefined,
+  );
+  const run = async (signal: AbortSignal) => {
     const name = input.value.trim();
-    if (name !== storedName) await history.nameVersion(seq, name || null);
+    if (name !== input.defaultValue) {
+      await sendCancellableWrite({
+        history,
+        notices,
+        signal,
+        outcomeHint: "If it does, the list of versions shows the new name.",
+        sendRequest: () => history.nameVersion(seq, name || null, { signal }),
+      });
+    }
     onSaved(name || undefined);
   };
   const warning = createElement(
@@ -33,17 +47,23 @@ export async function showNameDialog(
 
 export function showRestoreDialog(
   history: DocumentHistory,
-  liveDocument: LatticeDocument,
+  { liveDocument, notices, binding }: EditorContext,
   seq: number,
   onSaved: () => void,
 ): void {
   // Submitting again after an unknown outcome must repeat the same request, or the version could be restored twice.
   let baseSeq: number | undefined;
-  const run = async () => {
+  const run = async (signal: AbortSignal) => {
     await liveDocument.waitUntilSaved();
-    baseSeq ??= Math.max(seq, liveDocument.seq);
+    const requestedBaseSeq = (baseSeq ??= Math.max(seq, liveDocument.seq));
     try {
-      await history.restoreVersion(seq, baseSeq);
+      await sendCancellableWrite({
+        history,
+        notices,
+        signal,
+        outcomeHint: "If it does, a notice announces the restore.",
+        sendRequest: () => history.restoreVersion(seq, requestedBaseSeq, { signal }),
+      });
     } catch (cause) {
       if (!isSeqMismatch(cause)) throw cause;
       baseSeq = undefined;
@@ -57,6 +77,7 @@ export function showRestoreDialog(
     title: `Restore version ${seq}`,
     content: [createElement("p", {}, "A new edit reverts all later changes. They stay in the history.")],
     submit: { label: "Restore", run },
+    onClose: () => binding.view.focus(),
   });
 }
 

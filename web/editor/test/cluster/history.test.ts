@@ -131,7 +131,7 @@ test("the open panel follows later edits, and keeps a version's name", async ({ 
   for (const name of ["Sent", "Renamed elsewhere"]) {
     await history.nameVersion(2, name);
     await clickButton(page, "Name…");
-    expect(await page.getByLabel("Name", { exact: true }).inputValue()).toBe(name);
+    await expect.poll(() => page.getByLabel("Name", { exact: true }).inputValue(), POLL_OPTIONS).toBe(name);
     await clickButton(page, "Save");
     await page.getByRole("dialog").waitFor({ state: "detached" });
     expect(await history.listVersions({ named: true })).toMatchObject([{ seq: 2, name }]);

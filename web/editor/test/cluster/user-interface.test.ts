@@ -21,7 +21,7 @@ test("the toolbar is operated with the keyboard alone", async ({ scenario }) => 
   const { editor } = await scenario.start("ab\n");
   await editor.select(0, 1);
 
-  await editor.press("Escape", "ArrowRight", "ArrowRight", "ArrowDown", "ArrowRight", "Enter");
+  await editor.press("Alt+F10", "ArrowRight", "ArrowRight", "ArrowDown", "ArrowRight", "Enter");
   await editor.page.getByRole("button", { name: "Bold", pressed: true }).waitFor();
   await editor.press("Escape", "End", "c");
 

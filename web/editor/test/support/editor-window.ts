@@ -84,6 +84,10 @@ export class EditorWindow {
     );
   }
 
+  clickButton(name: string): Promise<void> {
+    return this.page.getByRole("button", { name, exact: true }).click();
+  }
+
   type(text: string): Promise<void> {
     return this.page.keyboard.type(text);
   }
