@@ -8,6 +8,7 @@ import dev.lattice.protocol.Feature;
 import dev.lattice.protocol.FeatureLevel;
 import dev.lattice.protocol.Limits;
 import dev.lattice.protocol.client.ClientMessage;
+import dev.lattice.protocol.client.GatewayChoice;
 import dev.lattice.protocol.client.ServerMessage;
 import dev.lattice.protocol.codec.ByteReader;
 import dev.lattice.protocol.codec.MalformedDataException;
@@ -380,7 +381,8 @@ public final class DocumentClient {
                     FeatureLevel.HIGHEST,
                     Schema.VERSION,
                     parts.describeProgress(),
-                    routeKey);
+                    routeKey,
+                    GatewayChoice.UNSTATED);
         }
 
         @Override

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lattice.gateway.auth.UserLimits;
 import dev.lattice.protocol.client.ClientMessage;
+import dev.lattice.protocol.client.GatewayChoice;
 import dev.lattice.protocol.client.ServerMessage;
 import dev.lattice.protocol.link.GatewayIdentity;
 import dev.lattice.protocol.link.GatewayMessage;
@@ -34,7 +35,21 @@ class DegradedGatewayTest {
     }
 
     @Test
-    void admitsOnlyClientThatFindsNoOtherGateway() {
+    void admitsOnlyClientThatNamesItAsLastResort() {
+        reportOutlier("gateway", SELF, PEER);
+
+        for (int count = 0; count < 3; count++) {
+            assertThat(fixture.openWithChoice(GatewayFixture.DOCUMENT, 0, GatewayChoice.HAS_ALTERNATIVES).closed)
+                    .isTrue();
+        }
+        assertThat(fixture.openWithChoice(GatewayFixture.DOCUMENT, 0, GatewayChoice.LAST_RESORT)
+                        .received
+                        .getText())
+                .isEqualTo("hello\n");
+    }
+
+    @Test
+    void admitsReleasedClientAtItsThirdQuickAttempt() {
         reportOutlier("gateway", SELF, PEER);
 
         for (int count = 0; count < 3; count++) {

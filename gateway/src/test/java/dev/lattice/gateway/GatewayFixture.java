@@ -10,6 +10,8 @@ import dev.lattice.gateway.stream.UploadStore;
 import dev.lattice.ot.Delta;
 import dev.lattice.protocol.ErrorCode;
 import dev.lattice.protocol.client.ClientMessage;
+import dev.lattice.protocol.client.GatewayChoice;
+import dev.lattice.protocol.client.PartialDownload;
 import dev.lattice.protocol.client.ServerMessage;
 import dev.lattice.protocol.link.GatewayIdentity;
 import dev.lattice.protocol.link.NodeAddress;
@@ -122,6 +124,16 @@ final class GatewayFixture {
 
     FakeConnection startOpen(String token) {
         return startOpen(token, 0, 0, new byte[0], false);
+    }
+
+    /** Opens {@code documentId} as a client of this release, and waits for the answer. */
+    FakeConnection openWithChoice(String documentId, int routeKey, GatewayChoice choice) {
+        var connection = new FakeConnection(core, documentId, 0);
+        String token = createToken("bob", "*", Role.EDITOR, false, Duration.ofHours(1));
+        connection.sendToGateway(new ClientMessage.Open(
+                1, token, "client", 0, 0, new byte[0], false, 2, 1, PartialDownload.NONE, routeKey, choice));
+        runMillis(50);
+        return connection;
     }
 
     FakeConnection startResume(String token, FakeConnection previous) {

@@ -3,17 +3,17 @@ package dev.lattice.gateway;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
-import dev.lattice.gateway.auth.Role;
 import dev.lattice.gateway.auth.UserLimits;
 import dev.lattice.ot.Delta;
-import dev.lattice.protocol.client.ClientMessage;
-import dev.lattice.protocol.client.PartialDownload;
+import dev.lattice.protocol.client.GatewayChoice;
+import dev.lattice.protocol.client.ServerMessage;
 import dev.lattice.protocol.client.ServerMessage.Route;
 import dev.lattice.protocol.link.GatewayIdentity;
 import dev.lattice.protocol.link.OwnerMessage;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -39,8 +39,8 @@ class RoutingByDocumentTest {
         int key = routes.get(0).key();
         assertThat(routes)
                 .containsOnly(
-                        new Route(false, List.of(SELF.url(), PEER.url()), key),
-                        new Route(true, List.of(PEER.url(), SELF.url()), key));
+                        new Route(false, List.of(SELF.url(), PEER.url(), FOREIGN.url()), key, false),
+                        new Route(true, List.of(PEER.url(), FOREIGN.url()), key, false));
         assertThat(routes.stream().filter(Route::redirects).count()).isBetween(35L, 65L);
     }
 
@@ -84,7 +84,7 @@ class RoutingByDocumentTest {
         List<Route> routes = alice.received.getAll(Route.class);
         assertThat(routes)
                 .extracting(Route::redirects, Route::urls)
-                .containsExactly(tuple(false, List.of(SELF.url())), tuple(true, List.of(FOREIGN.url())));
+                .containsExactly(tuple(false, List.of(SELF.url(), FOREIGN.url())), tuple(true, List.of(FOREIGN.url())));
         assertThat(openDocument(GatewayFixture.DOCUMENT, routes.get(0).key()).redirects())
                 .as("a client with the outdated route is redirected")
                 .isTrue();
@@ -101,7 +101,7 @@ class RoutingByDocumentTest {
         assertThat(alice.received.getText()).isEqualTo("hello\n");
 
         announceGateways(PEER);
-        assertThat(alice.received.getLast(Route.class).urls()).containsExactly(PEER.url());
+        assertThat(alice.received.getLast(Route.class).urls()).containsExactly(PEER.url(), FOREIGN.url());
     }
 
     @Test
@@ -116,6 +116,56 @@ class RoutingByDocumentTest {
         assertThat(alice.received.getAll(Route.class)).hasSize(1);
     }
 
+    @Test
+    void listAlternatesZonesAndCellsAndOmitsTheSenderOnceItStops() {
+        List<GatewayIdentity> gateways = IntStream.range(0, 18)
+                .mapToObj(index -> new GatewayIdentity(
+                        index == 0 ? "gateway" : "g" + index,
+                        index < 9 ? "own" : "other",
+                        "http://g" + index,
+                        "zone-" + index % 3))
+                .toList();
+        var zoned = new GatewayFixture(1, UserLimits.DEFAULT, gateways.get(0));
+        zoned.first.broadcast(new OwnerMessage.Gateways(gateways, List.of()));
+        zoned.runMillis(200);
+        Map<String, GatewayIdentity> gatewaysByUrl =
+                gateways.stream().collect(Collectors.toMap(GatewayIdentity::url, gateway -> gateway));
+        int key = zoned.openWithChoice(GatewayFixture.DOCUMENT, 0, GatewayChoice.HAS_ALTERNATIVES)
+                .received
+                .getLast(Route.class)
+                .key();
+        FakeConnection client = zoned.openWithChoice(GatewayFixture.DOCUMENT, key, GatewayChoice.HAS_ALTERNATIVES);
+
+        List<String> urls = client.received.getLast(Route.class).urls();
+        List<GatewayIdentity> ranking = urls.stream().map(gatewaysByUrl::get).toList();
+        assertThat(ranking).map(GatewayIdentity::cell).containsExactly("own", "own", "other", "own", "other");
+        assertThat(ranking.subList(0, 3))
+                .map(GatewayIdentity::zone)
+                .startsWith("zone-0")
+                .doesNotHaveDuplicates();
+
+        zoned.core.drain(0, () -> {});
+        zoned.runMillis(50);
+        assertThat(client.received.getLast(Route.class)).isEqualTo(new Route(false, urls.subList(1, 5), key, true));
+        assertThat(client.received.getAll(ServerMessage.Move.class)).isEmpty();
+    }
+
+    @Test
+    void gatewayThatIsCutOffMovesClientsWithoutAdviceAndRefusesAtOnce() {
+        announceGateways(SELF, PEER);
+        FakeConnection client = fixture.openWithChoice(GatewayFixture.DOCUMENT, 0, GatewayChoice.HAS_ALTERNATIVES);
+        fixture.store.createDocument("unopened", Delta.insertAt(0, "\n"));
+
+        fixture.network.partitionHosts("gateway", "s1");
+        fixture.network.partitionHosts("gateway", "s2");
+        fixture.runMillis(1_500);
+
+        assertThat(client.received.getLast(Route.class)).isEqualTo(Route.MOVE_ANYWHERE);
+        FakeConnection latecomer = fixture.openWithChoice("unopened", 0, GatewayChoice.LAST_RESORT);
+        assertThat(latecomer.received.getLast(ServerMessage.Failure.class).code())
+                .isEqualTo("unavailable");
+    }
+
     private void announceGateways(GatewayIdentity... gateways) {
         fixture.first.broadcast(new OwnerMessage.Gateways(List.of(gateways), List.of()));
         fixture.runMillis(200);
@@ -126,11 +176,7 @@ class RoutingByDocumentTest {
     }
 
     private Route openDocument(String documentId, int followedKey) {
-        var connection = new FakeConnection(fixture.core, documentId, 0);
-        String token = fixture.createToken("bob", "*", Role.EDITOR, false, Duration.ofHours(1));
-        connection.sendToGateway(new ClientMessage.Open(
-                1, token, "client", 0, 0, new byte[0], false, 2, 1, PartialDownload.NONE, followedKey));
-        fixture.runMillis(50);
+        FakeConnection connection = fixture.openWithChoice(documentId, followedKey, GatewayChoice.HAS_ALTERNATIVES);
         Route route = connection.received.getLast(Route.class);
         routeKey = route.key();
         return route;

@@ -7,6 +7,7 @@ import dev.lattice.ot.Delta;
 import dev.lattice.protocol.FeatureLevel;
 import dev.lattice.protocol.Limits;
 import dev.lattice.protocol.client.ClientMessage;
+import dev.lattice.protocol.client.GatewayChoice;
 import dev.lattice.protocol.client.PartialDownload;
 import dev.lattice.protocol.client.ServerMessage;
 import dev.lattice.protocol.codec.DeltaCodec;
@@ -213,7 +214,8 @@ class TransferPartsTest {
                 level,
                 1,
                 partial,
-                0));
+                0,
+                GatewayChoice.UNSTATED));
         return client;
     }
 }

@@ -19,6 +19,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -48,7 +49,7 @@ public final class GatewayCommand implements Callable<Integer> {
     private @Nullable URI advertisedUrl;
 
     @Option(names = "--zone", description = "The failure domain. Default: the host of --advertise-url.")
-    private String zone = "";
+    private @Nullable String zone;
 
     @Option(names = "--id", description = "The node's name. Default: host name and port.")
     private @Nullable String nodeId;
@@ -128,7 +129,7 @@ public final class GatewayCommand implements Callable<Integer> {
                         sequencers,
                         createVerifier(),
                         readResumeSecret(credentials))
-                .route(cell.getName(), getAdvertisedUrl(), zone)
+                .route(cell.getName(), getAdvertisedUrl(), getZone())
                 .eventLoopCount(eventLoopCount)
                 .gatewayUrls(gatewayUrls)
                 .allowedOrigins(allowedOrigins)
@@ -168,6 +169,10 @@ public final class GatewayCommand implements Callable<Integer> {
             throw new IllegalArgumentException("--advertise-url=" + advertisedUrl + " must be an http or https URL");
         }
         return advertisedUrl.toString();
+    }
+
+    private String getZone() {
+        return Objects.requireNonNullElse(zone, advertisedUrl == null ? "" : advertisedUrl.getHost());
     }
 
     private TokenVerifier createVerifier() {

@@ -3,8 +3,11 @@ package dev.lattice.gateway.routing;
 import dev.lattice.protocol.client.ServerMessage;
 import dev.lattice.protocol.link.GatewayIdentity;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
@@ -25,6 +28,9 @@ public final class ClientRoutes {
     /** Each costs the room's owner a packet per commit. */
     private static final int MAX_ROOM_GATEWAY_COUNT = 48;
 
+    /** After these a client tries its other configured URLs. */
+    private static final int FALLBACK_COUNT = 4;
+
     private final ShardRouter router;
     private final HealthMonitor health;
     private final GatewayIdentity identity;
@@ -44,6 +50,11 @@ public final class ClientRoutes {
         return owner == null ? 0 : computePoolKey(owner.getCell());
     }
 
+    /** Returns whether this gateway is on the minority side of a partition, and the document's owner on the other. */
+    public boolean isCutOff(String documentId) {
+        return router.isCutOff(router.getShard(documentId));
+    }
+
     /**
      * Returns the route of one client, or null if there is no advice.
      *
@@ -55,28 +66,34 @@ public final class ClientRoutes {
         if (owner == null) {
             return null;
         }
-        List<GatewayIdentity> pool = rankGateways(documentId, listCellGateways(owner));
+        List<GatewayIdentity> ranking = rankGateways(documentId);
+        List<GatewayIdentity> pool = ranking.stream()
+                .filter(gateway -> gateway.cell().equals(owner.getCell()))
+                .toList();
         if (pool.isEmpty()) {
             return null;
         }
-        int key = identifyPool(documentId);
-        int rank = pool.indexOf(identity);
+        int key = computePoolKey(owner.getCell());
         boolean isCrowded = clientCount > MAX_SHARING_CLIENT_COUNT;
         GatewayIdentity target;
-        if (rank == 0 && isCrowded) {
+        if (isSelf(pool.get(0)) && isCrowded) {
             // This gateway keeps its share of the clients that it spreads, so its own count tells the room's size.
-            List<GatewayIdentity> candidates =
-                    clientCount > MAX_POOLED_CLIENT_COUNT ? rankGateways(documentId, listGateways()) : pool;
+            List<GatewayIdentity> candidates = clientCount > MAX_POOLED_CLIENT_COUNT ? ranking : pool;
             target = candidates.get(getRandom.get().nextInt(Math.min(candidates.size(), MAX_ROOM_GATEWAY_COUNT)));
         } else {
-            target = routeKey == key || (rank >= 0 && isCrowded) ? identity : pool.get(0);
+            target = routeKey == key || (isCrowded && pool.stream().anyMatch(this::isSelf)) ? identity : pool.get(0);
         }
-        pool.remove(target);
-        pool.add(0, target);
-        return new ServerMessage.Route(
-                !target.equals(identity),
-                pool.stream().map(GatewayIdentity::url).toList(),
-                key);
+        var urls = new ArrayList<>(List.of(target.url()));
+        urls.addAll(listFallbackUrls(documentId, target));
+        return new ServerMessage.Route(!isSelf(target), urls, key, false);
+    }
+
+    /** Returns the route that makes a client leave. A gateway that is cut off knows only its own side, and lists none. */
+    public ServerMessage.Route createMoveRoute(String documentId) {
+        return isCutOff(documentId)
+                ? ServerMessage.Route.MOVE_ANYWHERE
+                : new ServerMessage.Route(
+                        false, listFallbackUrls(documentId, identity), identifyPool(documentId), true);
     }
 
     /** Keeps the lowest bit, in which the hashes of consecutively numbered cells differ. */
@@ -88,22 +105,39 @@ public final class ClientRoutes {
         return identity.url().isEmpty() ? null : router.getServingLink(router.getShard(documentId));
     }
 
-    private List<GatewayIdentity> listCellGateways(SequencerLink owner) {
-        return listGateways().stream()
-                .filter(gateway -> gateway.cell().equals(owner.getCell()))
-                .toList();
+    /**
+     * Returns where the clients of {@code target} go if it fails. Zones alternate, and so do its cell and the others,
+     * because either can fail as a whole. Each gateway of a large room has its own order, which keeps the room spread.
+     */
+    private List<String> listFallbackUrls(String documentId, GatewayIdentity target) {
+        List<GatewayIdentity> candidates = rankGateways(documentId + "/" + target.gatewayId());
+        candidates.removeIf(gateway -> isSelf(gateway) || gateway.gatewayId().equals(target.gatewayId()));
+        var useCountsByZone = new HashMap<String, Integer>(Map.of(target.zone(), 1));
+        useCountsByZone.put(identity.zone(), 1);
+        var urls = new ArrayList<String>();
+        while (urls.size() < FALLBACK_COUNT && !candidates.isEmpty()) {
+            boolean expectsSameCell = urls.size() % 2 == 0;
+            GatewayIdentity next = Collections.min(
+                    candidates,
+                    Comparator.<GatewayIdentity>comparingInt(gateway -> useCountsByZone.getOrDefault(gateway.zone(), 0))
+                            .thenComparing(gateway -> gateway.cell().equals(target.cell()) != expectsSameCell));
+            candidates.remove(next);
+            useCountsByZone.merge(next.zone(), 1, Integer::sum);
+            urls.add(next.url());
+        }
+        return urls;
     }
 
-    private List<GatewayIdentity> listGateways() {
-        return health.listHealthyGateways().stream()
-                .filter(gateway -> !gateway.url().isEmpty())
-                .toList();
+    /** Compares IDs, because a sequencer of release 0.2.0 relays identities without their zones. */
+    private boolean isSelf(GatewayIdentity gateway) {
+        return gateway.gatewayId().equals(identity.gatewayId());
     }
 
-    private static List<GatewayIdentity> rankGateways(String documentId, List<GatewayIdentity> gateways) {
-        var ranking = new ArrayList<>(gateways);
-        ranking.sort(Comparator.comparingLong(gateway -> new SplittableRandom(((long) documentId.hashCode() << 32)
-                        ^ gateway.gatewayId().hashCode())
+    private List<GatewayIdentity> rankGateways(String seed) {
+        var ranking = new ArrayList<>(health.listHealthyGateways());
+        ranking.removeIf(gateway -> gateway.url().isEmpty());
+        ranking.sort(Comparator.comparingLong(gateway -> new SplittableRandom(
+                        ((long) seed.hashCode() << 32) ^ gateway.gatewayId().hashCode())
                 .nextLong()));
         return ranking;
     }

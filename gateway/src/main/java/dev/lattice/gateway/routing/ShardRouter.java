@@ -96,6 +96,22 @@ public final class ShardRouter {
         return routes == null ? null : routes.getServingLink(shard);
     }
 
+    /**
+     * Returns whether the owner of {@code shard} is out of reach, as are most shards and most sequencers. The fault is
+     * then not one owner's, so no failover will end it.
+     */
+    boolean isCutOff(int shard) {
+        SequencerLink owner = getServingLink(shard);
+        if (routes == null || (owner != null && owner.isResponsive())) {
+            return false;
+        }
+        return 2
+                                * listSilentNodes(SequencerLink.UNRESPONSIVE_TICKS * SequencerLink.TICK_NANOS)
+                                        .size()
+                        > addressesByNodeId.size()
+                && 2 * routes.countReachableShards() < routes.getShardCount();
+    }
+
     /** Returns whether the shard has an owner that started its epoch while the current link to it was open. */
     boolean hasSeenEpochStart(int shard) {
         return routes != null && routes.hasSeenEpochStart(shard);

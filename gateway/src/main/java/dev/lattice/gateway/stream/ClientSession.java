@@ -12,6 +12,7 @@ import dev.lattice.protocol.FeatureLevel;
 import dev.lattice.protocol.Limits;
 import dev.lattice.protocol.Participant;
 import dev.lattice.protocol.client.ClientMessage;
+import dev.lattice.protocol.client.GatewayChoice;
 import dev.lattice.protocol.client.ServerMessage;
 import dev.lattice.protocol.codec.ByteReader;
 import dev.lattice.protocol.codec.MalformedDataException;
@@ -79,6 +80,7 @@ final class ClientSession extends TimerWheel.Task implements ConnectionListener,
     private boolean moving;
     private int routeKey;
     private boolean lacksRoute;
+    private boolean needsMoveMessage;
 
     ClientSession(
             StreamContext context, StreamHub hub, ClientConnection connection, long connectionId, String documentId) {
@@ -249,7 +251,9 @@ final class ClientSession extends TimerWheel.Task implements ConnectionListener,
 
     void sendMove() {
         moving = true;
-        sendControl(new ServerMessage.Move().toBytes());
+        ServerMessage message =
+                needsMoveMessage ? new ServerMessage.Move() : context.routes().createMoveRoute(documentId);
+        sendControl(message.toBytes());
     }
 
     void handleStreamLive(DocumentStream liveStream) {
@@ -377,10 +381,11 @@ final class ClientSession extends TimerWheel.Task implements ConnectionListener,
         if (open.generation() == 0 && open.seq() != 0) {
             throw new MalformedDataException("resuming from seq=" + open.seq() + " requires a generation");
         }
-        hub.requireAdmission(open.clientId());
+        hub.requireAdmission(documentId, open);
         state = State.OPENING;
         openRequest = open;
         routeKey = open.routeKey();
+        needsMoveMessage = open.gatewayChoice() == GatewayChoice.UNSTATED;
         maxSchemaVersion = open.maxSchemaVersion();
         clientId = open.clientId();
         lastProgressNanos = lastReceiveNanos;

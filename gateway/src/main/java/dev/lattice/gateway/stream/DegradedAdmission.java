@@ -1,12 +1,14 @@
 package dev.lattice.gateway.stream;
 
+import dev.lattice.protocol.client.ClientMessage;
+import dev.lattice.protocol.client.GatewayChoice;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Decides whom a degraded gateway serves. It refuses a client twice, which sends it to other gateways. One that comes a
- * third time in quick succession reaches none of them, and slow service is better than none.
+ * Decides whom a degraded gateway serves: the clients that reach no other gateway. One of release 0.2.0 does not say so,
+ * and shows it by a third attempt in quick succession.
  */
 final class DegradedAdmission {
     private static final int REFUSAL_COUNT = 2;
@@ -19,12 +21,15 @@ final class DegradedAdmission {
     private final Map<String, Integer> attemptCounts = new HashMap<>();
     private long periodEndNanos;
 
-    boolean tryAdmitClient(String clientId, long nowNanos) {
+    boolean tryAdmitClient(ClientMessage.Open open, long nowNanos) {
+        if (open.gatewayChoice() != GatewayChoice.UNSTATED) {
+            return open.gatewayChoice() == GatewayChoice.LAST_RESORT;
+        }
         if (nowNanos >= periodEndNanos || attemptCounts.size() == MAX_CLIENT_COUNT) {
             attemptCounts.clear();
             periodEndNanos = nowNanos + PERIOD_NANOS;
         }
-        attemptCounts.merge(clientId, 1, Integer::sum);
-        return attemptCounts.remove(clientId, REFUSAL_COUNT + 1);
+        attemptCounts.merge(open.clientId(), 1, Integer::sum);
+        return attemptCounts.remove(open.clientId(), REFUSAL_COUNT + 1);
     }
 }

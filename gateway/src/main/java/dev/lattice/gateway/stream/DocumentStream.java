@@ -61,6 +61,11 @@ final class DocumentStream extends TimerWheel.Task implements SubscriptionListen
         onInterrupted();
     }
 
+    static RefusalException createCutOffRefusal(String documentId) {
+        return new RefusalException(
+                ErrorCode.UNAVAILABLE, "The gateway cannot reach the owner of document " + documentId, 0);
+    }
+
     String getDocumentId() {
         return documentId;
     }
@@ -310,13 +315,12 @@ final class DocumentStream extends TimerWheel.Task implements SubscriptionListen
         if (subscription.isDeferred()) {
             outageStartNanos = nowNanos;
         }
-        if (nowNanos - outageStartNanos < CUT_OFF_NANOS) {
+        if (nowNanos - outageStartNanos < CUT_OFF_NANOS && !context.routes().isCutOff(documentId)) {
             return;
         }
         boolean wasCutOff = cutOff;
         cutOff = true;
-        var refusal = new RefusalException(
-                ErrorCode.UNAVAILABLE, "The gateway cannot reach the owner of document " + documentId);
+        RefusalException refusal = createCutOffRefusal(documentId);
         for (ClientSession session : List.copyOf(sessions.values())) {
             if (!session.isOpen()) {
                 session.fail(refusal);

@@ -3,6 +3,7 @@ package dev.lattice.gateway.stream;
 import dev.lattice.gateway.auth.RevocationList;
 import dev.lattice.gateway.common.RefusalException;
 import dev.lattice.protocol.ErrorCode;
+import dev.lattice.protocol.client.ClientMessage;
 import dev.lattice.runtime.EventLoop;
 import dev.lattice.runtime.budget.FairQueue;
 import java.util.HashMap;
@@ -125,9 +126,12 @@ public final class StreamHub {
     }
 
     /** Throws a {@link RefusalException} if the client should try another gateway. */
-    void requireAdmission(String clientId) {
+    void requireAdmission(String documentId, ClientMessage.Open open) {
+        if (context.routes().isCutOff(documentId)) {
+            throw DocumentStream.createCutOffRefusal(documentId);
+        }
         if (degradedAdmission != null
-                && !degradedAdmission.tryAdmitClient(clientId, context.loop().getNanoTime())) {
+                && !degradedAdmission.tryAdmitClient(open, context.loop().getNanoTime())) {
             throw createDegradedRefusal();
         }
     }

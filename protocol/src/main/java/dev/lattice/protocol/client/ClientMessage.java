@@ -29,7 +29,8 @@ public sealed interface ClientMessage extends TypedMessage {
                         FeatureLevel.readAppended(fields),
                         fields.hasRemaining() ? fields.readVarint32() : Schema.INITIAL_VERSION,
                         fields.hasRemaining() ? PartialDownload.readFrom(fields) : PartialDownload.NONE,
-                        fields.hasRemaining() ? fields.readVarint32() : 0);
+                        fields.hasRemaining() ? fields.readVarint32() : 0,
+                        GatewayChoice.readAppended(fields));
             case Submit.TYPE -> readSubmit(fields);
             case SetPresence.TYPE ->
                 new SetPresence(readSafeInteger(fields), fields.readVarint32(), fields.readVarint32());
@@ -77,7 +78,8 @@ public sealed interface ClientMessage extends TypedMessage {
             int maxFeatureLevel,
             int maxSchemaVersion,
             PartialDownload partialDownload,
-            int routeKey)
+            int routeKey,
+            GatewayChoice gatewayChoice)
             implements ClientMessage {
         public static final int TYPE = 1;
 
@@ -101,7 +103,8 @@ public sealed interface ClientMessage extends TypedMessage {
                     FeatureLevel.HIGHEST,
                     Schema.VERSION,
                     PartialDownload.NONE,
-                    0);
+                    0,
+                    GatewayChoice.UNSTATED);
         }
 
         @Override
@@ -121,7 +124,7 @@ public sealed interface ClientMessage extends TypedMessage {
                     .writeVarint(maxFeatureLevel)
                     .writeVarint(maxSchemaVersion);
             partialDownload.writeTo(writer);
-            writer.writeVarint(routeKey);
+            writer.writeVarint(routeKey).writeVarint(gatewayChoice.ordinal());
         }
     }
 

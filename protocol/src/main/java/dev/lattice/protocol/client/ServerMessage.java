@@ -45,7 +45,11 @@ public sealed interface ServerMessage extends TypedMessage {
                 new Failure(fields.readString(), fields.readString(), fields.readBoolean(), fields.readVarint32());
             case Move.TYPE -> new Move();
             case Route.TYPE ->
-                new Route(fields.readBoolean(), fields.readList(ByteReader::readString), fields.readVarint32());
+                new Route(
+                        fields.readBoolean(),
+                        fields.readList(ByteReader::readString),
+                        fields.readVarint32(),
+                        fields.hasRemaining() && fields.readBoolean());
             case Presence.TYPE -> new Presence(fields.readList(ByteReader::readBytes));
             case TokenAccepted.TYPE -> new TokenAccepted(fields.readString(), fields.readVarint());
             case Frozen.TYPE -> new Frozen(fields.readVarint());
@@ -250,11 +254,17 @@ public sealed interface ServerMessage extends TypedMessage {
     }
 
     /**
-     * The gateways of the document's cell, best first. With {@code redirects}, the client should move to the first.
+     * The gateways for this client, best first. If neither flag is set, the first is the sender.
      *
-     * @param key positive; identifies that cell, so that a gateway recognizes a route from before the document moved
+     * @param redirects whether the first suits the document better, so that the client should prefer it
+     * @param urls empty if the sender has no advice, which leaves the client's earlier list in force
+     * @param key identifies the document's cell, so that a gateway recognizes a route from before the document moved
+     * @param movesNow whether the sender is stopping, cut off or degraded, so that the client must leave
      */
-    record Route(boolean redirects, List<String> urls, int key) implements ServerMessage {
+    record Route(boolean redirects, List<String> urls, int key, boolean movesNow) implements ServerMessage {
+        /** The equivalent of {@link Move}. */
+        public static final Route MOVE_ANYWHERE = new Route(false, List.of(), 0, true);
+
         public static final int TYPE = 32;
 
         @Override
@@ -266,7 +276,8 @@ public sealed interface ServerMessage extends TypedMessage {
         public void writeFields(ByteWriter writer) {
             writer.writeBoolean(redirects)
                     .writeList(urls, ByteWriter::writeString)
-                    .writeVarint(key);
+                    .writeVarint(key)
+                    .writeBoolean(movesNow);
         }
     }
 
