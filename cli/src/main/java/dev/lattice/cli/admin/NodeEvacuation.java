@@ -2,6 +2,8 @@ package dev.lattice.cli.admin;
 
 import dev.lattice.coordination.ClusterView;
 import dev.lattice.coordination.NodeView;
+import dev.lattice.coordination.placement.MoveForecast;
+import dev.lattice.coordination.placement.MoveForecast.Move;
 import dev.lattice.coordination.zookeeper.AdminException;
 import dev.lattice.coordination.zookeeper.ClusterAdmin;
 import dev.lattice.protocol.cluster.MetadataTable;
@@ -11,6 +13,8 @@ import dev.lattice.runtime.MetadataStore;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -32,6 +36,20 @@ final class NodeEvacuation {
             description = "How long to wait for the moves, which continue if this command ends.")
     private Duration timeout;
 
+    @Option(names = "--dry-run", description = "Prints the plan, and changes nothing.")
+    private boolean dryRun;
+
+    /** Returns how many replicas {@code intent} moves between each pair of sequencers. */
+    static String formatPlan(ClusterView cluster, NodeIntent intent) {
+        List<Move> moves = MoveForecast.predictMoves(cluster, intent);
+        var plan = new StringBuilder("Plan: move " + moves.size() + " replicas");
+        moves.stream()
+                .collect(Collectors.groupingBy(
+                        move -> move.source() + " to " + move.destination(), TreeMap::new, Collectors.counting()))
+                .forEach((pair, count) -> plan.append("\n  " + count + " from " + pair));
+        return plan.toString();
+    }
+
     /** Throws unless the other nodes can hold every replica of {@code nodeId}. */
     static void requireEnoughNodes(ClusterView cluster, String nodeId) {
         cluster.getNode(nodeId);
@@ -51,8 +69,14 @@ final class NodeEvacuation {
 
     void evacuateNode(Action action) throws IOException, InterruptedException {
         try (var admin = new ClusterAdmin(clusterOptions.loadEnsemble())) {
-            requireEnoughNodes(admin.observeCluster(), nodeId);
-            admin.putRecord(MetadataTable.INTENTS, nodeId, new NodeIntent(nodeId, action));
+            ClusterView cluster = admin.observeCluster();
+            requireEnoughNodes(cluster, nodeId);
+            var intent = new NodeIntent(nodeId, action);
+            System.out.println(formatPlan(cluster, intent));
+            if (dryRun) {
+                return;
+            }
+            admin.putRecord(MetadataTable.INTENTS, nodeId, intent);
             waitUntilEmpty(admin);
         }
         System.out.println(nodeId + " holds no replicas, and can be stopped.");

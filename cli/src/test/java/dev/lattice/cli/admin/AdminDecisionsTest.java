@@ -12,6 +12,7 @@ import dev.lattice.coordination.zookeeper.MemberReport;
 import dev.lattice.coordination.zookeeper.MemberReport.State;
 import dev.lattice.protocol.FeatureLevel;
 import dev.lattice.protocol.cluster.ForcedRecovery;
+import dev.lattice.protocol.cluster.NodeIntent;
 import dev.lattice.protocol.cluster.NodeIntent.Action;
 import dev.lattice.protocol.cluster.NodeRecord;
 import dev.lattice.protocol.cluster.NodeRelease;
@@ -105,6 +106,20 @@ class AdminDecisionsTest {
         addLiveNode("e", List.of(), List.of());
 
         assertThatNoException().isThrownBy(() -> NodeEvacuation.requireEnoughNodes(createView(), "a"));
+    }
+
+    @Test
+    void plansOnlyTheMovesOfTheDrainedNode() {
+        addShard("a", "b", "c");
+        addShard("d", "a", "b");
+        addShard("b", "c", "d");
+        addLiveNode("a", List.of(0), List.of());
+        addLiveNode("b", List.of(2), List.of());
+        addLiveNode("c", List.of(), List.of());
+        addLiveNode("d", List.of(1), List.of());
+
+        assertThat(NodeEvacuation.formatPlan(createView(), new NodeIntent("a", Action.DRAIN)))
+                .isEqualTo("Plan: move 2 replicas\n  1 from a to c\n  1 from a to d");
     }
 
     @Test

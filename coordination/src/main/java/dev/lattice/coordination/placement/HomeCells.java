@@ -1,6 +1,7 @@
 package dev.lattice.coordination.placement;
 
 import dev.lattice.coordination.ClusterView;
+import dev.lattice.protocol.cluster.NodeIntent.Action;
 import dev.lattice.protocol.cluster.NodeRecord;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -10,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 
 /**
@@ -21,18 +23,33 @@ final class HomeCells {
 
     private HomeCells() {}
 
+    /** Returns each shard's cell in a cluster whose {@code nodes} are all active. */
+    static List<String> assignShards(List<NodeRecord> nodes, int shardCount) {
+        return assignShards(nodes, node -> Action.ACTIVE, shardCount);
+    }
+
     /**
-     * Returns each shard's cell. All are "", which stands for any sequencer, while one of {@code activeNodes} has no
-     * cell or no cell is large enough for a shard. A conversion therefore moves nothing before its last restart.
+     * Returns each shard's cell. All are "", which stands for any sequencer, while an active node has no cell or no cell
+     * has had enough nodes for a shard. A conversion therefore moves nothing before its last restart.
+     *
+     * <p>A cell keeps its shards until its last active node leaves. A drained node still counts toward its size, and a
+     * removal reduces that to three at the least. See journal/drain.md.
      */
-    static List<String> assignShards(List<NodeRecord> activeNodes, int shardCount) {
-        Map<String, Long> sizes = activeNodes.stream()
-                .collect(Collectors.groupingBy(NodeRecord::cell, TreeMap::new, Collectors.counting()));
+    static List<String> assignShards(List<NodeRecord> nodes, Function<NodeRecord, Action> getAction, int shardCount) {
+        Map<String, List<Action>> actionsByCell = nodes.stream()
+                .collect(Collectors.groupingBy(NodeRecord::cell, Collectors.mapping(getAction, Collectors.toList())));
+        actionsByCell.values().removeIf(actions -> !actions.contains(Action.ACTIVE));
         var cells = new ArrayList<>(Collections.nCopies(shardCount, ""));
-        if (sizes.containsKey("")) {
+        if (actionsByCell.containsKey("")) {
             return cells;
         }
-        sizes.values().removeIf(size -> size < ClusterView.REPLICATION_FACTOR);
+        var sizes = new TreeMap<String, Long>();
+        actionsByCell.forEach((cell, actions) -> {
+            if (actions.size() >= ClusterView.REPLICATION_FACTOR) {
+                long size = actions.size() - Collections.frequency(actions, Action.REMOVE);
+                sizes.put(cell, Math.max(ClusterView.REPLICATION_FACTOR, size));
+            }
+        });
         long nodeCount = sizes.values().stream().mapToLong(Long::longValue).sum();
         var quotas = new HashMap<String, Long>();
         var choices = new ArrayList<Choice>();

@@ -42,9 +42,10 @@ final class ReplicaPlanner {
         this.settings = settings;
         List<String> homeCells = HomeCells.assignShards(
                 cluster.nodes().values().stream()
-                        .filter(node -> node.action() == Action.ACTIVE && !isLostWithoutCell(cluster, node))
+                        .filter(node -> !isLostWithoutCell(cluster, node))
                         .map(NodeView::record)
                         .toList(),
+                node -> cluster.getNode(node.nodeId()).action(),
                 cluster.shards().size());
         selector = new ReplicaSelector(
                 cluster.nodes().values().stream().map(NodeView::record).toList(), homeCells::get);

@@ -2,9 +2,12 @@ package dev.lattice.coordination.placement;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.lattice.protocol.cluster.NodeIntent.Action;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class CellPlacementTest {
     private static final List<String> TWO_CELLS = List.of("x/a", "x/b", "x/c", "y/a", "y/b", "y/c");
@@ -77,6 +80,57 @@ class CellPlacementTest {
         cluster.startNode("n0", "x/a");
         cluster.runSeconds(200);
         assertThat(cluster.countShardsByCells()).isEqualTo(Map.of("x", 32L, "y", 32L));
+        assertSteady(cluster);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"DRAIN, 3", "DRAIN, 4", "REMOVE, 3"})
+    void movesOnlyTheReplicasOfAnEvacuatedSequencer(Action action, int cellSize) {
+        var cluster = new ModelCluster(
+                64, List.of("y/a", "y/b", "y/c", "x/a", "x/b", "x/c", "x/d").subList(0, 3 + cellSize));
+        long replicaCount = cluster.countReplicas("n3");
+
+        cluster.setIntent("n3", action);
+        cluster.runSeconds(200);
+
+        assertThat(cluster.countReplicas("n3")).isZero();
+        assertThat(cluster.moveCount).isEqualTo(replicaCount);
+        assertSteady(cluster);
+    }
+
+    @Test
+    void returnsReplicasToTheSuccessorOfARemovedSequencer() {
+        var cluster = new ModelCluster(64, TWO_CELLS);
+        cluster.setIntent("n0", Action.REMOVE);
+        cluster.runSeconds(100);
+
+        cluster.startNode("n6", "x/a");
+        cluster.runSeconds(200);
+
+        assertThat(cluster.countShardsByCells()).isEqualTo(Map.of("x", 32L, "y", 32L));
+        assertThat(cluster.moveCount).isEqualTo(2 * 32);
+    }
+
+    @Test
+    void reducesShareOfCellThatKeepsThreeSequencersAfterARemoval() {
+        var cluster = new ModelCluster(64, List.of("x/a", "x/b", "x/c", "y/a", "y/b", "y/c", "y/d"));
+
+        cluster.setIntent("n6", Action.REMOVE);
+        cluster.runSeconds(200);
+
+        assertThat(cluster.countShardsByCells()).isEqualTo(Map.of("x", 32L, "y", 32L));
+    }
+
+    @Test
+    void dividesShardsOfFullyDrainedCellAmongTheOthers() {
+        var cluster = new ModelCluster(60, List.of("x/a", "x/b", "x/c", "y/a", "y/b", "y/c", "z/a", "z/b", "z/c"));
+
+        for (String nodeId : List.of("n0", "n1", "n2")) {
+            cluster.setIntent(nodeId, Action.DRAIN);
+            cluster.runSeconds(100);
+        }
+
+        assertThat(cluster.countShardsByCells()).isEqualTo(Map.of("y", 30L, "z", 30L));
         assertSteady(cluster);
     }
 
