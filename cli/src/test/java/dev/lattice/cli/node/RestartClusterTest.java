@@ -75,6 +75,23 @@ class RestartClusterTest {
         }
     }
 
+    @Test
+    void coordinatorExitsWhenItsDiskRefusesWritesAndRecoversAtItsNextStart() throws Exception {
+        try (var cluster = new TestCluster(directory, 3, 1)) {
+            ProcessHandle process =
+                    cluster.getCluster().getNode("coordinator-3").findProcess().orElseThrow();
+
+            // Like a full disk, this limit fails every write, but it needs no privilege to mount one.
+            assertThat(new ProcessBuilder("prlimit", "--pid=" + process.pid(), "--fsize=0")
+                            .start()
+                            .waitFor())
+                    .isZero();
+
+            assertThat(process.onExit()).succeedsWithin(Duration.ofSeconds(60));
+            cluster.startNodes("coordinator-3");
+        }
+    }
+
     /** The owner does not wait for the coordinators, so a kill could otherwise fall into the documented window. */
     private static void waitUntilWitnessed(LocalCluster nodes, String nodeId, long exceededCounter)
             throws InterruptedException {

@@ -9,6 +9,7 @@ import org.apache.zookeeper.server.ZKDatabase;
 import org.apache.zookeeper.server.ZooKeeperServer;
 import org.apache.zookeeper.server.quorum.QuorumPeer;
 import org.apache.zookeeper.server.quorum.QuorumPeer.QuorumServer;
+import org.apache.zookeeper.util.ServiceUtils;
 
 /** One run of a ZooKeeper server in this process. */
 final class EmbeddedZooKeeper {
@@ -72,6 +73,9 @@ final class EmbeddedZooKeeper {
 
     /** Sets the options that ZooKeeper reads only from system properties. */
     static void configureProcess() {
+        // The default, System.exit, waits for the shutdown hook, which joins the thread that called it.
+        ServiceUtils.setSystemExitProcedure(exitCode ->
+                reportFatalFailure(new IllegalStateException("ZooKeeper cannot continue: exitCode=" + exitCode)));
         // By default a server with an empty database votes, and can elect a leader that lacks acknowledged writes.
         System.setProperty("zookeeper.db.autocreate", "false");
         System.setProperty("zookeeper.admin.enableServer", "false");
@@ -84,6 +88,12 @@ final class EmbeddedZooKeeper {
         // Bounds the transactions that a start replays, and the size of each log file.
         System.setProperty("zookeeper.snapCount", "20000");
         System.setProperty("zookeeper.preAllocSize", "4096");
+    }
+
+    /** Halts a node's process. ZooKeeper's threads have handlers of their own, which only log. */
+    static void reportFatalFailure(RuntimeException failure) {
+        Thread thread = Thread.currentThread();
+        thread.getThreadGroup().uncaughtException(thread, failure);
     }
 
     boolean isRunning() {
