@@ -12,13 +12,17 @@ import com.nimbusds.jose.jwk.source.JWKSetSource;
 import com.nimbusds.jose.jwk.source.JWKSetUnavailableException;
 import com.nimbusds.jose.jwk.source.JWKSource;
 import com.nimbusds.jose.jwk.source.JWKSourceBuilder;
-import com.nimbusds.jose.jwk.source.URLBasedJWKSetSource;
 import com.nimbusds.jose.proc.SecurityContext;
 import com.nimbusds.jose.util.DefaultResourceRetriever;
+import com.nimbusds.jose.util.JSONObjectUtils;
+import com.nimbusds.jose.util.ResourceRetriever;
 import java.io.IOException;
 import java.net.URL;
+import java.text.ParseException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -66,35 +70,49 @@ final class ProviderKeys implements JWKSource<SecurityContext> {
         }
     }
 
+    /** Skips the keys that cannot be parsed, as RFC 7517, section 5, recommends. {@code JWKSet.parse} rejects them all. */
+    private static JWKSet parseKeys(String json) throws ParseException {
+        Map<String, Object> keySet = JSONObjectUtils.parse(json);
+        List<Object> members = keySet == null ? null : JSONObjectUtils.getJSONArray(keySet, "keys");
+        var keys = new ArrayList<JWK>();
+        for (int index = 0; members != null && index < members.size(); index++) {
+            try {
+                keys.add(JWK.parse(JSONObjectUtils.getJSONObject(Map.of("key", members.get(index)), "key")));
+            } catch (ParseException | RuntimeException exception) {
+                LOGGER.warn("Skipping the token key at index={}: {}", index, exception.toString());
+            }
+        }
+        return new JWKSet(keys);
+    }
+
     /** Treats a set without a signing key as an outage, so that it never replaces the cached keys. */
     private final class Fetcher implements JWKSetSource<SecurityContext> {
-        private final JWKSetSource<SecurityContext> source;
+        private final ResourceRetriever retriever =
+                new DefaultResourceRetriever(TIMEOUT_MILLIS, TIMEOUT_MILLIS, MAX_BYTES);
+        private final URL url;
 
         Fetcher(URL url) {
-            source = new URLBasedJWKSetSource<>(
-                    url, new DefaultResourceRetriever(TIMEOUT_MILLIS, TIMEOUT_MILLIS, MAX_BYTES));
+            this.url = url;
         }
 
         @Override
         public JWKSet getJWKSet(JWKSetCacheRefreshEvaluator evaluator, long nowMillis, SecurityContext context)
                 throws KeySourceException {
             try {
-                JWKSet keys = source.getJWKSet(evaluator, nowMillis, context);
+                JWKSet keys = parseKeys(retriever.retrieveResource(url).getContent());
                 if (SIGNING_KEYS.select(keys).isEmpty()) {
-                    throw new JWKSetUnavailableException("The key set has no RSA or EC signing key");
+                    throw new ParseException("The key set has no usable RSA or EC signing key", 0);
                 }
                 lastFetchFailed = false;
                 return keys;
-            } catch (KeySourceException exception) {
+            } catch (IOException | ParseException exception) {
                 LOGGER.warn("Cannot fetch the token key set: {}", exception.getMessage());
                 lastFetchFailed = true;
-                throw exception;
+                throw new JWKSetUnavailableException("Cannot fetch url=" + url, exception);
             }
         }
 
         @Override
-        public void close() throws IOException {
-            source.close();
-        }
+        public void close() {}
     }
 }

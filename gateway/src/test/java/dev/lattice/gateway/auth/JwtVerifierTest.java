@@ -131,7 +131,7 @@ class JwtVerifierTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"{\"keys\": []}", "<html>Maintenance</html>", ""})
+    @ValueSource(strings = {"{\"keys\": []}", "{\"keys\": [{}]}", "{}", "null", "<html>Maintenance</html>", ""})
     void keepsKeysAndDefersUnknownOnesWhileProviderHasNoUsableAnswer(String answer) throws IOException, JOSEException {
         ECKey oldKey = createKey("old");
         var body = new AtomicReference<>(new JWKSet(oldKey).toString());
@@ -145,6 +145,33 @@ class JwtVerifierTest {
             assertThat(runningVerifier.verifyToken(signWithKey(oldKey)).user()).isEqualTo("alice");
             assertThat(runningVerifier.hasKeys()).isTrue();
             assertThat(createKeySetVerifier(provider).hasKeys()).isFalse();
+        } finally {
+            provider.stop(0);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "{'kty':'RSA','kid':'no-modulus','e':'AQAB'}",
+                "{'kty':'EC','crv':'brainpoolP256r1','x':'AQ','y':'AQ'}",
+                "{'kty':'EC','crv':'P-256','x':'AQ','y':'AQ'}",
+                "{'kty':'RSA','n':'AQAB','e':'AQAB','x5c':['AQAB']}",
+                "{'kty':'RSA','n':'AQAB','e':'AQAB','key_ops':['unknown']}",
+                "{'kty':'AKP'}",
+                "{}",
+                "null",
+                "7"
+            })
+    void skipsUnusableKey(String unusableKey) throws IOException, JOSEException {
+        ECKey key = createKey("usable");
+        String body = "{\"keys\": [%s, %s]}".formatted(unusableKey.replace('\'', '"'), key.toPublicJWK());
+        HttpServer provider = startProvider(() -> body);
+        try {
+            assertThat(createKeySetVerifier(provider)
+                            .verifyToken(signWithKey(key))
+                            .user())
+                    .isEqualTo("alice");
         } finally {
             provider.stop(0);
         }
