@@ -1,6 +1,5 @@
 package dev.lattice.gateway.netty;
 
-import com.sun.management.UnixOperatingSystemMXBean;
 import dev.lattice.runtime.netty.NettyTransport;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.ChannelHandlerContext;
@@ -10,11 +9,9 @@ import io.netty.channel.MaxMessagesRecvByteBufAllocator;
 import io.netty.channel.RecvByteBufAllocator;
 import io.netty.channel.ServerChannelRecvByteBufAllocator;
 import io.netty.channel.socket.SocketChannel;
-import java.lang.management.ManagementFactory;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -41,22 +38,14 @@ final class ConnectionAcceptor extends ChannelInboundHandlerAdapter {
     private final List<Worker> workers;
     private final @Nullable ClientTls tls;
     private final ArrayDeque<SocketChannel> waitingChannels = new ArrayDeque<>();
-    private final long maxConnections;
-    private final AtomicInteger connectionCount = new AtomicInteger();
+    private final ConnectionLimit limit;
     private int nextWorkerIndex;
     private boolean turnScheduled;
 
-    ConnectionAcceptor(List<Worker> workers, @Nullable ClientTls tls, long maxConnections) {
+    ConnectionAcceptor(List<Worker> workers, @Nullable ClientTls tls, ConnectionLimit limit) {
         this.workers = workers;
         this.tls = tls;
-        this.maxConnections = maxConnections;
-    }
-
-    /** Returns 95% of the limit on open files. The rest is for links to sequencers, and for refusing connections. */
-    static long getMaxConnections() {
-        return ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean system
-                ? system.getMaxFileDescriptorCount() / 20 * 19
-                : Long.MAX_VALUE;
+        this.limit = limit;
     }
 
     @Override
@@ -72,12 +61,11 @@ final class ConnectionAcceptor extends ChannelInboundHandlerAdapter {
     @Override
     public void channelRead(ChannelHandlerContext context, Object message) {
         var channel = (SocketChannel) message;
-        if (connectionCount.get() >= maxConnections) {
+        if (!limit.tryAddConnection()) {
             // Closing sends the client to another gateway at once, instead of after its timeout.
             channel.unsafe().closeForcibly();
             return;
         }
-        connectionCount.incrementAndGet();
         waitingChannels.add(channel);
     }
 
@@ -132,7 +120,7 @@ final class ConnectionAcceptor extends ChannelInboundHandlerAdapter {
                 HttpConnection.install(worker, channel);
             }
         });
-        accepted.closeFuture().addListener(future -> connectionCount.decrementAndGet());
+        accepted.closeFuture().addListener(future -> limit.removeConnection());
         worker.loop().getNettyLoop().register(accepted);
     }
 }

@@ -37,10 +37,12 @@ public final class GatewayServer implements AutoCloseable {
     private final Set<GatewayCore> readyCores = ConcurrentHashMap.newKeySet();
     private final ServerSocketChannel serverChannel;
     private final @Nullable ClientTls tls;
+    private final ConnectionLimit connectionLimit;
     private volatile boolean hasTokenKeys;
     private volatile boolean stopping;
 
-    private GatewayServer(GatewayConfig config) {
+    private GatewayServer(GatewayConfig config, ConnectionLimit connectionLimit) {
+        this.connectionLimit = connectionLimit;
         this.config = config;
         tls = config.tls() == null ? null : new ClientTls(config.tls(), config.eventLoopCount());
         serverChannel = new ReflectiveChannelFactory<>(NettyTransport.getServerChannelClass()).newChannel();
@@ -48,9 +50,12 @@ public final class GatewayServer implements AutoCloseable {
 
     /** Returns once the port is bound. The links to sequencers open in the background. */
     public static GatewayServer start(GatewayConfig config, MeterRegistry registry) {
+        return start(config, registry, ConnectionLimit.createForProcess());
+    }
 
+    static GatewayServer start(GatewayConfig config, MeterRegistry registry, ConnectionLimit connectionLimit) {
         var origins = new OriginPolicy(config.gatewayUrls(), config.allowedOrigins());
-        var server = new GatewayServer(config);
+        var server = new GatewayServer(config, connectionLimit);
         try {
             server.startWorkers(origins, registry);
             server.bindPort();
@@ -66,7 +71,10 @@ public final class GatewayServer implements AutoCloseable {
     }
 
     public boolean isReady() {
-        return !stopping && hasTokenKeys && readyCores.size() == config.eventLoopCount();
+        return !stopping
+                && hasTokenKeys
+                && connectionLimit.hasHeadroom()
+                && readyCores.size() == config.eventLoopCount();
     }
 
     /** Refuses new connections, moves the clients to other gateways, finishes HTTP requests, and stops. Blocks until then. */
@@ -165,9 +173,7 @@ public final class GatewayServer implements AutoCloseable {
     }
 
     private void bindPort() {
-        serverChannel
-                .pipeline()
-                .addLast(new ConnectionAcceptor(List.copyOf(workers), tls, ConnectionAcceptor.getMaxConnections()));
+        serverChannel.pipeline().addLast(new ConnectionAcceptor(List.copyOf(workers), tls, connectionLimit));
         workers.get(0).loop().getNettyLoop().register(serverChannel).syncUninterruptibly();
         ChannelFuture binding = serverChannel.bind(config.bindAddress()).awaitUninterruptibly();
         if (!binding.isSuccess()) {

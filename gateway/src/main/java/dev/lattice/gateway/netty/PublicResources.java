@@ -50,9 +50,10 @@ final class PublicResources {
                 Optional.of(
                         readiness.getAsBoolean()
                                 ? ApiResponse.createText(200, "ready\n")
-                                : ApiResponse.createProblem(new RefusalException(
-                                        ErrorCode.UNAVAILABLE,
-                                        "The gateway is stopping, is degraded or reaches no owner")));
+                                : ApiResponse.createProblem(
+                                        new RefusalException(
+                                                ErrorCode.UNAVAILABLE,
+                                                "The gateway is stopping, is degraded, is near its limit on open files, has no token keys or reaches no owner")));
             default -> Optional.empty();
         };
     }

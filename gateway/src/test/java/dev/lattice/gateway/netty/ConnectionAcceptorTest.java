@@ -27,7 +27,8 @@ class ConnectionAcceptorTest {
                     new ReflectiveChannelFactory<>(NettyTransport.getServerChannelClass()).newChannel();
             var counter = new AcceptCounter();
             server.config().setAutoRead(false);
-            server.pipeline().addLast(counter, new ConnectionAcceptor(List.of(), null, CONNECTION_COUNT));
+            server.pipeline()
+                    .addLast(counter, new ConnectionAcceptor(List.of(), null, new ConnectionLimit(CONNECTION_COUNT)));
             loop.getNettyLoop().register(server).sync();
             server.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0))
                     .sync();
@@ -49,7 +50,7 @@ class ConnectionAcceptorTest {
         try (var loop = new NettyEventLoop("acceptor")) {
             ServerSocketChannel server =
                     new ReflectiveChannelFactory<>(NettyTransport.getServerChannelClass()).newChannel();
-            server.pipeline().addLast(new ConnectionAcceptor(List.of(), null, 0));
+            server.pipeline().addLast(new ConnectionAcceptor(List.of(), null, new ConnectionLimit(0)));
             loop.getNettyLoop().register(server).sync();
             server.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0))
                     .sync();

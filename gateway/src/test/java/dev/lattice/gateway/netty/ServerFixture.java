@@ -42,6 +42,15 @@ final class ServerFixture implements AutoCloseable {
     }
 
     ServerFixture(TokenVerifier verifier, Consumer<GatewayConfig.Builder> configure) {
+        this(verifier, configure, ConnectionLimit.createForProcess());
+    }
+
+    ServerFixture(ConnectionLimit connectionLimit) {
+        this(JwtVerifier.forSecret(SECRET, "issuer", "audience"), config -> {}, connectionLimit);
+    }
+
+    private ServerFixture(
+            TokenVerifier verifier, Consumer<GatewayConfig.Builder> configure, ConnectionLimit connectionLimit) {
         var network = new NettyNetwork(sequencerLoop, null);
         String address = "127.0.0.1:" + network.bind("127.0.0.1", 0);
         sequencer = CompletableFuture.supplyAsync(
@@ -60,7 +69,7 @@ final class ServerFixture implements AutoCloseable {
                 verifier,
                 SECRET);
         configure.accept(config);
-        server = GatewayServer.start(config.build(), registry);
+        server = GatewayServer.start(config.build(), registry, connectionLimit);
         waitUntil(server::isReady);
     }
 
