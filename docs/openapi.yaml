@@ -573,6 +573,10 @@ components:
       properties:
         type: { type: string, enum: [unchanged, inserted, deleted, formatted] }
         user: { type: string }
+        formatUsers:
+          description: By attribute, the other users who changed the formats of a formatted or inserted passage.
+          type: object
+          additionalProperties: { type: string }
         content: { $ref: "#/components/schemas/Delta" }
         previousContent:
           description: Only for a formatted passage. The same text with the formats of the earlier version.

@@ -45,9 +45,35 @@ A wrong guess: I expected random text to exhaust the budget and come out as one 
 
 ## Credit for text that came back
 
-Replaying every edit into an attributed rope would know each character's author, at the cost of a second replay (not built). Instead a restore, whose client ID names its source
-version, or an insert as long as a deletion by the same user, is a candidate. If its text equals what was deleted, its spans take their authors from the changes up to the source version.
-Text written before `from` stays credited to the user who brought it back: between those two versions, that user made the change.
+Authors first came from the composed edits. A restore, or an insert as long as a deletion by the same user, took its authors from the changes up to the source version if its text was
+exactly what had been deleted. That named the wrong user in four ways:
+
+- A revision that was pasted over a sentence took every change in it, because its text differed.
+- A format had one author for all attributes, the last, so a strikethrough went to whoever made the text bold, even after an undo.
+- An undo of backspaces, or of fewer than four characters, was no candidate.
+- Each candidate composed all earlier edits, so a budget kept only the last 13 in a contract of 300,000 characters.
+
+| Option | Result |
+|---|---|
+| Compare each candidate by word, and keep composing | Not built. The budget stays, and with it wrong names |
+| Keep deleted text in the sequence as tombstones | Not built. Memory grows with everything ever pasted, and typos between the tombstones spoil the comparison |
+| **Chosen:** replay the edits into a B-tree of spans, in which each character has an identity and each attribute a stack of changes | Below |
+
+An insertion is looked up among its author's recent deletions: by position for an undo, by text for a move, and by word for a revision. A restore copies the spans of its source version.
+Text keeps its identity when it returns, so one that returns to its own position is simply retained, and a changed digit in a pasted-over amount stays its author's.
+
+It costs a second replay of the content. Median milliseconds of nine redlines of a million edits, one run each, at a load average of 8:
+
+| Workload | Composed | Replayed |
+|---|---|---|
+| Recorded typing | 206 | 1,021; 1,024 with keystrokes buffered before the rope (from any start: 865 and 620) |
+| Room | 857 | 2,170 |
+| Scattered | 881 | 4,498 |
+
+A third of that is the rope, and a quarter the tree. A right name is worth it: a negotiation has thousands of edits, not a million, and the work is off the event loop.
+
+Wrong guesses: I expected a restore to need no more than popping each attribute's stack, but an undo has already popped the change that the restore brings back. And matching
+single keystrokes against backspaces gave the `2` of a retyped `275000` to the author of `250000`, so a returned prefix goes to the typist who finishes the word.
 
 ## Numbers
 

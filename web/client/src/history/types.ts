@@ -26,6 +26,8 @@ export interface Passage {
   readonly type: "unchanged" | "inserted" | "deleted" | "formatted";
   /** Who made the change. Absent for an unchanged passage. */
   readonly user?: string;
+  /** By attribute, the other users who changed the formats of a formatted or inserted passage. */
+  readonly formatUsers?: Readonly<Record<string, string>>;
   readonly content: Delta;
   /** For a formatted passage, the same text with the formats of the earlier version. */
   readonly previousContent?: Delta;

@@ -1,4 +1,4 @@
-import type { Delta, Passage } from "@lattice-docs/client";
+import { Delta, type Passage } from "@lattice-docs/client";
 import { DOMSerializer, Fragment, type Node as EditorNode } from "prosemirror-model";
 import { createElement } from "../app/dom.js";
 import { parseLines } from "../binding/conversion.js";
@@ -20,8 +20,8 @@ interface VersionLine {
   /** Has the line's format, and no meaningful content. */
   readonly node: EditorNode;
   readonly clauseNumber: string | null;
-  /** Who changed its newline. */
-  readonly user: string | undefined;
+  /** The passage that contains its newline. */
+  readonly passage: Passage;
 }
 
 /**
@@ -66,7 +66,7 @@ function locateLines(
   absentType: Passage["type"],
   getContent: (passage: Passage) => Delta,
 ): Map<number, VersionLine> {
-  const lines: { node: EditorNode; user: string | undefined; startRowIndex: number }[] = [];
+  const lines: { node: EditorNode; passage: Passage; startRowIndex: number }[] = [];
   let rowIndex = 0;
   let startRowIndex: number | null = null;
   for (const passage of passages) {
@@ -74,7 +74,7 @@ function locateLines(
       if (passage.type !== absentType) {
         startRowIndex ??= rowIndex;
         if (endsLine) {
-          lines.push({ node, user: passage.user, startRowIndex });
+          lines.push({ node, passage, startRowIndex });
           startRowIndex = null;
         }
       }
@@ -91,13 +91,22 @@ function locateLines(
 }
 
 function splitByFormatChange(passage: Passage): DescribedPassage[] {
-  if (passage.previousContent === undefined) return [passage];
+  const { formatUsers } = passage;
+  if (passage.previousContent === undefined) {
+    if (formatUsers === undefined) return [passage];
+    // Other users have formatted this inserted text.
+    return passage.content.ops.map((insert) => {
+      const formats = Object.entries(insert.attributes ?? {}).filter(([key]) => key in formatUsers);
+      const description = describeMarkChange(Object.fromEntries(formats), formatUsers);
+      return { ...passage, content: new Delta([insert]), description };
+    });
+  }
   let end = 0;
   // Both have the same text, so their difference consists of retains.
   return passage.previousContent.diff(passage.content).ops.map(({ retain, attributes = {} }) => ({
     ...passage,
     content: passage.content.slice(end, (end += retain as number)),
-    description: describeMarkChange(attributes),
+    description: describeMarkChange(attributes, formatUsers),
   }));
 }
 
@@ -113,8 +122,12 @@ function renderSegment({ type, user, description }: DescribedPassage, segment: E
 function renderRow(line: EditorNode, content: Node[], earlier?: VersionLine, later?: VersionLine): HTMLElement {
   const row = serializer.serializeNode(line) as HTMLElement;
   row.replaceChildren(...content);
-  const description = earlier && later && describeLineChange(getLineFormat(earlier.node), getLineFormat(later.node));
-  if (description) row.append(createChange("formatted", later.user ?? earlier.user, description, createPilcrow()));
+  const description =
+    earlier &&
+    later &&
+    describeLineChange(getLineFormat(earlier.node), getLineFormat(later.node), later.passage.formatUsers);
+  if (description)
+    row.append(createChange("formatted", later.passage.user ?? earlier.passage.user, description, createPilcrow()));
   if (!row.hasChildNodes()) row.append(createElement("br"));
   const [earlierNumber, laterNumber] = [earlier?.clauseNumber ?? null, later?.clauseNumber ?? null];
   if (earlierNumber !== laterNumber) {

@@ -10,6 +10,8 @@ public enum Feature {
     TRANSFER_PARTS(2),
     /** A gateway cancels a request to an owner. */
     CANCELLATION(2),
+    /** A redline names the user of each format. */
+    FORMAT_USERS(3),
     /** The owner checks original edits for conflicts, and sends the changes of its list of marks. */
     CONFLICT_CHECKS(3);
 

@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.Locale;
+import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -42,6 +43,13 @@ final class RedlineBody {
             json.writeStringField("type", passage.type().name().toLowerCase(Locale.ROOT));
             if (passage.type() != Passage.Type.UNCHANGED) {
                 json.writeStringField("user", passage.user());
+            }
+            if (!passage.formatUsers().isEmpty()) {
+                json.writeObjectFieldStart("formatUsers");
+                for (Map.Entry<String, String> entry : passage.formatUsers().entrySet()) {
+                    json.writeStringField(entry.getKey(), entry.getValue());
+                }
+                json.writeEndObject();
             }
             json.writeFieldName("content");
             int length = DeltaJson.writePieces(json, passage.content()::forEach);

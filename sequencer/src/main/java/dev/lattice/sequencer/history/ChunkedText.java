@@ -1,6 +1,7 @@
 package dev.lattice.sequencer.history;
 
 import dev.lattice.ot.Document;
+import java.util.function.BiFunction;
 import java.util.stream.IntStream;
 
 /** A document's text with indexing in constant time, in strings that are small enough to allocate without delaying a safepoint. */
@@ -12,9 +13,17 @@ final class ChunkedText implements CharSequence {
     private final int length;
 
     ChunkedText(Document content) {
-        length = content.getLength();
+        this(content.getLength(), content::getText);
+    }
+
+    ChunkedText(String text) {
+        this(text.length(), text::substring);
+    }
+
+    private ChunkedText(int length, BiFunction<Integer, Integer, String> readRange) {
+        this.length = length;
         chunks = IntStream.iterate(0, start -> start < length, start -> start + CHUNK_LENGTH)
-                .mapToObj(start -> content.getText(start, Math.min(length, start + CHUNK_LENGTH)))
+                .mapToObj(start -> readRange.apply(start, Math.min(length, start + CHUNK_LENGTH)))
                 .toArray(String[]::new);
     }
 

@@ -1,6 +1,7 @@
 package dev.lattice.sequencer.history;
 
 import dev.lattice.ot.Attributes;
+import dev.lattice.ot.Delta;
 import dev.lattice.ot.Document;
 import java.util.ArrayList;
 import java.util.List;
@@ -21,16 +22,23 @@ final class ContentCursor {
 
     ContentCursor(Document content) {
         text = new ChunkedText(content);
-        content.visitFormats((attributes, length) -> {
-            int lastIndex = runEnds.size() - 1;
-            int end = (lastIndex < 0 ? 0 : runEnds.getInt(lastIndex)) + length;
-            if (lastIndex >= 0 && runAttributes.get(lastIndex).equals(attributes)) {
-                runEnds.setInt(lastIndex, end);
-            } else {
-                runEnds.addInt(end);
-                runAttributes.add(attributes);
-            }
-        });
+        content.visitFormats(this::addRun);
+    }
+
+    ContentCursor(Delta inserts) {
+        text = new ChunkedText(inserts.getInsertedText());
+        inserts.getComponents().forEach(insert -> addRun(insert.attributes(), insert.length()));
+    }
+
+    private void addRun(Attributes attributes, int length) {
+        int lastIndex = runEnds.size() - 1;
+        int end = (lastIndex < 0 ? 0 : runEnds.getInt(lastIndex)) + length;
+        if (lastIndex >= 0 && runAttributes.get(lastIndex).equals(attributes)) {
+            runEnds.setInt(lastIndex, end);
+        } else {
+            runEnds.addInt(end);
+            runAttributes.add(attributes);
+        }
     }
 
     ChunkedText getText() {

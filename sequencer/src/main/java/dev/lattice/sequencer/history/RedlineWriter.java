@@ -5,31 +5,42 @@ import dev.lattice.protocol.Limits;
 import dev.lattice.protocol.codec.ByteChunks;
 import dev.lattice.protocol.codec.ContentEncoder;
 import dev.lattice.protocol.history.Passage;
+import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
 
 /** Encodes the {@link NetDifference} of two versions as passages with authors, merging neighbours of one type and user. */
 public final class RedlineWriter {
-    private final ChangeTracker tracker;
+    /** The format that changes a text's meaning, and therefore names the passage's user if several users formatted it. */
+    private static final String PRIMARY_FORMAT = "strike";
+
+    private final Authors authors = new Authors();
+    private final boolean listsFormatUsers;
+    private final Span.Cursor laterSpans;
     private final ContentCursor earlierCursor;
     private final ContentCursor laterCursor;
     private final AuthorIndex deleters;
     private final AuthorIndex inserters;
-    private final AuthorIndex formatters;
     private final ByteChunks.Builder output = new ByteChunks.Builder();
     private final ContentEncoder content = new ContentEncoder();
     private Passage.Type type = Passage.Type.UNCHANGED;
     private int author = ChangeList.NO_AUTHOR;
+    private Map<String, String> formatUsers = Map.of();
 
-    private RedlineWriter(VersionComparison comparison) {
-        tracker = comparison.trackOriginalAuthors();
+    private RedlineWriter(VersionComparison comparison, boolean listsFormatUsers) {
+        this.listsFormatUsers = listsFormatUsers;
+        Attribution attribution = comparison.attributeEdits(authors);
+        List<Span> spans = attribution.listSpans();
+        laterSpans = new Span.Cursor(spans);
         earlierCursor = new ContentCursor(comparison.getEarlierContent());
         laterCursor = new ContentCursor(comparison.getLaterContent());
         ChunkedText earlierText = earlierCursor.getText();
         ChunkedText laterText = laterCursor.getText();
         deleters = new AuthorIndex(earlierText);
         inserters = new AuthorIndex(laterText);
-        formatters = new AuthorIndex(laterText);
-        ChangeList edits = tracker.composeEdits();
+        ChangeList edits = NetChanges.listChanges(attribution, spans, laterText);
         indexAuthors(edits);
         int laterIndex = 0;
         for (Hunk hunk : NetDifference.findHunks(earlierText, laterText, edits)) {
@@ -37,11 +48,8 @@ public final class RedlineWriter {
             deleters.visitAuthors(
                     hunk.earlierStart(),
                     hunk.earlierEnd(),
-                    (deleter, length) -> writeText(Passage.Type.DELETED, deleter, earlierCursor, length));
-            inserters.visitAuthors(
-                    hunk.laterStart(),
-                    hunk.laterEnd(),
-                    (inserter, length) -> writeText(Passage.Type.INSERTED, inserter, laterCursor, length));
+                    (deleter, length) -> writeText(Passage.Type.DELETED, deleter, Map.of(), earlierCursor, length));
+            inserters.visitAuthors(hunk.laterStart(), hunk.laterEnd(), this::writeInsertedText);
             laterIndex = hunk.laterEnd();
         }
         writeEqualText(laterIndex, laterText.length());
@@ -49,8 +57,8 @@ public final class RedlineWriter {
     }
 
     /** Returns the encoded passages, or nothing if they exceed {@link Limits#MAX_CONTENT_BYTES}. */
-    public static Optional<ByteChunks> encodePassages(VersionComparison comparison) {
-        var writer = new RedlineWriter(comparison);
+    public static Optional<ByteChunks> encodePassages(VersionComparison comparison, boolean listsFormatUsers) {
+        var writer = new RedlineWriter(comparison, listsFormatUsers);
         return writer.isTooLarge() ? Optional.empty() : Optional.of(writer.output.build());
     }
 
@@ -66,10 +74,6 @@ public final class RedlineWriter {
                 deleters.addRange(earlierIndex, earlierLength, spanAuthor);
                 inserters.addRange(laterIndex, laterLength, spanAuthor);
             }
-            // Retyping text with other formats changes them too.
-            if (spanAuthor != ChangeList.NO_AUTHOR) {
-                formatters.addRange(laterIndex, laterLength, spanAuthor);
-            }
             earlierIndex += earlierLength;
             laterIndex += laterLength;
         }
@@ -79,38 +83,81 @@ public final class RedlineWriter {
         int index = laterStart;
         while (index < laterEnd) {
             int length = Math.min(laterEnd - index, Math.min(earlierCursor.getRunLength(), laterCursor.getRunLength()));
-            Attributes earlierAttributes = earlierCursor.getAttributes();
+            Attributes change = RestoringEdit.computeChange(earlierCursor.getAttributes(), laterCursor.getAttributes());
             earlierCursor.skipText(length);
-            if (earlierAttributes.equals(laterCursor.getAttributes())) {
-                writeText(Passage.Type.UNCHANGED, ChangeList.NO_AUTHOR, laterCursor, length);
-            } else {
-                formatters.visitAuthors(
-                        index,
-                        index + length,
-                        (formatter, spanLength) ->
-                                writeText(Passage.Type.FORMATTED, formatter, laterCursor, spanLength));
+            for (Span span : laterSpans.readSpans(length)) {
+                if (change.isEmpty()) {
+                    writeText(Passage.Type.UNCHANGED, ChangeList.NO_AUTHOR, Map.of(), laterCursor, span.length());
+                } else {
+                    writeFormattedText(span, index, change.toMap().keySet());
+                }
+                index += span.length();
             }
-            index += length;
         }
     }
 
-    private void writeText(Passage.Type runType, int runAuthor, ContentCursor cursor, int length) {
-        if (length == 0) {
-            return;
+    private void writeFormattedText(Span span, int index, Set<String> keys) {
+        FormatChange primary = FormatChange.find(
+                span.formats(),
+                keys.contains(PRIMARY_FORMAT) ? PRIMARY_FORMAT : keys.iterator().next());
+        AuthorIndex.SpanVisitor writer = (formatter, length) -> writeText(
+                Passage.Type.FORMATTED, formatter, listFormatUsers(span, keys, formatter), laterCursor, length);
+        if (primary == null) {
+            // Retyping text with other formats changes them too.
+            inserters.visitAuthors(index, index + span.length(), writer);
+        } else {
+            writer.visitSpan(primary.author(), span.length());
         }
-        if (runType != type || runAuthor != author) {
+    }
+
+    private void writeInsertedText(int inserter, int length) {
+        for (Span span : laterSpans.readSpans(length)) {
+            // The characters of a span have had the same changes, but may have been inserted with different formats.
+            laterCursor.readText(span.length(), (text, start, end, attributes) -> {
+                Set<String> keys =
+                        span.formats() == null ? Set.of() : attributes.toMap().keySet();
+                startPassage(Passage.Type.INSERTED, inserter, listFormatUsers(span, keys, inserter));
+                content.appendText(text, start, end, attributes);
+            });
+        }
+    }
+
+    /** Returns who changed each of {@code keys}, unless it was {@code passageAuthor}. */
+    private Map<String, String> listFormatUsers(Span span, Set<String> keys, int passageAuthor) {
+        if (!listsFormatUsers || keys.isEmpty()) {
+            return Map.of();
+        }
+        Map<String, String> users = new TreeMap<>();
+        for (String key : keys) {
+            FormatChange change = FormatChange.find(span.formats(), key);
+            if (change != null && change.author() != passageAuthor) {
+                users.put(key, authors.getUser(change.author()));
+            }
+        }
+        return users;
+    }
+
+    private void writeText(
+            Passage.Type runType, int runAuthor, Map<String, String> runFormatUsers, ContentCursor cursor, int length) {
+        startPassage(runType, runAuthor, runFormatUsers);
+        cursor.readText(length, content::appendText);
+    }
+
+    /** Continues the current passage if it is of the same kind. */
+    private void startPassage(Passage.Type runType, int runAuthor, Map<String, String> runFormatUsers) {
+        if (runType != type || runAuthor != author || !runFormatUsers.equals(formatUsers)) {
             finishPassage();
             type = runType;
             author = runAuthor;
+            formatUsers = runFormatUsers;
         }
-        cursor.readText(length, content::appendText);
     }
 
     private void finishPassage() {
         if (!content.isEmpty()) {
             ByteChunks passageContent = content.build();
             if (!isTooLarge()) {
-                Passage.writeEncoded(output, type, tracker.getUser(author), passageContent);
+                Passage.writeEncoded(output, type, authors.getUser(author), formatUsers, passageContent);
             }
         }
     }

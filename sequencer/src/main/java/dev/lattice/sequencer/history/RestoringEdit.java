@@ -61,12 +61,15 @@ public final class RestoringEdit {
             Attributes current = later.getAttributes();
             earlier.skipText(length);
             later.skipText(length);
-            edit.retain(length, target.equals(current) ? Attributes.NONE : computeChange(current, target));
+            edit.retain(length, computeChange(current, target));
             remainingLength -= length;
         }
     }
 
-    private static Attributes computeChange(Attributes current, Attributes target) {
+    static Attributes computeChange(Attributes current, Attributes target) {
+        if (target.equals(current)) {
+            return Attributes.NONE;
+        }
         Map<String, @Nullable Object> currentValues = current.toMap();
         Map<String, @Nullable Object> targetValues = target.toMap();
         var keys = new TreeSet<>(currentValues.keySet());

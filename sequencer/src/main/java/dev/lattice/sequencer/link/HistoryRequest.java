@@ -49,11 +49,11 @@ record HistoryRequest(DocumentLog document, Responder respond) {
                 1, (reader, headSeq) -> new DocumentResponse.Versions(Timeline.listVersions(reader, headSeq, request)));
     }
 
-    void readRedline(long fromSeq, long toSeq) {
+    void readRedline(long fromSeq, long toSeq, boolean listsFormatUsers) {
         startComparison(
                 fromSeq,
                 toSeq,
-                (comparison, lastSeq) -> RedlineWriter.encodePassages(comparison)
+                (comparison, lastSeq) -> RedlineWriter.encodePassages(comparison, listsFormatUsers)
                         .<DocumentResponse>map(passages -> new DocumentResponse.Redline(lastSeq, passages))
                         .orElseGet(() -> Failures.createPermanent(
                                 ErrorCode.DOCUMENT_TOO_LARGE,

@@ -1,5 +1,6 @@
 package dev.lattice.sequencer.link;
 
+import dev.lattice.protocol.Feature;
 import dev.lattice.protocol.cluster.StoredRevocation;
 import dev.lattice.protocol.codec.ByteReader;
 import dev.lattice.protocol.link.DocumentRequest;
@@ -89,7 +90,11 @@ public final class RequestSession implements LinkListener {
         } else if (request instanceof DocumentRequest.ListVersions list) {
             startHistoryRead(documentId, respond, history -> history.listVersions(list));
         } else if (request instanceof DocumentRequest.ReadRedline read) {
-            startHistoryRead(documentId, respond, history -> history.readRedline(read.fromSeq(), read.toSeq()));
+            startHistoryRead(
+                    documentId,
+                    respond,
+                    history -> history.readRedline(
+                            read.fromSeq(), read.toSeq(), context.directory().isEnabled(Feature.FORMAT_USERS)));
         } else if (request instanceof DocumentRequest.ReadRestoringEdit read) {
             startHistoryRead(documentId, respond, history -> history.readRestoringEdit(read.seq(), read.baseSeq()));
         } else if (request instanceof DocumentRequest.NameVersion name) {

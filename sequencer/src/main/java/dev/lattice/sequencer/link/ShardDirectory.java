@@ -2,6 +2,7 @@ package dev.lattice.sequencer.link;
 
 import dev.lattice.log.LogEnvironment;
 import dev.lattice.log.ReplicatedLog;
+import dev.lattice.protocol.Feature;
 import dev.lattice.protocol.cluster.ClusterConfig;
 import dev.lattice.protocol.cluster.MetadataTable;
 import dev.lattice.protocol.cluster.ShardRecord;
@@ -38,6 +39,10 @@ public final class ShardDirectory {
         for (int shard = 0; shard < config.shardCount(); shard++) {
             routes.put(shard, new ShardRoute(shard, 0, "", false));
         }
+    }
+
+    boolean isEnabled(Feature feature) {
+        return environment.getClusterLevel().isEnabled(feature);
     }
 
     /** Announces the shard's route if it has changed. */

@@ -94,7 +94,7 @@ public final class HistoryBenchmark {
 
     private static void measureRedline(String name, DocumentReader reader, long fromSeq, long toSeq) {
         Function<Integer, Object> operation =
-                run -> RedlineWriter.encodePassages(new VersionComparison(reader, fromSeq, toSeq))
+                run -> RedlineWriter.encodePassages(new VersionComparison(reader, fromSeq, toSeq), true)
                         .orElseThrow();
         measureOperation(name, operation);
         System.out.println("  inserted characters: "
@@ -108,11 +108,12 @@ public final class HistoryBenchmark {
         System.out.println(
                 "seq=" + headSeq + " length=" + reader.readContent(headSeq).getLength());
         measureOperation(
-                "redline, all edits", run -> RedlineWriter.encodePassages(new VersionComparison(reader, 1, headSeq)));
+                "redline, all edits",
+                run -> RedlineWriter.encodePassages(new VersionComparison(reader, 1, headSeq), true));
         measureOperation(
                 "redline, any start",
                 run -> RedlineWriter.encodePassages(
-                        new VersionComparison(reader, 1 + 99_991L * run, headSeq - 9_973L * run)));
+                        new VersionComparison(reader, 1 + 99_991L * run, headSeq - 9_973L * run), true));
         measureOperation(
                 "restore, any start",
                 run -> RestoringEdit.createEdit(new VersionComparison(reader, 1 + 99_991L * run, headSeq)));

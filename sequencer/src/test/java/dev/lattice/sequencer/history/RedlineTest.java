@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.lattice.ot.Attributes;
 import dev.lattice.ot.Delta;
 import dev.lattice.ot.Document;
+import dev.lattice.protocol.RestoreClientId;
 import dev.lattice.protocol.history.Passage;
 import dev.lattice.testkit.SimulatedDisk;
 import dev.lattice.testkit.Simulation;
@@ -13,6 +14,7 @@ import java.util.SplittableRandom;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -46,9 +48,40 @@ class RedlineTest {
                             .build());
         }
 
+        Draft formatRange(String user, int index, int length, String key, @Nullable Object value) {
+            return applyEdit(
+                    user,
+                    Delta.builder()
+                            .retain(index)
+                            .retain(length, Attributes.of(key, value))
+                            .build());
+        }
+
+        /** Types or deletes one character per edit; {@code <} is Backspace and {@code >} is Delete. */
+        Draft pressKeys(String user, int caret, String keys) {
+            int index = caret;
+            for (String key : keys.split("", keys.length())) {
+                switch (key) {
+                    case "<" -> replaceRange(user, --index, 1, "");
+                    case ">" -> replaceRange(user, index, 1, "");
+                    default -> replaceRange(user, index++, 0, key);
+                }
+            }
+            return this;
+        }
+
+        Draft restoreVersion(String user, long seq) {
+            long baseSeq = history.getSeq();
+            Delta edit = RestoringEdit.createEdit(new VersionComparison(history.createReader(), seq, baseSeq));
+            content.apply(edit);
+            history.addEdit(user, RestoreClientId.createClientId(seq, baseSeq), 1, edit);
+            return this;
+        }
+
         List<Passage> readPassages() {
             var comparison = new VersionComparison(history.createReader(), 1, history.getSeq());
-            return Passage.decodeAll(RedlineWriter.encodePassages(comparison).orElseThrow());
+            return Passage.decodeAll(
+                    RedlineWriter.encodePassages(comparison, true).orElseThrow());
         }
 
         /** Leaves out the empty user. */
@@ -56,11 +89,12 @@ class RedlineTest {
             return readPassages().stream()
                     .map(passage -> {
                         String text = passage.content().getInsertedText().replace('\n', '¶');
+                        String users = passage.user() + (passage.formatUsers().isEmpty() ? "" : passage.formatUsers());
                         return switch (passage.type()) {
                             case UNCHANGED -> text;
-                            case DELETED -> "[-" + text + "-]" + passage.user();
-                            case INSERTED -> "[+" + text + "+]" + passage.user();
-                            case FORMATTED -> "[~" + text + "~]" + passage.user();
+                            case DELETED -> "[-" + text + "-]" + users;
+                            case INSERTED -> "[+" + text + "+]" + users;
+                            case FORMATTED -> "[~" + text + "~]" + users;
                         };
                     })
                     .collect(Collectors.joining());
@@ -128,6 +162,127 @@ class RedlineTest {
 
         draft.replaceRange("b", 3, 8, "").replaceRange("b", 3, 0, " by wire");
         assertThat(draft.formatRedline()).isEqualTo("Pay[+ by wire+]b¶");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void creditsPastedRevisionOnlyWithItsOwnChanges(boolean deletesFirst) {
+        Draft draft = new Draft("The Buyer shall pay 250 in cash.¶")
+                .pressKeys("a", 20, ">3")
+                .pressKeys("a", 16, "not ");
+        String revision = "The Purchaser shall not pay 350 by wire.";
+        if (deletesFirst) {
+            draft.replaceRange("b", 0, 36, "").replaceRange("b", 0, 0, revision);
+        } else {
+            draft.replaceRange("b", 0, 36, revision);
+        }
+
+        assertThat(draft.formatRedline())
+                .isEqualTo(
+                        "The [-Buyer-]b[+Purchaser+]b shall [+not +]apay [-250 -]a[-in cash-]b[+350 +]a[+by wire+]b.¶");
+    }
+
+    @Test
+    void keepsAuthorsThroughManyPastedRevisions() {
+        String filler = "Boilerplate. ".repeat(20_000);
+        Draft draft = new Draft("Pay 0 now¶" + filler + "¶").pressKeys("a", 0, "Never ");
+        for (int amount = 1; amount <= 200; amount++) {
+            draft.replaceRange("b", 0, draft.content.getText().indexOf('\n'), "Never Pay " + amount + " now");
+        }
+
+        assertThat(draft.formatRedline()).startsWith("[+Never +]aPay [-0-]b[+200+]b now¶");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"7, <, 0", "7, <<<, 210", "4, >>>, 210", "5, <>, 21"})
+    void keepsAuthorWhenKeystrokesAreUndone(int caret, String keys, String deletedText) {
+        Draft draft = new Draft("Pay  now¶").pressKeys("a", 4, "210").pressKeys("b", caret, keys);
+        draft.replaceRange(
+                "b", caret - (int) keys.chars().filter(key -> key == '<').count(), 0, deletedText);
+
+        assertThat(draft.formatRedline()).isEqualTo("Pay [+210+]a now¶");
+    }
+
+    @Test
+    void creditsRetypedAmountToItsTypistAlthoughItBeginsAlike() {
+        Draft draft = new Draft("Pay  now¶").pressKeys("a", 4, "250000").pressKeys("b", 10, "<<<<<<275000");
+
+        assertThat(draft.formatRedline()).isEqualTo("Pay [+275000+]b now¶");
+    }
+
+    @Test
+    void creditsMoveToMoverAndMovedChangeToItsAuthor() {
+        Draft draft = new Draft("Fees are due.¶The term is two years from the signing.¶End¶")
+                .pressKeys("a", 9, "not ")
+                .replaceRange("b", 0, 18, "")
+                .replaceRange("b", 39, 0, "¶Fees are not due.");
+
+        assertThat(draft.formatRedline())
+                .isEqualTo(
+                        "[-Fees are due.¶-]bThe term is two years from the signing.¶[+Fees are +]b[+not +]a[+due.¶+]bEnd¶");
+    }
+
+    @Test
+    void creditsEachFormatToUserWhoSetIt() {
+        Draft draft =
+                new Draft("Pay Acme¶").formatRange("a", 4, 4, "strike", true).formatRange("b", 4, 4, "bold", true);
+        assertThat(draft.formatRedline()).isEqualTo("Pay [~Acme~]a{bold=b}¶");
+
+        draft.formatRange("b", 4, 4, "bold", null);
+        assertThat(draft.formatRedline()).isEqualTo("Pay [~Acme~]a¶");
+
+        draft.formatRange("b", 0, 8, "strike", true).formatRange("b", 0, 8, "strike", null);
+        draft.formatRange("b", 0, 8, "strike", true);
+        assertThat(draft.formatRedline()).isEqualTo("[~Pay ~]b[~Acme~]a¶");
+
+        draft.formatRange("c", 0, 8, "strike", null).formatRange("d", 4, 4, "strike", true);
+        assertThat(draft.formatRedline()).isEqualTo("Pay [~Acme~]d¶");
+
+        assertThat(draft.restoreVersion("e", 3).formatRedline()).isEqualTo("Pay [~Acme~]d{bold=b}¶");
+    }
+
+    @Test
+    void namesUserWhoStruckAnotherUsersInsertion() {
+        Draft draft = new Draft("Pay¶").pressKeys("a", 3, " in cash").formatRange("b", 7, 4, "strike", true);
+
+        assertThat(draft.formatRedline()).isEqualTo("Pay[+ in +]a[+cash+]a{strike=b}¶");
+    }
+
+    /** Each word begins with its typist's name, which shows who wrote it. */
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3})
+    void keepsWritersThroughRandomUndosRestoresAndRevisions(long seed) {
+        var random = new SplittableRandom(seed);
+        for (int round = 0; round < 100; round++) {
+            var draft = new Draft("start end¶");
+            for (int step = 0; step < 40; step++) {
+                String text = draft.content.getText();
+                String user = String.valueOf(random.nextInt(1, 5));
+                int[] starts = IntStream.range(0, text.length())
+                        .filter(index -> text.charAt(index) == ' ')
+                        .toArray();
+                int first = random.nextInt(starts.length);
+                int start = starts[first];
+                int end = starts[random.nextInt(first, starts.length)];
+                String range = text.substring(start, end);
+                String word = " " + user + "x" + step;
+                switch (random.nextInt(6)) {
+                    case 0 -> draft.replaceRange(user, start, end - start, word + range);
+                    case 1 -> draft.replaceRange(user, start, end - start, "").replaceRange(user, start, 0, range);
+                    case 2 -> draft.replaceRange(user, start, end - start, "");
+                    case 3 -> draft.restoreVersion(user, random.nextLong(1, draft.history.getSeq() + 1));
+                    default -> draft.pressKeys(user, start, word);
+                }
+            }
+
+            for (Passage passage : assertHasBothVersions(draft, "start end\n")) {
+                if (passage.type() == Passage.Type.INSERTED) {
+                    assertThat(passage.content().getInsertedText().trim().split(" +"))
+                            .as(draft::formatRedline)
+                            .allMatch(word -> word.isEmpty() || word.startsWith(passage.user()));
+                }
+            }
+        }
     }
 
     @Test

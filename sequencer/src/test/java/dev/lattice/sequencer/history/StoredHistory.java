@@ -32,9 +32,13 @@ final class StoredHistory {
     }
 
     void addEdit(String user, long clientSeq, Delta edit) {
+        addEdit(user, "client", clientSeq, edit);
+    }
+
+    void addEdit(String user, String clientId, long clientSeq, Delta edit) {
         seq++;
         addRecord(new LogRecord.Edit(
-                DOCUMENT_ID, seq, new Entry(user, "client", clientSeq, 1000 * seq, DeltaCodec.encode(edit)).toBytes()));
+                DOCUMENT_ID, seq, new Entry(user, clientId, clientSeq, 1000 * seq, DeltaCodec.encode(edit)).toBytes()));
     }
 
     DocumentReader createReader() {

@@ -1,0 +1,243 @@
+package dev.lattice.sequencer.history;
+
+import static dev.lattice.sequencer.history.ChangeList.NO_AUTHOR;
+
+import dev.lattice.ot.Attributes;
+import dev.lattice.ot.Component;
+import dev.lattice.ot.Delta;
+import dev.lattice.ot.DeltaBuilder;
+import dev.lattice.ot.Document;
+import dev.lattice.sequencer.store.BufferedDocument;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Replays edits, and keeps for each character who wrote it and who set each of its formats. A user is credited with the net
+ * effect of an edit: text that an undo, a paste or a restore brings back keeps its history.
+ */
+final class Attribution {
+    private final Authors authors;
+    private final BufferedDocument content;
+    private final SpanTree spans;
+
+    /** Covers the first version. A span's {@code writer} is who deleted that text last. */
+    private final SpanTree deleters;
+
+    private final RecentDeletions recentDeletions = new RecentDeletions();
+
+    /** The text of {@code firstVersion} is {@code writer}'s. */
+    Attribution(Authors authors, Document firstVersion, int writer) {
+        this.authors = authors;
+        content = new BufferedDocument(firstVersion.createSnapshot());
+        spans = new SpanTree(authors.createSpan(writer, content.getLength()));
+        deleters = new SpanTree(Span.create(content.getLength(), NO_AUTHOR, 0));
+    }
+
+    /** {@code restored} is the source version, if the edit is a restore. */
+    void applyEdit(Delta edit, int author, @Nullable RestoredVersion restored) {
+        // Deletions come first, because an edit can move text in either direction.
+        if (edit.getFormattedLength() > 0 || edit.getLengthChange() < edit.getInsertedLength()) {
+            applyDeletionsAndFormats(edit, author, restored);
+        }
+        int index = 0;
+        for (int next = 0; next < edit.getComponentCount(); ) {
+            Component component = edit.getComponent(next++);
+            if (component.isRetain()) {
+                index += component.length();
+            } else if (component.isInsert()) {
+                DeltaBuilder inserts = Delta.builder().append(component);
+                while (next < edit.getComponentCount()
+                        && edit.getComponent(next).isInsert()) {
+                    inserts.append(edit.getComponent(next++));
+                }
+                Delta inserted = inserts.build();
+                spans.insertSpans(
+                        index,
+                        restored == null
+                                ? traceInsertion(inserted, author, spans.getAnchor(index))
+                                : reinsertSpans(restored.readSpans(inserted.getInsertedLength()), author, false));
+                index += inserted.getInsertedLength();
+            }
+        }
+        content.applyAccepted(edit);
+    }
+
+    Document getContent() {
+        return content.createSnapshot();
+    }
+
+    List<Span> listSpans() {
+        return spans.listSpans();
+    }
+
+    /** Returns spans that cover the first version, whose {@code writer} deleted that text or moved it away. */
+    List<Span> listDeleters() {
+        for (Span span : spans.listSpans()) {
+            if (span.isMoved()) {
+                recordDeleter(span, span.reinserter());
+            }
+        }
+        return deleters.listSpans();
+    }
+
+    private void applyDeletionsAndFormats(Delta edit, int author, @Nullable RestoredVersion restored) {
+        Document oldContent = getContent();
+        int contentIndex = 0;
+        int index = 0;
+        for (Component component : edit.getComponents()) {
+            if (component.isInsert()) {
+                continue;
+            }
+            int length = component.length();
+            if (component.isDelete()) {
+                List<Span> removed = spans.removeRange(index, length);
+                removed.forEach(span -> recordDeleter(span, author));
+                Delta deleted = oldContent.getSlice(contentIndex, contentIndex + length);
+                recentDeletions.addDeletion(new Deletion(author, spans.getAnchor(index), removed, deleted));
+            } else {
+                if (!component.attributes().isEmpty()) {
+                    Delta before = oldContent.getSlice(contentIndex, contentIndex + length);
+                    Delta after = before.compose(Delta.builder()
+                            .retain(length, component.attributes())
+                            .build());
+                    List<Span> removed = spans.removeRange(index, length);
+                    spans.insertSpans(
+                            index,
+                            creditFormats(
+                                    removed, new ContentCursor(before), new ContentCursor(after), author, restored));
+                }
+                index += length;
+            }
+            contentIndex += length;
+        }
+    }
+
+    private void recordDeleter(Span span, int author) {
+        if (span.writer() == NO_AUTHOR) {
+            deleters.removeRange(span.offset(), span.length());
+            deleters.insertSpan(span.offset(), Span.create(span.length(), author, span.offset()));
+        }
+    }
+
+    /** Returns the history of {@code inserted}, which is that of its author's deletions as far as it brings them back. */
+    private List<Span> traceInsertion(Delta inserted, int author, long anchor) {
+        String text = inserted.getInsertedText();
+        List<Deletion> undone = recentDeletions.takeUndone(author, anchor, text);
+        if (!undone.isEmpty()) {
+            return returnDeletions(undone, inserted, false);
+        }
+        if (text.length() >= RecentDeletions.MIN_PASTE_LENGTH) {
+            Deletion cut = recentDeletions.takeCut(author, text);
+            if (cut != null) {
+                return returnDeletions(List.of(cut), inserted, true);
+            }
+            Deletion revised = recentDeletions.findRevised(author, anchor);
+            if (revised != null && !revised.isCompared) {
+                List<Span> revision = traceRevision(revised, inserted, revised.anchor != anchor);
+                if (!revision.isEmpty()) {
+                    return revision;
+                }
+            }
+        }
+        return List.of(authors.createSpan(author, text.length()));
+    }
+
+    private static List<Span> returnDeletions(List<Deletion> deletions, Delta inserted, boolean isMove) {
+        int author = deletions.get(0).author;
+        List<Span> returned = new ArrayList<>();
+        DeltaBuilder deleted = Delta.builder();
+        for (Deletion deletion : deletions) {
+            returned.addAll(reinsertSpans(deletion.spans, author, isMove));
+            deletion.content.getComponents().forEach(deleted::append);
+        }
+        return creditFormats(returned, new ContentCursor(deleted.build()), new ContentCursor(inserted), author, null);
+    }
+
+    /**
+     * Returns the history of {@code inserted}, whose words keep theirs where {@code revised} has them too. Text at another
+     * position is a revision only if half of it is unchanged; otherwise the result is empty.
+     */
+    private List<Span> traceRevision(Deletion revised, Delta inserted, boolean isMove) {
+        int oldLength = revised.text.length();
+        int newLength = inserted.getInsertedLength();
+        int minEqualLength = isMove ? Math.max(oldLength, newLength) / 2 : 0;
+        if (Math.min(oldLength, newLength) < minEqualLength) {
+            return List.of();
+        }
+        revised.isCompared = true;
+        var before = new ContentCursor(revised.content);
+        var after = new ContentCursor(inserted);
+        var replacement = new ChangeList(2);
+        replacement.addSpan(ChangeList.DELETE, NO_AUTHOR, oldLength);
+        replacement.addSpan(ChangeList.INSERT, NO_AUTHOR, newLength);
+        List<Hunk> hunks = new ArrayList<>(NetDifference.findHunks(before.getText(), after.getText(), replacement));
+        if (newLength - hunks.stream().mapToInt(Hunk::getLaterLength).sum() < minEqualLength) {
+            return List.of();
+        }
+        hunks.add(new Hunk(oldLength, oldLength, newLength, newLength));
+        List<Span> result = new ArrayList<>();
+        var oldSpans = new Span.Cursor(revised.spans);
+        int oldIndex = 0;
+        for (Hunk hunk : hunks) {
+            List<Span> equalSpans = oldSpans.readSpans(hunk.earlierStart() - oldIndex);
+            // Two different passages have spaces in common.
+            boolean isBlank = !equalSpans.isEmpty()
+                    && revised.text
+                            .substring(oldIndex, hunk.earlierStart())
+                            .chars()
+                            .allMatch(unit -> unit == ' ');
+            if (isBlank) {
+                equalSpans = List.of(authors.createSpan(revised.author, hunk.earlierStart() - oldIndex));
+            }
+            result.addAll(creditFormats(
+                    reinsertSpans(equalSpans, revised.author, isMove), before, after, revised.author, null));
+            oldSpans.readSpans(hunk.getEarlierLength());
+            before.skipText(hunk.getEarlierLength());
+            after.skipText(hunk.getLaterLength());
+            if (hunk.getLaterLength() > 0) {
+                result.add(authors.createSpan(revised.author, hunk.getLaterLength()));
+            }
+            oldIndex = hunk.earlierEnd();
+        }
+        return result;
+    }
+
+    private static List<Span> reinsertSpans(List<Span> deleted, int author, boolean isMove) {
+        return deleted.stream().map(span -> span.reinsert(author, isMove)).toList();
+    }
+
+    /** Reads the text of {@code textSpans} from both cursors, and credits {@code author} with the formats that differ. */
+    private static List<Span> creditFormats(
+            List<Span> textSpans,
+            ContentCursor before,
+            ContentCursor after,
+            int author,
+            @Nullable RestoredVersion restored) {
+        List<Span> result = new ArrayList<>();
+        for (Span span : textSpans) {
+            for (int start = 0; start < span.length(); ) {
+                int length = Math.min(span.length() - start, Math.min(before.getRunLength(), after.getRunLength()));
+                Span piece = span.getSlice(start, start + length);
+                FormatChange formats = span.formats();
+                if (!before.getAttributes().equals(after.getAttributes())) {
+                    Map<String, @Nullable Object> oldValues =
+                            before.getAttributes().toMap();
+                    Attributes change = RestoringEdit.computeChange(before.getAttributes(), after.getAttributes());
+                    for (Map.Entry<String, @Nullable Object> entry :
+                            change.toMap().entrySet()) {
+                        String key = entry.getKey();
+                        int formatter = restored == null ? author : restored.findFormatAuthor(piece, key, author);
+                        formats = FormatChange.addChange(formats, key, oldValues.get(key), entry.getValue(), formatter);
+                    }
+                }
+                result.add(piece.withFormats(formats));
+                before.skipText(length);
+                after.skipText(length);
+                start += length;
+            }
+        }
+        return result;
+    }
+}

@@ -1,0 +1,138 @@
+package dev.lattice.sequencer.history;
+
+import dev.lattice.ot.Schema;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import org.agrona.collections.Int2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
+
+/** The latest deletions, which their authors may bring back by an undo or a paste. */
+final class RecentDeletions {
+    /** A shorter insert is a keystroke, or a few that were sent together, and not a paste. */
+    static final int MIN_PASTE_LENGTH = 4;
+
+    private static final int MAX_COUNT = 50_000;
+    private static final int MAX_COUNT_PER_POSITION = 1000;
+
+    private record Position(int author, long anchor) {}
+
+    private record Text(int author, String text) {}
+
+    private final ArrayDeque<Deletion> deletions = new ArrayDeque<>();
+
+    /** Each has the latest first. */
+    private final Map<Position, ArrayDeque<Deletion>> deletionsByPosition = new HashMap<>();
+
+    private final Map<Text, Deletion> deletionsByText = new HashMap<>();
+    private final Int2ObjectHashMap<Deletion> lastDeletions = new Int2ObjectHashMap<>();
+    private int totalLength;
+
+    void addDeletion(Deletion deletion) {
+        deletions.addLast(deletion);
+        totalLength += deletion.text.length();
+        ArrayDeque<Deletion> neighbours =
+                deletionsByPosition.computeIfAbsent(getPosition(deletion), position -> new ArrayDeque<>(1));
+        neighbours.addFirst(deletion);
+        if (neighbours.size() > MAX_COUNT_PER_POSITION) {
+            neighbours.removeLast();
+        }
+        if (deletion.text.length() >= MIN_PASTE_LENGTH) {
+            deletionsByText.put(new Text(deletion.author, deletion.text), deletion);
+            lastDeletions.put(deletion.author, deletion);
+        }
+        while (deletions.size() > MAX_COUNT || totalLength > Schema.MAX_DOCUMENT_LENGTH) {
+            Deletion oldest = deletions.removeFirst();
+            totalLength -= oldest.text.length();
+            removeDeletion(oldest);
+        }
+    }
+
+    /** Removes and returns, in document order, the deletions that an insertion of {@code text} at {@code anchor} undoes. */
+    List<Deletion> takeUndone(int author, long anchor, String text) {
+        if (!deletionsByPosition.containsKey(new Position(author, anchor))) {
+            return List.of();
+        }
+        List<Deletion> undone = findBackspaces(author, anchor, text);
+        if (undone.isEmpty()) {
+            undone = findForwardDeletions(author, anchor, text);
+        }
+        undone.forEach(this::removeDeletion);
+        return undone;
+    }
+
+    /** Returns the deletion of exactly {@code text}, once. An undo can still bring it back to its position. */
+    @Nullable
+    Deletion takeCut(int author, String text) {
+        return deletionsByText.remove(new Text(author, text));
+    }
+
+    /** Returns the deletion of which a paste at {@code anchor} may be a revision: the latest there, or else anywhere. */
+    @Nullable
+    Deletion findRevised(int author, long anchor) {
+        Deletion replaced = findDeletion(author, anchor, deletion -> true);
+        return replaced == null || replaced.isCompared ? lastDeletions.get(author) : replaced;
+    }
+
+    /** Each deletion is at the end of the one before it. */
+    private List<Deletion> findBackspaces(int author, long anchor, String text) {
+        List<Deletion> found = new ArrayList<>();
+        long position = anchor;
+        for (int start = 0; start < text.length(); ) {
+            int index = start;
+            Deletion next = findDeletion(author, position, deletion -> text.startsWith(deletion.text, index));
+            if (next == null) {
+                return List.of();
+            }
+            found.add(next);
+            position = next.getEndAnchor();
+            start += next.text.length();
+        }
+        return found;
+    }
+
+    /** All deletions are at one position, and the latest is the end of the text. */
+    private List<Deletion> findForwardDeletions(int author, long anchor, String text) {
+        List<Deletion> found = new ArrayList<>();
+        int end = text.length();
+        for (Deletion deletion : listDeletions(author, anchor)) {
+            if (text.startsWith(deletion.text, end - deletion.text.length())) {
+                found.add(deletion);
+                end -= deletion.text.length();
+            }
+        }
+        Collections.reverse(found);
+        return end == 0 ? found : List.of();
+    }
+
+    private @Nullable Deletion findDeletion(int author, long anchor, Predicate<Deletion> predicate) {
+        for (Deletion deletion : listDeletions(author, anchor)) {
+            if (predicate.test(deletion)) {
+                return deletion;
+            }
+        }
+        return null;
+    }
+
+    private Iterable<Deletion> listDeletions(int author, long anchor) {
+        ArrayDeque<Deletion> neighbours = deletionsByPosition.get(new Position(author, anchor));
+        return neighbours == null ? List.of() : neighbours;
+    }
+
+    private void removeDeletion(Deletion deletion) {
+        deletionsByPosition.computeIfPresent(getPosition(deletion), (position, neighbours) -> {
+            neighbours.removeLastOccurrence(deletion);
+            return neighbours.isEmpty() ? null : neighbours;
+        });
+        deletionsByText.remove(new Text(deletion.author, deletion.text), deletion);
+        lastDeletions.remove(deletion.author, deletion);
+    }
+
+    private static Position getPosition(Deletion deletion) {
+        return new Position(deletion.author, deletion.anchor);
+    }
+}

@@ -1,0 +1,82 @@
+package dev.lattice.sequencer.history;
+
+import static dev.lattice.sequencer.history.ChangeList.NO_AUTHOR;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Consecutive characters with one history. {@code writer} and {@code offset} identify a character wherever it moves.
+ *
+ * @param writer who first inserted the text, or {@link ChangeList#NO_AUTHOR} for text of the first version
+ * @param offset the index in the first version, or among all characters that {@code writer} has inserted
+ * @param reinserter who inserted the text again after a deletion, or {@link ChangeList#NO_AUTHOR}
+ * @param isMoved whether it was inserted again at another position
+ */
+record Span(
+        int length,
+        int writer,
+        int offset,
+        int reinserter,
+        boolean isMoved,
+        @Nullable FormatChange formats) {
+    static Span create(int length, int writer, int offset) {
+        return new Span(length, writer, offset, NO_AUTHOR, false, null);
+    }
+
+    Span getSlice(int start, int end) {
+        return end - start == length
+                ? this
+                : new Span(end - start, writer, offset + start, reinserter, isMoved, formats);
+    }
+
+    Span withFormats(@Nullable FormatChange newFormats) {
+        return new Span(length, writer, offset, reinserter, isMoved, newFormats);
+    }
+
+    /** Text that returns to a position to which it had been moved stays that mover's. */
+    Span reinsert(int author, boolean isMove) {
+        return new Span(length, writer, offset, isMoved && !isMove ? reinserter : author, isMoved || isMove, formats);
+    }
+
+    /** Returns this span joined with {@code next}, or null if their histories differ. */
+    @Nullable
+    Span join(Span next) {
+        boolean isContinuation = writer == next.writer
+                && offset + length == next.offset
+                && reinserter == next.reinserter
+                && isMoved == next.isMoved
+                && formats == next.formats;
+        return isContinuation ? new Span(length + next.length, writer, offset, reinserter, isMoved, formats) : null;
+    }
+
+    /** Identifies the position after the last character. */
+    long getEndAnchor() {
+        return (long) writer << 33 | (isMoved ? 1L << 32 : 0) | Integer.toUnsignedLong(offset + length);
+    }
+
+    /** Reads a list of spans from start to end, in pieces of any length. */
+    static final class Cursor {
+        private final List<Span> spans;
+        private int index;
+        private int start;
+
+        Cursor(List<Span> spans) {
+            this.spans = spans;
+        }
+
+        List<Span> readSpans(int length) {
+            List<Span> result = new ArrayList<>();
+            for (int remainingLength = length; remainingLength > 0; ) {
+                Span span = spans.get(index);
+                int end = Math.min(span.length, start + remainingLength);
+                result.add(span.getSlice(start, end));
+                remainingLength -= end - start;
+                start = end % span.length;
+                index += end / span.length;
+            }
+            return result;
+        }
+    }
+}
