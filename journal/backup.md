@@ -19,6 +19,19 @@ Only the chosen options were built. The others were rejected on paper, and have 
 | Comparing replicas under load | Digests up to the lowest head: they miss names and closed client IDs, which change without a `seq` | The command fetches the retained log between the replicas' positions and applies it to its own copies, so the comparison is exact |
 | Where to verify | On the sequencers: less traffic, but their CPU | In the command. Sequencers only read 256 KiB pages |
 
+## A history of any size
+
+The commands held one document's values in memory, and the file had one array per document. An editor who stored 4,500 conflicts of 500 kB overflowed that array at 2 GiB,
+and with it the whole cluster's backup. Edits can make a history as large.
+
+| Option | Result |
+|---|---|
+| Spill to a temporary file in all three commands | Not built. The keys stay in memory, and a backup would need twice the disk |
+| **Chosen for `backup` and `restore`:** one record per value, in the same framing | One streaming reader serves both formats. A restore reads each file twice, because the nonce that makes it repeatable follows the history |
+| **Chosen for `verify`:** values beyond 8 MiB go to a temporary file | The audit needs random access: a creation's parts sort after the history that refers to them |
+
+`BackupTest` moves 128 MiB of history through all three with a heap of 64 MiB.
+
 ## Generations
 
 The generation already mixed in the cluster ID, which covers a restore. A forced recovery reuses numbers within one cluster, and changed nothing. The

@@ -23,7 +23,7 @@ record BackupManifest(
         String startedAt,
         List<Revocation> revocations,
         List<ShardFile.Summary> shards) {
-    static final int FORMAT_VERSION = 1;
+    static final int FORMAT_VERSION = 2;
 
     private static final String FILE_NAME = "manifest.json";
     private static final ObjectMapper JSON = new ObjectMapper();
@@ -35,9 +35,9 @@ record BackupManifest(
         }
         JsonNode manifest = JSON.readTree(file.toFile());
         int version = manifest.path("formatVersion").asInt();
-        if (version != FORMAT_VERSION) {
+        if (version < 1 || version > FORMAT_VERSION) {
             throw new IllegalArgumentException(
-                    file + " has formatVersion=" + version + ", but this release reads " + FORMAT_VERSION);
+                    file + " has formatVersion=" + version + ", but this release reads 1 to " + FORMAT_VERSION);
         }
         return JSON.treeToValue(manifest, BackupManifest.class);
     }

@@ -1,36 +1,66 @@
 package dev.lattice.cli.backup;
 
 import dev.lattice.protocol.cluster.ClusterConfig;
+import dev.lattice.runtime.storage.KeyValueReader.KeyValue;
 import dev.lattice.sequencer.admin.AdminRequest;
 import dev.lattice.sequencer.store.LogRecord;
-import dev.lattice.sequencer.store.StoredDocument;
 import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 
 /** Commits documents through their owners' logs, for one thread. */
 final class DocumentRestorer implements AutoCloseable {
+    private static final int TARGET_PART_BYTES = 512 << 10;
+
     private final ClusterAccess cluster;
     private final int shardCount;
     private final Map<String, SequencerConnection> connections = new HashMap<>();
+    private final List<KeyValue> partValues = new ArrayList<>();
+    private long partBytes;
+    private String documentId = "";
+    private long nonce;
+
+    /** Whether the owner already has the whole document, from an earlier run. */
+    private boolean isRestored;
 
     DocumentRestorer(ClusterAccess cluster, int shardCount) {
         this.cluster = cluster;
         this.shardCount = shardCount;
     }
 
-    void restoreDocument(StoredDocument document) throws IOException, InterruptedException {
-        long nonce = document.readHead().nonce();
-        int shard = ClusterConfig.getShard(document.getDocumentId(), shardCount);
-        for (LogRecord.Restoration part : document.splitIntoParts()) {
-            var request = new AdminRequest.RestorePart(nonce, part.encode());
-            boolean appended = cluster.retryTask(retriedShard -> sendPart(retriedShard, request))
-                    .processShard(shard);
-            if (!appended) {
-                break;
+    void restoreFile(ShardFile file) throws IOException, InterruptedException {
+        // A document's first part needs its nonce, which follows its history.
+        var nonces = new ArrayDeque<Long>();
+        file.readValues(value -> value.decodeHead().ifPresent(head -> nonces.add(head.nonce())));
+        file.readValues(value -> {
+            if (!value.documentId().equals(documentId)) {
+                commitPart(true);
+                documentId = value.documentId();
+                nonce = nonces.remove();
+                isRestored = false;
+                cluster.countDocument();
+            } else if (partBytes >= TARGET_PART_BYTES) {
+                commitPart(false);
             }
+            partValues.add(value.value());
+            partBytes += value.countBytes();
+        });
+        commitPart(true);
+    }
+
+    /** Each part must commit before the next is appended. */
+    private void commitPart(boolean isLast) throws IOException, InterruptedException {
+        if (!isRestored && !partValues.isEmpty()) {
+            var request = new AdminRequest.RestorePart(
+                    nonce, new LogRecord.Restoration(documentId, isLast, partValues).encode());
+            isRestored = !cluster.retryTask(shard -> sendPart(shard, request))
+                    .processShard(ClusterConfig.getShard(documentId, shardCount));
         }
-        cluster.countDocument();
+        partValues.clear();
+        partBytes = 0;
     }
 
     @Override

@@ -2,8 +2,8 @@ package dev.lattice.cli.backup;
 
 import dev.lattice.log.LogEntry;
 import dev.lattice.log.storage.EntryBatch;
-import dev.lattice.runtime.storage.KeyValueReader.KeyValue;
 import dev.lattice.sequencer.admin.AdminRequest;
+import dev.lattice.sequencer.store.DocumentValue;
 import dev.lattice.sequencer.store.LogRecord;
 import dev.lattice.sequencer.store.StoredDocument;
 import java.util.ArrayDeque;
@@ -17,7 +17,8 @@ import org.jspecify.annotations.Nullable;
 final class ReplicaReader {
     private final SequencerConnection connection;
     private final long appliedIndex;
-    private final ArrayDeque<KeyValue> values = new ArrayDeque<>();
+    private final ArrayDeque<DocumentValue> values = new ArrayDeque<>();
+    private String lastDocumentId = "";
     private boolean exhausted;
 
     /** Throws a {@link RetryableException} unless the replica has applied {@code minIndex}, which takes a few seconds. */
@@ -40,32 +41,37 @@ final class ReplicaReader {
     @Nullable
     String peekDocumentId() throws InterruptedException {
         if (values.isEmpty() && !exhausted) {
-            values.addAll(connection.sendRequest(new AdminRequest.ReadValues()).readList(StoredDocument::readValue));
+            values.addAll(connection
+                    .sendRequest(new AdminRequest.ReadValues())
+                    .readList(reader -> DocumentValue.fromStored(StoredDocument.readValue(reader))));
             exhausted = values.isEmpty();
         }
-        return exhausted
-                ? null
-                : StoredDocument.parseDocumentId(values.element().key());
+        return exhausted ? null : values.element().documentId();
     }
 
     /** Returns an empty document unless {@code documentId} is the next one. */
-    StoredDocument readDocument(String documentId) throws InterruptedException {
-        var document = new StoredDocument(documentId);
+    StoredDocument readDocument(String documentId, StoredDocument.ValueStorage storage) throws InterruptedException {
+        var document = new StoredDocument(documentId, storage);
         while (documentId.equals(peekDocumentId())) {
-            document.addStoredValue(values.remove());
+            document.addValue(values.remove().value());
         }
         return document;
     }
 
-    /** Returns the next document or null at the end, and skips IDs that have only the parts of an unfinished creation. */
+    /** Returns the next value or null at the end, and skips IDs that have only the parts of an unfinished creation. */
     @Nullable
-    StoredDocument readNextDocument() throws InterruptedException {
-        for (String documentId = peekDocumentId(); documentId != null; documentId = peekDocumentId()) {
-            StoredDocument document = readDocument(documentId);
-            if (document.isRestoring()
-                    || document.readHead().exists()
-                    || document.readHead().stopped()) {
-                return document;
+    DocumentValue readNextValue() throws InterruptedException {
+        while (peekDocumentId() != null) {
+            DocumentValue value = values.remove();
+            // The head precedes the parts.
+            boolean isUnfinished = !value.documentId().equals(lastDocumentId)
+                    && (value.isContentPart()
+                            || value.decodeHead()
+                                    .filter(head -> !head.exists() && !head.stopped())
+                                    .isPresent());
+            if (!isUnfinished) {
+                lastDocumentId = value.documentId();
+                return value;
             }
         }
         return null;

@@ -3,7 +3,7 @@ package dev.lattice.cli.backup;
 import dev.lattice.protocol.cluster.ClusterConfig;
 import dev.lattice.protocol.cluster.MetadataTable;
 import dev.lattice.protocol.cluster.RestoreRecord;
-import dev.lattice.sequencer.store.StoredDocument;
+import dev.lattice.sequencer.store.DocumentValue;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -37,7 +37,7 @@ public final class RestoreCommand implements Callable<Integer> {
             manifest.revocations().forEach(cluster.getAdmin()::storeRevocation);
             cluster.processShards("Restoring", manifest.shards().size(), shard -> {
                 try (var writer = new DocumentRestorer(cluster, config.shardCount())) {
-                    new ShardFile(directory, shard).readDocuments(writer::restoreDocument);
+                    writer.restoreFile(new ShardFile(directory, shard));
                 }
                 return true;
             });
@@ -77,8 +77,8 @@ public final class RestoreCommand implements Callable<Integer> {
                 cluster.processShards(activity, config.shardCount(), cluster.retryTask(shard -> {
                     try (SequencerConnection owner = cluster.connectToOwner(shard)) {
                         return Optional.ofNullable(
-                                        new ReplicaReader(owner, shard, commitIndexes.get(shard)).readNextDocument())
-                                .map(StoredDocument::getDocumentId);
+                                        new ReplicaReader(owner, shard, commitIndexes.get(shard)).readNextValue())
+                                .map(DocumentValue::documentId);
                     }
                 }));
         return documentIds.stream().flatMap(Optional::stream).toList();

@@ -1,33 +1,42 @@
 package dev.lattice.cli.backup;
 
 import dev.lattice.protocol.codec.ByteReader;
+import dev.lattice.protocol.codec.ByteWriter;
 import dev.lattice.protocol.codec.Sha256;
 import dev.lattice.runtime.disk.FileOperations;
+import dev.lattice.runtime.storage.KeyValueReader.KeyValue;
+import dev.lattice.sequencer.store.DocumentValue;
 import dev.lattice.sequencer.store.StoredDocument;
 import java.io.BufferedInputStream;
 import java.io.BufferedOutputStream;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.OutputStream;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.DigestInputStream;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.Locale;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
 
-/** One shard of a backup: a gzip stream of documents, each preceded by its 32-bit length, and ended by a length of 0. */
+/**
+ * One shard of a backup: a gzip stream of records, each preceded by its 32-bit length, and ended by a length of 0. A record
+ * is a document's ID and a list of its values. In format 1 that is the whole document, and since then one value.
+ */
 record ShardFile(Path path) {
     private static final int BUFFER_BYTES = 64 << 10;
 
     /** What the manifest says about the file. */
     record Summary(long documentCount, long byteCount, String sha256) {}
 
-    /** Receives the documents of a file. */
-    interface DocumentVisitor {
-        void visitDocument(StoredDocument document) throws IOException, InterruptedException;
+    /** Receives the values of a file, by document and key. */
+    interface ValueVisitor {
+        void visitValue(DocumentValue value) throws IOException, InterruptedException;
     }
 
     ShardFile(Path directory, int shard) {
@@ -39,18 +48,23 @@ record ShardFile(Path path) {
         long documentCount = 0;
         try (var output = new DataOutputStream(
                 new BufferedOutputStream(new GZIPOutputStream(Files.newOutputStream(path), BUFFER_BYTES)))) {
-            for (StoredDocument document = replica.readNextDocument();
-                    document != null;
-                    document = replica.readNextDocument()) {
-                if (document.isRestoring()) {
+            String documentId = "";
+            for (DocumentValue value = replica.readNextValue(); value != null; value = replica.readNextValue()) {
+                if (value.isRestoringMarker()) {
                     throw new IllegalStateException(
-                            "Cannot back up document " + document.getDocumentId() + ": its restore is incomplete");
+                            "Cannot back up document " + value.documentId() + ": its restore is incomplete");
                 }
-                byte[] encoded = document.toBytes();
+                if (!value.documentId().equals(documentId)) {
+                    documentId = value.documentId();
+                    documentCount++;
+                    onDocumentWritten.run();
+                }
+                byte[] encoded = new ByteWriter()
+                        .writeString(documentId)
+                        .writeList(List.of(value.value()), StoredDocument::writeValue)
+                        .toByteArray();
                 output.writeInt(encoded.length);
                 output.write(encoded);
-                documentCount++;
-                onDocumentWritten.run();
             }
             output.writeInt(0);
         }
@@ -64,13 +78,31 @@ record ShardFile(Path path) {
         }
     }
 
-    void readDocuments(DocumentVisitor visitor) throws IOException, InterruptedException {
+    /** Holds one value at a time in memory, also in format 1. */
+    void readValues(ValueVisitor visitor) throws IOException, InterruptedException {
         try (var input = new DataInputStream(
                 new BufferedInputStream(new GZIPInputStream(Files.newInputStream(path), BUFFER_BYTES)))) {
-            for (int length = input.readInt(); length > 0; length = input.readInt()) {
-                visitor.visitDocument(StoredDocument.readFrom(new ByteReader(input.readNBytes(length))));
+            while (input.readInt() > 0) {
+                String documentId = new String(readBytes(input), StandardCharsets.UTF_8);
+                for (int valueCount = readVarint(input); valueCount > 0; valueCount--) {
+                    visitor.visitValue(new DocumentValue(documentId, new KeyValue(readBytes(input), readBytes(input))));
+                }
             }
         }
+    }
+
+    private static byte[] readBytes(InputStream input) throws IOException {
+        return input.readNBytes(readVarint(input));
+    }
+
+    private static int readVarint(InputStream input) throws IOException {
+        int maxBytes = ByteWriter.getVarintSize(Integer.MAX_VALUE);
+        input.mark(maxBytes);
+        var reader = new ByteReader(input.readNBytes(maxBytes));
+        int value = reader.readVarint32();
+        input.reset();
+        input.skipNBytes(reader.getPosition());
+        return value;
     }
 
     private String computeSha256() throws IOException {

@@ -6,6 +6,7 @@ import dev.lattice.protocol.codec.MalformedDataException;
 import dev.lattice.runtime.storage.StorageException;
 import dev.lattice.sequencer.store.DocumentAudit;
 import dev.lattice.sequencer.store.StoredDocument;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -13,6 +14,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -34,7 +36,8 @@ final class ShardVerifier {
         this.cluster = cluster;
     }
 
-    static Result verifyShard(ClusterAccess cluster, int shard, long minIndex) throws InterruptedException {
+    static Result verifyShard(ClusterAccess cluster, int shard, long minIndex)
+            throws IOException, InterruptedException {
         List<SequencerConnection> connections = cluster.getRecord(shard).replicas().stream()
                 .map(cluster::connectToNode)
                 .toList();
@@ -49,7 +52,7 @@ final class ShardVerifier {
         }
     }
 
-    private Result compareReplicas() throws InterruptedException {
+    private Result compareReplicas() throws IOException, InterruptedException {
         Comparator<ReplicaReader> byPosition = Comparator.comparingLong(ReplicaReader::getAppliedIndex);
         NavigableMap<String, List<LogEntry>> recentEntries = Collections.max(replicas, byPosition)
                 .readLog(Collections.min(replicas, byPosition).getAppliedIndex());
@@ -75,23 +78,15 @@ final class ShardVerifier {
     }
 
     /** Returns false if the replicas have at most the parts of an unfinished creation under {@code documentId}. */
-    private boolean compareDocument(String documentId, List<LogEntry> recentEntries) throws InterruptedException {
+    private boolean compareDocument(String documentId, List<LogEntry> recentEntries)
+            throws IOException, InterruptedException {
         Map<DocumentAudit, List<String>> nodesByAudit = new LinkedHashMap<>();
         for (ReplicaReader replica : replicas) {
-            StoredDocument document = replica.readDocument(documentId);
-            try {
-                document.applyEntries(recentEntries.stream()
-                        .filter(entry -> entry.index() > replica.getAppliedIndex())
-                        .toList());
-                if (document.isRestoring()) {
-                    addProblem(documentId, "its restore is incomplete on " + replica.getNodeId());
-                } else {
-                    nodesByAudit
-                            .computeIfAbsent(DocumentAudit.auditDocument(document), audit -> new ArrayList<>())
-                            .add(replica.getNodeId());
-                }
-            } catch (MalformedDataException | InvalidDeltaException | StorageException exception) {
-                addProblem(documentId, "damaged on " + replica.getNodeId() + ": " + exception.getMessage());
+            try (var spillFile = new SpillFile()) {
+                auditDocument(replica, replica.readDocument(documentId, spillFile::storeValue), recentEntries)
+                        .ifPresent(audit -> nodesByAudit
+                                .computeIfAbsent(audit, key -> new ArrayList<>())
+                                .add(replica.getNodeId()));
             }
         }
         if (nodesByAudit.size() > 1) {
@@ -109,6 +104,22 @@ final class ShardVerifier {
         }
         return nodesByAudit.isEmpty()
                 || nodesByAudit.keySet().stream().anyMatch(audit -> audit.head().exists());
+    }
+
+    private Optional<DocumentAudit> auditDocument(
+            ReplicaReader replica, StoredDocument document, List<LogEntry> recentEntries) {
+        try {
+            document.applyEntries(recentEntries.stream()
+                    .filter(entry -> entry.index() > replica.getAppliedIndex())
+                    .toList());
+            if (!document.isRestoring()) {
+                return Optional.of(DocumentAudit.auditDocument(document));
+            }
+            addProblem(document.getDocumentId(), "its restore is incomplete on " + replica.getNodeId());
+        } catch (MalformedDataException | InvalidDeltaException | StorageException exception) {
+            addProblem(document.getDocumentId(), "damaged on " + replica.getNodeId() + ": " + exception.getMessage());
+        }
+        return Optional.empty();
     }
 
     private void addProblem(String documentId, String description) {

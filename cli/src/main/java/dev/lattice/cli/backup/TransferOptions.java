@@ -21,7 +21,7 @@ final class TransferOptions {
             names = "--threads",
             defaultValue = "4",
             paramLabel = "COUNT",
-            description = "Shards in progress at a time. Each holds one document's history in memory.")
+            description = "Shards in progress at a time.")
     int threadCount;
 
     @Option(

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lattice.cli.CommandResult;
 import dev.lattice.cli.JavaLauncher;
+import dev.lattice.cli.LatticeCommand;
 import dev.lattice.cli.TestCluster;
 import dev.lattice.cli.TestEditor;
 import dev.lattice.coordination.zookeeper.ClusterAdmin;
@@ -25,8 +26,10 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Base64;
 import java.util.List;
 import java.util.Objects;
+import java.util.Random;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -110,6 +113,52 @@ class BackupTest {
                         .isEqualTo(200);
             }
         }
+    }
+
+    @Test
+    void transfersHistoryThatIsTwiceTheHeap() throws Exception {
+        String backup = directory.resolve("backup").toString();
+        int editCount = 128;
+        var random = new Random(1);
+        try (var source = new TestCluster(directory.resolve("source"), 1, 1);
+                var target = new TestCluster(directory.resolve("target"), 1, 1)) {
+            source.sendRequest("PUT", "long", "{\"text\":\"" + "0".repeat(1 << 20) + "\"}");
+            byte[] bytes = new byte[3 << 18];
+            for (int edit = 1; edit <= editCount; edit++) {
+                random.nextBytes(bytes);
+                String operations = "[{\"insert\":\"%s\"},{\"delete\":%d}]"
+                        .formatted(Base64.getEncoder().encodeToString(bytes), 1 << 20);
+                assertThat(source.submitEdit("long", "a", edit, edit, operations)
+                                .status())
+                        .isEqualTo(200);
+            }
+
+            runWithSmallHeap(source, "backup", backup).assertSuccess("Backed up 1 documents");
+            runWithSmallHeap(target, "restore", backup).assertSuccess("Restored 1 documents");
+            runWithSmallHeap(target, "verify").assertSuccess("VERIFIED: 1 documents, 0 problems");
+
+            assertThat(target.readText("long").equals(source.readText("long"))).isTrue();
+        }
+    }
+
+    private static CommandResult runWithSmallHeap(TestCluster cluster, String... arguments) throws Exception {
+        List<String> command = new ArrayList<>(List.of(
+                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                "-Xmx64m",
+                "-XX:+UseSerialGC",
+                "-cp",
+                System.getProperty("java.class.path"),
+                LatticeCommand.class.getName(),
+                "admin"));
+        command.addAll(List.of(arguments));
+        command.addAll(List.of(
+                "--max-rate",
+                "1000",
+                "--data-dir",
+                cluster.getCluster().getDataDirectory().toString()));
+        Process process = new ProcessBuilder(command).redirectErrorStream(true).start();
+        String output = new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
+        return new CommandResult(process.waitFor(), output);
     }
 
     @Test

@@ -10,8 +10,8 @@ import dev.lattice.protocol.codec.Sha256;
 import dev.lattice.runtime.storage.KeyValueReader.KeyValue;
 import java.security.MessageDigest;
 import java.util.HexFormat;
-import java.util.NavigableMap;
-import java.util.TreeMap;
+import java.util.NavigableSet;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,15 +36,15 @@ public record DocumentAudit(DocumentHead head, String historyDigest, String valu
         var replay = new Replay(document);
         if (!head.deleted()) {
             document.createReader().visitEntries(0, head.seq(), replay);
-        } else if (document.listValues().size() > 1) {
+        } else if (document.streamValues().count() > 1) {
             throw new MalformedDataException("The document is deleted, but has values besides its tombstone");
         }
-        if (!replay.snapshots.isEmpty()) {
+        if (!replay.snapshotSeqs.isEmpty()) {
             throw new MalformedDataException(
-                    "The snapshot at seq=" + replay.snapshots.firstKey() + " is not in the history");
+                    "The snapshot at seq=" + replay.snapshotSeqs.first() + " is not in the history");
         }
         MessageDigest valuesDigest = Sha256.createDigest();
-        document.listValues().stream()
+        document.streamValues()
                 .filter(value -> !DocumentKeys.isReplicaSpecific(value.key()))
                 .<Encodable>map(value -> writer -> StoredDocument.writeValue(writer, value))
                 .forEach(value -> valuesDigest.update(value.toBytes()));
@@ -55,12 +55,15 @@ public record DocumentAudit(DocumentHead head, String historyDigest, String valu
     }
 
     private static final class Replay implements DocumentReader.EntryVisitor {
-        final NavigableMap<Long, byte[]> snapshots = new TreeMap<>();
+        final NavigableSet<Long> snapshotSeqs = new TreeSet<>();
         final MessageDigest digest = Sha256.createDigest();
+        private final StoredDocument document;
+        private final DocumentKeys keys;
         private @Nullable BufferedDocument content;
 
         Replay(StoredDocument document) {
-            var keys = new DocumentKeys(StoredDocument.SHARD, document.getDocumentId());
+            this.document = document;
+            keys = new DocumentKeys(StoredDocument.SHARD, document.getDocumentId());
             document.scanRange(keys.createSnapshotKey(0), keys.createSnapshotKey(Long.MAX_VALUE), this::addSnapshot);
         }
 
@@ -73,7 +76,7 @@ public record DocumentAudit(DocumentHead head, String historyDigest, String valu
             } else {
                 content.applyAccepted(delta);
             }
-            byte[] snapshot = snapshots.remove(seq);
+            byte[] snapshot = snapshotSeqs.remove(seq) ? document.get(keys.createSnapshotKey(seq)) : null;
             if (snapshot != null
                     && !SnapshotCodec.decode(snapshot)
                             .toDelta()
@@ -85,7 +88,7 @@ public record DocumentAudit(DocumentHead head, String historyDigest, String valu
         }
 
         private boolean addSnapshot(KeyValue snapshot) {
-            snapshots.put(DocumentKeys.parseSeq(snapshot.key()), snapshot.value());
+            snapshotSeqs.add(DocumentKeys.parseSeq(snapshot.key()));
             return true;
         }
     }

@@ -58,6 +58,14 @@ final class DocumentKeys {
         return suffix[0] == METADATA;
     }
 
+    static boolean isRestoringMarker(byte[] suffix) {
+        return suffix[0] == RESTORING;
+    }
+
+    static boolean isPart(byte[] suffix) {
+        return suffix[0] == PART;
+    }
+
     boolean containsKey(byte[] key) {
         return key.length > prefix.length && Arrays.equals(key, 0, prefix.length, prefix, 0, prefix.length);
     }

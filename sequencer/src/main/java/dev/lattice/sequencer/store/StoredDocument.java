@@ -3,48 +3,38 @@ package dev.lattice.sequencer.store;
 import dev.lattice.log.LogEntry;
 import dev.lattice.protocol.codec.ByteReader;
 import dev.lattice.protocol.codec.ByteWriter;
-import dev.lattice.protocol.codec.Encodable;
 import dev.lattice.runtime.storage.KeyValueReader;
 import dev.lattice.runtime.storage.KeyValueReader.KeyValue;
 import dev.lattice.runtime.storage.WriteBatch;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Every stored value of one document, in memory. Values are copied without being interpreted, so a backup carries any
- * kind of key. Its encoding omits the keys' prefix, so it fits a cluster with another number of shards.
- */
-public final class StoredDocument implements KeyValueReader, Encodable {
+/** Every stored value of one document, as one replica holds them. The keys are in memory. */
+public final class StoredDocument implements KeyValueReader {
+    /** Keeps a value, and returns a function that reads it. */
+    public interface ValueStorage {
+        Supplier<byte[]> storeValue(byte[] value);
+    }
+
     /** The shard of all keys here, whichever shard they were read from. */
     static final int SHARD = 0;
 
-    private static final int TARGET_PART_BYTES = 512 << 10;
-
     private final String documentId;
     private final DocumentKeys keys;
-    private final NavigableMap<byte[], byte[]> values = new TreeMap<>(Arrays::compareUnsigned);
+    private final ValueStorage storage;
+    private final NavigableMap<byte[], Supplier<byte[]>> values = new TreeMap<>(Arrays::compareUnsigned);
 
-    public StoredDocument(String documentId) {
+    public StoredDocument(String documentId, ValueStorage storage) {
         this.documentId = documentId;
         this.keys = new DocumentKeys(SHARD, documentId);
-    }
-
-    public static StoredDocument readFrom(ByteReader reader) {
-        var document = new StoredDocument(reader.readString());
-        reader.readList(StoredDocument::readValue)
-                .forEach(value -> document.values.put(document.keys.addPrefix(value.key()), value.value()));
-        return document;
-    }
-
-    /** Returns the ID of the document that a key of a sequencer's store belongs to. */
-    public static String parseDocumentId(byte[] storeKey) {
-        return DocumentKeys.parseDocumentId(storeKey);
+        this.storage = storage;
     }
 
     public static KeyValue readValue(ByteReader reader) {
@@ -59,9 +49,9 @@ public final class StoredDocument implements KeyValueReader, Encodable {
         return documentId;
     }
 
-    /** Adds one of this document's values from a sequencer's store. */
-    public void addStoredValue(KeyValue stored) {
-        values.put(keys.addPrefix(keys.removePrefix(stored.key())), stored.value());
+    /** {@code value} is keyed as in a {@link DocumentValue}. */
+    public void addValue(KeyValue value) {
+        values.put(keys.addPrefix(value.key()), storage.storeValue(value.value()));
     }
 
     public DocumentHead readHead() {
@@ -78,7 +68,7 @@ public final class StoredDocument implements KeyValueReader, Encodable {
         new DocumentApplier().applyEntries(SHARD, entries, this, batch);
         for (WriteBatch.Mutation mutation : batch.getMutations()) {
             if (mutation instanceof WriteBatch.Put put && keys.containsKey(put.key())) {
-                values.put(put.key(), put.value());
+                values.put(put.key(), storage.storeValue(put.value()));
             } else if (mutation instanceof WriteBatch.Delete delete) {
                 values.remove(delete.key());
             } else if (mutation instanceof WriteBatch.DeleteRange range) {
@@ -87,38 +77,17 @@ public final class StoredDocument implements KeyValueReader, Encodable {
         }
     }
 
-    /** Returns the log records that recreate this document. Each must commit before the next is appended. */
-    public List<LogRecord.Restoration> splitIntoParts() {
-        List<LogRecord.Restoration> parts = new ArrayList<>();
-        List<KeyValue> partValues = new ArrayList<>();
-        long partBytes = 0;
-        for (KeyValue value : listValues()) {
-            if (partBytes >= TARGET_PART_BYTES) {
-                parts.add(new LogRecord.Restoration(documentId, false, partValues));
-                partValues = new ArrayList<>();
-                partBytes = 0;
-            }
-            partValues.add(value);
-            partBytes += value.key().length + (long) value.value().length;
-        }
-        parts.add(new LogRecord.Restoration(documentId, true, partValues));
-        return parts;
-    }
-
-    @Override
-    public void writeTo(ByteWriter writer) {
-        writer.writeString(documentId).writeList(listValues(), StoredDocument::writeValue);
-    }
-
     @Override
     public byte @Nullable [] get(byte[] key) {
-        return values.get(key);
+        Supplier<byte[]> value = values.get(key);
+        return value == null ? null : value.get();
     }
 
     @Override
     public void scanRange(byte[] startKey, byte[] endKey, Predicate<KeyValue> visitor) {
-        for (Map.Entry<byte[], byte[]> value : values.subMap(startKey, endKey).entrySet()) {
-            if (!visitor.test(new KeyValue(value.getKey(), value.getValue()))) {
+        for (Map.Entry<byte[], Supplier<byte[]>> value :
+                values.subMap(startKey, endKey).entrySet()) {
+            if (!visitor.test(new KeyValue(value.getKey(), value.getValue().get()))) {
                 return;
             }
         }
@@ -126,9 +95,9 @@ public final class StoredDocument implements KeyValueReader, Encodable {
 
     @Override
     public @Nullable KeyValue findLast(byte[] startKey, byte[] endKey) {
-        Map.Entry<byte[], byte[]> last =
+        Map.Entry<byte[], Supplier<byte[]>> last =
                 values.subMap(startKey, true, endKey, false).lastEntry();
-        return last == null ? null : new KeyValue(last.getKey(), last.getValue());
+        return last == null ? null : new KeyValue(last.getKey(), last.getValue().get());
     }
 
     DocumentReader createReader() {
@@ -136,9 +105,9 @@ public final class StoredDocument implements KeyValueReader, Encodable {
     }
 
     /** Returns the values in key order, keyed without the document's prefix. */
-    List<KeyValue> listValues() {
+    Stream<KeyValue> streamValues() {
         return values.entrySet().stream()
-                .map(value -> new KeyValue(keys.removePrefix(value.getKey()), value.getValue()))
-                .toList();
+                .map(value -> new KeyValue(
+                        keys.removePrefix(value.getKey()), value.getValue().get()));
     }
 }

@@ -65,7 +65,7 @@ class DocumentApplierTest {
     void restoreReplacesPartsOfUnfinishedCreation(boolean appliesPartsFirst) {
         byte[] delta = DeltaCodec.encode(Delta.insertAt(0, "restored\n"));
         byte[] entry = new Entry("ann", "", 0, 0, new StagedContent(7, delta.length).toStoredDelta()).toBytes();
-        var backup = new StoredDocument(DOCUMENT_ID);
+        var backup = new StoredDocument(DOCUMENT_ID, value -> () -> value);
         backup.applyEntries(List.of(
                 new LogEntry(1, 1, new LogRecord.ContentPart(DOCUMENT_ID, 7, 0, delta).encode()),
                 new LogEntry(1, 2, new LogRecord.Creation(DOCUMENT_ID, 1, entry).encode())));
@@ -74,7 +74,8 @@ class DocumentApplierTest {
             applyRecords();
         }
 
-        unappliedRecords.addAll(backup.splitIntoParts());
+        unappliedRecords.add(new LogRecord.Restoration(
+                DOCUMENT_ID, true, backup.streamValues().toList()));
         applyRecords();
 
         assertThat(createReader().readHead()).isEqualTo(backup.readHead());
@@ -188,16 +189,16 @@ class DocumentApplierTest {
         heldRecords.addAll(unappliedRecords);
         applyRecords();
 
-        var copy = new StoredDocument(DOCUMENT_ID);
+        var copy = new StoredDocument(DOCUMENT_ID, value -> () -> value);
         store.scanRange(new byte[] {0}, new byte[] {-1}, stored -> {
-            copy.addStoredValue(stored);
+            copy.addValue(DocumentValue.fromStored(stored).value());
             return true;
         });
         assertThat(copy.readHead())
                 .extracting(DocumentHead::seq, DocumentHead::stopped)
                 .containsExactly(4L, true);
         assertThat(copy.createReader().readContent(4).getChecksum()).isEqualTo(checksums.get(3));
-        assertThat(copy.listValues())
+        assertThat(copy.streamValues())
                 .map(KeyValueReader.KeyValue::value)
                 .containsSequence(heldRecords.stream().map(LogRecord::encode).toList());
         assertThatThrownBy(() -> DocumentAudit.auditDocument(copy)).hasMessageContaining("stopped after seq=4");

@@ -6,6 +6,7 @@ import dev.lattice.ot.InvalidDeltaException;
 import dev.lattice.protocol.Entry;
 import dev.lattice.protocol.ErrorCode;
 import dev.lattice.protocol.codec.ByteReader;
+import dev.lattice.protocol.codec.ByteWriter;
 import dev.lattice.protocol.codec.DeltaCodec;
 import dev.lattice.protocol.codec.MalformedDataException;
 import dev.lattice.runtime.storage.KeyValueReader.KeyValue;
@@ -41,18 +42,25 @@ class StorageFuzzTest {
     @Test
     void auditReportsMutatedValuesAsMalformed() {
         StoredDocument document = createDocument(RECORDS);
-        document.addStoredValue(new KeyValue(
-                new DocumentKeys(0, DOCUMENT).createSnapshotKey(2),
-                SnapshotCodec.encode(document.createReader().readContent(2))));
+        document.addValue(DocumentValue.fromStored(new KeyValue(
+                        new DocumentKeys(0, DOCUMENT).createSnapshotKey(2),
+                        SnapshotCodec.encode(document.createReader().readContent(2))))
+                .value());
 
         MutationFuzzer.fuzzDecoder(
-                document.toBytes(),
-                input -> DocumentAudit.auditDocument(StoredDocument.readFrom(new ByteReader(input))),
+                new ByteWriter()
+                        .writeList(document.streamValues().toList(), StoredDocument::writeValue)
+                        .toByteArray(),
+                input -> {
+                    StoredDocument mutated = createDocument(List.of());
+                    new ByteReader(input).readList(StoredDocument::readValue).forEach(mutated::addValue);
+                    DocumentAudit.auditDocument(mutated);
+                },
                 List.of(MalformedDataException.class, InvalidDeltaException.class));
     }
 
     private static StoredDocument createDocument(List<LogRecord> records) {
-        var document = new StoredDocument(DOCUMENT);
+        var document = new StoredDocument(DOCUMENT, value -> () -> value);
         document.applyEntries(records.stream()
                 .map(record -> new LogEntry(1, 1, record.encode()))
                 .toList());
