@@ -30,8 +30,11 @@ export class OfficeProxy {
   requiredCookie: string | undefined;
   /** The target and the status of each answered request. */
   readonly exchanges: { target: string; status: number }[] = [];
+  /** Returns the URL of the server for a request's path. Default: each of `targetUrls` in turn. */
+  chooseTarget: (path: string) => string = () => this.#targetUrls[this.#requestCount++ % this.#targetUrls.length]!;
   url = "";
   readonly #sockets = new Set<Socket>();
+  readonly #socketsByTarget = new Map<string, Set<Socket>>();
   readonly #agent = new Agent({ keepAlive: true });
   readonly #server = createServer();
   readonly #targetUrls: readonly string[];
@@ -50,6 +53,8 @@ export class OfficeProxy {
     this.#targetUrls = targetUrls;
     this.#server.on("connection", (socket) => this.#sockets.add(socket));
     this.#server.on("request", (request, response) => {
+      const sockets = this.#socketsByTarget.get(request.url!) ?? new Set();
+      this.#socketsByTarget.set(request.url!, sockets.add(request.socket));
       if (this.requiredCookie !== undefined && request.headers.cookie !== this.requiredCookie) {
         response.writeHead(401).end();
         return;
@@ -90,13 +95,18 @@ export class OfficeProxy {
     await once(this.#server.listen(Number(new URL(this.url).port), "127.0.0.1"), "listening");
   }
 
+  /** Returns how many connections have carried a request for `target`. */
+  countConnections(target: string): number {
+    return this.#socketsByTarget.get(target)?.size ?? 0;
+  }
+
   countExchanges(status: number, targetPattern = /./): number {
     return this.exchanges.filter((exchange) => exchange.status === status && targetPattern.test(exchange.target))
       .length;
   }
 
   #forwardHead(method: string | undefined, target: string, headers: NodeJS.Dict<string | string[]>) {
-    const url = this.#targetUrls[this.#requestCount++ % this.#targetUrls.length]! + target;
+    const url = this.chooseTarget(target) + target;
     return sendRequest(url, { method, headers, agent: this.#agent }).on("response", ({ statusCode }) =>
       this.exchanges.push({ target, status: statusCode! }),
     );

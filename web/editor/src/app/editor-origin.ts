@@ -22,6 +22,12 @@ export async function tryMovingToOrigin(homeOrigin: string, documentId: string):
   return true;
 }
 
+/** Lets the page reload while its gateway is down. Browsers allow that over HTTPS and on loopback only. */
+export function registerServiceWorker(): void {
+  // A gateway of release 0.2.0 has no worker, so the next load tries again.
+  if ("serviceWorker" in navigator) navigator.serviceWorker.register("service-worker.js").catch(console.warn);
+}
+
 /** Returns no origins if the gateway does not answer, or is of a release without this resource. */
 async function fetchGatewayOrigins(pageUrl: string): Promise<readonly string[]> {
   try {

@@ -113,8 +113,11 @@ public final class GatewayServer implements AutoCloseable {
         Gauge.builder("lattice.gateway.budget.bytes", budget::getUsedBytes).register(registry);
         var uploads = new UploadStore(budget);
         var conversionPermits = new ConversionQueues.Permits();
-        var resources =
-                new PublicResources(this::isReady, config.metricsSupplier(), origins.getContentSecurityPolicy());
+        var resources = new PublicResources(
+                config.settings().identity().gatewayId(),
+                this::isReady,
+                config.metricsSupplier(),
+                new EditorFiles(origins.getConnectSources()));
         for (int index = 0; index < config.eventLoopCount(); index++) {
             var loop = new NettyEventLoop("gateway-" + index);
             // Separate threads, so that a slow identity provider and a large document do not delay each other.

@@ -188,9 +188,18 @@ final class HttpExchange {
                                 .general()
                                 .addTask(
                                         Job.createUnmetered(Job.NO_USER),
-                                        () -> worker.resources().loadResource(path),
+                                        () -> omitCachedBody(worker.resources().loadResource(path)),
                                         this::respond,
                                         exception -> refuse(RefusalException.fromException(exception))));
+    }
+
+    /** A proxy that compresses a response makes its entity tag weak, so the tag may have a prefix. */
+    private ApiResponse omitCachedBody(ApiResponse response) {
+        String entityTag = response.headers().get("ETag");
+        return entityTag != null
+                        && head.headers().get(HttpHeaderNames.IF_NONE_MATCH, "").contains(entityTag)
+                ? new ApiResponse(304, response.contentType(), ByteChunks.wrap(new byte[0]), response.headers())
+                : response;
     }
 
     private void acceptBody(AdmittedRequest newAdmission) {

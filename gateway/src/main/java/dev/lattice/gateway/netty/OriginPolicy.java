@@ -17,7 +17,7 @@ final class OriginPolicy {
     private static final String ANY_ORIGIN = "*";
 
     private final Set<String> allowedOrigins = new HashSet<>();
-    private final String contentSecurityPolicy;
+    private final String connectSources;
     private final ApiResponse editorSettings;
 
     OriginPolicy(List<URI> gatewayUrls, List<String> otherOrigins) {
@@ -26,13 +26,9 @@ final class OriginPolicy {
         allowedOrigins.addAll(gatewayOrigins);
         otherOrigins.forEach(
                 origin -> allowedOrigins.add(origin.equals(ANY_ORIGIN) ? origin : toOrigin(URI.create(origin))));
-        String connectSources = gatewayOrigins.stream()
+        connectSources = gatewayOrigins.stream()
                 .map(origin -> " " + origin + " " + origin.replaceFirst("^http", "ws"))
-                .collect(Collectors.joining());
-        contentSecurityPolicy =
-                "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; font-src 'self'; "
-                        + "connect-src 'self'" + connectSources
-                        + "; base-uri 'none'; form-action 'none'; frame-ancestors 'none'";
+                .collect(Collectors.joining("", "'self'", ""));
         editorSettings = ApiResponse.createJson(200, json -> json.writeObjectField("gatewayOrigins", gatewayOrigins))
                 .withHeader("Access-Control-Allow-Origin", ANY_ORIGIN);
     }
@@ -51,8 +47,9 @@ final class OriginPolicy {
         return path.equals("/editor.json") ? Optional.of(editorSettings) : Optional.empty();
     }
 
-    String getContentSecurityPolicy() {
-        return contentSecurityPolicy;
+    /** Returns the sources that the editor's Content-Security-Policy lets it connect to. */
+    String getConnectSources() {
+        return connectSources;
     }
 
     /** Returns the form that browsers send: lower case, without a default port or a path. */

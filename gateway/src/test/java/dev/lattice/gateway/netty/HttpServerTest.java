@@ -267,6 +267,30 @@ class HttpServerTest {
     }
 
     @Test
+    void servesPageThatNeedsNoAssetAndRevalidatesIt() throws Exception {
+        HttpResponse<String> page = send("GET", "/", "", "");
+
+        assertThat(page.body())
+                .contains(
+                        "<script type=\"module\">alert(\"$1<\\/script>\\x3C!--\");\n</script>",
+                        "<style>p{margin:0}\n</style>")
+                .doesNotContain("assets");
+        String entityTag = page.headers().firstValue("ETag").orElseThrow();
+        assertThat(send(createRequest("GET", "/", "", "").header("If-None-Match", "W/" + entityTag))
+                        .statusCode())
+                .isEqualTo(304);
+    }
+
+    @Test
+    void answersAssetOfAnotherReleaseWithItsUncachedCounterpart() throws Exception {
+        HttpResponse<String> counterpart = send("GET", "/assets/index-DsjC5izT.css", "", "");
+
+        assertThat(counterpart.body()).isEqualTo("p{margin:0}\n");
+        assertThat(counterpart.headers().firstValue("Cache-Control")).hasValue("no-store");
+        assertProblem(send("GET", "/assets/other-DsjC5izT.css", "", ""), ErrorCode.NOT_FOUND);
+    }
+
+    @Test
     void isLiveButNotReadyWithoutOwner() throws Exception {
         assertThat(send("GET", "/readyz", "", "").statusCode()).isEqualTo(200);
         fixture.runOnSequencer(owner -> owner.announceOwner(2, ""));
