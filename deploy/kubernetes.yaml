@@ -164,6 +164,9 @@ kind: Service
 metadata:
   name: lattice-gateway
 spec:
+  clusterIP: None
+  # HAProxy judges readiness itself, and sends the messages of an HTTP stream to a gateway that is not ready.
+  publishNotReadyAddresses: true
   selector: {app: lattice-gateway}
   ports: [{port: 8080}]
 ---
@@ -205,10 +208,11 @@ spec:
         - name: gateway
           image: lattice:0.3.0
           securityContext: {allowPrivilegeEscalation: false, capabilities: {drop: [ALL]}}
-          args: [gateway, "--id=$(POD_NAME)", "--sequencers=lattice-sequencer-0.lattice-sequencer:7100,lattice-sequencer-1.lattice-sequencer:7100,lattice-sequencer-2.lattice-sequencer:7100"]
+          args: [gateway, "--id=$(POD_NAME)", "--zone=$(ZONE)", "--sequencers=lattice-sequencer-0.lattice-sequencer:7100,lattice-sequencer-1.lattice-sequencer:7100,lattice-sequencer-2.lattice-sequencer:7100"]
           envFrom: [{configMapRef: {name: lattice}}]
           env:
             - {name: POD_NAME, valueFrom: {fieldRef: {fieldPath: metadata.name}}}
+            - {name: ZONE, valueFrom: {fieldRef: {fieldPath: "metadata.labels['topology.kubernetes.io/zone']"}}}
           readinessProbe: {httpGet: {path: /readyz, port: 9090}, periodSeconds: 2, timeoutSeconds: 2}
           livenessProbe: {httpGet: {path: /healthz, port: 9090}, initialDelaySeconds: 30, timeoutSeconds: 5}
           resources:
@@ -218,3 +222,104 @@ spec:
             - {name: credentials, mountPath: /credentials, readOnly: true}
       volumes:
         - {name: credentials, secret: {secretName: lattice-credentials}}
+---
+# A Service alone would ignore ?route=. This is haproxy.cfg with the pods as its servers: list each in both backends.
+apiVersion: v1
+kind: ConfigMap
+metadata:
+  name: lattice-haproxy
+data:
+  haproxy.cfg: |
+    global
+        maxconn 20000
+
+    resolvers cluster
+        parse-resolv-conf
+
+    defaults
+        mode http
+        timeout connect 1s
+        timeout http-request 10s
+        timeout client 130s
+        timeout server 130s
+        option forwardfor
+        option http-no-delay
+        retry-on conn-failure
+        option redispatch 1
+
+    frontend lattice
+        bind :8000
+        http-request return status 404 if { path /metrics }
+        use_backend lattice_any_gateway if { nbsrv(lattice_ready_gateways) eq 0 }
+        default_backend lattice_ready_gateways
+
+    backend lattice_ready_gateways
+        balance leastconn
+        use-server %[url_param(route),url_dec] if { url_param(route) -m found }
+        force-persist if { path /v1/stream-messages }
+        option httpchk GET /readyz
+        timeout check 400ms
+        default-server check inter 250ms fall 2 rise 4
+        server lattice-gateway-0 "lattice-gateway-0.lattice-gateway.${NAMESPACE}.svc.cluster.local:8080" resolvers cluster init-addr none
+        server lattice-gateway-1 "lattice-gateway-1.lattice-gateway.${NAMESPACE}.svc.cluster.local:8080" resolvers cluster init-addr none
+        server lattice-gateway-2 "lattice-gateway-2.lattice-gateway.${NAMESPACE}.svc.cluster.local:8080" resolvers cluster init-addr none
+
+    backend lattice_any_gateway
+        balance roundrobin
+        use-server %[url_param(route),url_dec] if { url_param(route) -m found } { path /v1/stream-messages }
+        server lattice-gateway-0 "lattice-gateway-0.lattice-gateway.${NAMESPACE}.svc.cluster.local:8080" resolvers cluster init-addr none
+        server lattice-gateway-1 "lattice-gateway-1.lattice-gateway.${NAMESPACE}.svc.cluster.local:8080" resolvers cluster init-addr none
+        server lattice-gateway-2 "lattice-gateway-2.lattice-gateway.${NAMESPACE}.svc.cluster.local:8080" resolvers cluster init-addr none
+---
+# Point the ingress at this Service.
+apiVersion: v1
+kind: Service
+metadata:
+  name: lattice
+spec:
+  selector: {app: lattice-haproxy}
+  ports: [{port: 8000}]
+---
+apiVersion: policy/v1
+kind: PodDisruptionBudget
+metadata:
+  name: lattice-haproxy
+spec:
+  maxUnavailable: 1
+  selector:
+    matchLabels: {app: lattice-haproxy}
+---
+apiVersion: apps/v1
+kind: Deployment
+metadata:
+  name: lattice-haproxy
+spec:
+  replicas: 3
+  selector:
+    matchLabels: {app: lattice-haproxy}
+  template:
+    metadata:
+      labels: {app: lattice-haproxy}
+    spec:
+      automountServiceAccountToken: false
+      securityContext: {runAsNonRoot: true, runAsUser: 99, seccompProfile: {type: RuntimeDefault}}
+      topologySpreadConstraints:
+        - maxSkew: 1
+          topologyKey: topology.kubernetes.io/zone
+          whenUnsatisfiable: DoNotSchedule
+          labelSelector:
+            matchLabels: {app: lattice-haproxy}
+      containers:
+        - name: haproxy
+          image: haproxy:3.2
+          securityContext: {allowPrivilegeEscalation: false, capabilities: {drop: [ALL]}}
+          env:
+            - {name: NAMESPACE, valueFrom: {fieldRef: {fieldPath: metadata.namespace}}}
+          readinessProbe: {tcpSocket: {port: 8000}, periodSeconds: 2}
+          resources:
+            requests: {cpu: "1", memory: 1Gi}
+            limits: {memory: 1Gi}
+          volumeMounts:
+            - {name: configuration, mountPath: /usr/local/etc/haproxy, readOnly: true}
+      volumes:
+        - {name: configuration, configMap: {name: lattice-haproxy}}

@@ -11,16 +11,15 @@ export type LoadBalancerKind = (typeof LOAD_BALANCER_KINDS)[number];
 
 const START_TIMEOUT_MILLIS = 30_000;
 
-const NGINX_MAIN_CONFIGURATION = `daemon off;
-master_process off;
-pid nginx.pid;
-events { worker_connections 8192; }
-http {
-  access_log off;
-  ${["client_body", "proxy", "fastcgi", "uwsgi", "scgi"].map((name) => `${name}_temp_path nginx-temp;`).join(" ")}
-  include nginx.conf;
+/** Adapts nginx-main.conf to a process without privileges that keeps its files in its prefix directory. */
+function adaptNginxMainConfiguration(configuration: string): string {
+  const temporaryPaths = ["client_body", "proxy", "fastcgi", "uwsgi", "scgi"].map(
+    (name) => `${name}_temp_path nginx-temp;`,
+  );
+  return configuration
+    .replace(/^user .*\npid .*$/m, "daemon off; master_process off; pid nginx.pid;")
+    .replace("include lattice.conf;", `access_log off; ${temporaryPaths.join(" ")} include nginx.conf;`);
 }
-`;
 
 export interface LoadBalancerOptions {
   kind: LoadBalancerKind;
@@ -49,13 +48,19 @@ export class LoadBalancer {
     const template = await readFile(join(deployDirectory, fileName), "utf8");
     const configuration = template.replace(/127\.0\.0\.1:(\d+)/g, (_, port: string) => addressesByPort[port]!);
     await writeFile(join(directory, fileName), configuration);
-    if (kind === "nginx") await writeFile(join(directory, "nginx-main.conf"), NGINX_MAIN_CONFIGURATION);
+    if (kind === "nginx") {
+      const mainConfiguration = await readFile(join(deployDirectory, "nginx-main.conf"), "utf8");
+      await writeFile(join(directory, "nginx-main.conf"), adaptNginxMainConfiguration(mainConfiguration));
+    }
 
     const logFile = join(directory, `${kind}.log`);
     const output = openSync(logFile, "a");
     const programArguments =
       kind === "nginx" ? ["-p", directory, "-c", "nginx-main.conf", "-e", "stderr"] : ["-db", "-f", fileName];
-    const child = spawn(kind, programArguments, { cwd: directory, stdio: ["ignore", output, output] });
+    const child = spawn(kind, programArguments, {
+      cwd: directory,
+      stdio: ["ignore", output, output],
+    });
     closeSync(output);
     await once(child, "spawn");
     const killChild = () => child.kill("SIGKILL");

@@ -78,6 +78,21 @@ describe("behind a proxy without WebSockets", () => {
 });
 
 describe.each(LOAD_BALANCER_KINDS)("behind %s", (kind) => {
+  it("reuses its connections to the gateways, and holds 500 clients", async () => {
+    const relays = await Promise.all(cluster.gatewayUrls.map((url) => OfficeProxy.start(url)));
+    for (const relay of relays) relay.upgradePolicy = "pass";
+    const url = await startLoadBalancer(
+      kind,
+      relays.map((relay) => relay.url),
+    );
+
+    for (let count = 0; count < 100; count++) await (await fetch(`${url}/editor.json`)).json();
+    for (const relay of relays) expect(relay.countConnections("/editor.json")).toBeLessThan(10);
+
+    const { documents } = await openCopies(url, `crowded-${kind}`, 500);
+    await waitForSavedEdits(documents.slice(-1));
+  });
+
   it("keeps HTTP streams on their gateways, and leaves a paused one", async () => {
     const proxy = await OfficeProxy.start(await startLoadBalancer(kind, cluster.gatewayUrls));
     const { client, documents } = await openCopies(proxy.url, `paused-${kind}`, 8);
