@@ -22,7 +22,8 @@ export class FallbackSocket implements Socket {
   #openSocket: Socket | null = null;
   #webSocketFailure = "";
 
-  constructor(openWebSocket: OpenSocket, url: string, listener: SocketListener) {
+  /** With `isQueued`, the browser holds the WebSocket back, so the HTTP stream starts at once. */
+  constructor(openWebSocket: OpenSocket, url: string, listener: SocketListener, isQueued = false) {
     this.#url = url;
     this.#listener = listener;
     this.#webSocket = this.#startAttempt(openWebSocket, (reason) => {
@@ -30,7 +31,7 @@ export class FallbackSocket implements Socket {
       this.#webSocketFailure = reason;
       if (this.#httpStream === null) this.#openHttpStream();
     });
-    this.#httpTimer.setDelay(HTTP_DELAY_MILLIS);
+    this.#httpTimer.setDelay(isQueued ? 0 : HTTP_DELAY_MILLIS);
   }
 
   get isFallback(): boolean {

@@ -11,6 +11,9 @@ const REFRESH_TOKEN = 4;
 const PING = 5;
 const SUBMIT_PART = 6;
 
+const HAS_ALTERNATIVES = 1;
+const LAST_RESORT = 2;
+
 export type EncodedMessage = Uint8Array<ArrayBuffer>;
 
 /** The first `receivedBytes` of a snapshot or an EDITS message, from an earlier connection. */
@@ -43,7 +46,12 @@ function encodeMessage(type: number, fields: ByteWriter): EncodedMessage {
   return new ByteWriter().writeByte(type).writeBytes(fields.toBytes()).toBytes();
 }
 
-export function encodeOpen(token: string, request: OpenRequest, routeKey: number): EncodedMessage {
+export function encodeOpen(
+  token: string,
+  request: OpenRequest,
+  routeKey: number,
+  isLastResort: boolean,
+): EncodedMessage {
   const { download } = request;
   const fields = new ByteWriter()
     .writeVarint(INITIAL_SCHEMA_VERSION)
@@ -60,7 +68,8 @@ export function encodeOpen(token: string, request: OpenRequest, routeKey: number
     .writeVarint(download?.receivedBytes ?? 0)
     .writeVarint(download?.opened?.generation ?? 0)
     .writeBytes(download?.opened?.resumeToken ?? new Uint8Array(0))
-    .writeVarint(routeKey);
+    .writeVarint(routeKey)
+    .writeVarint(isLastResort ? LAST_RESORT : HAS_ALTERNATIVES);
   return encodeMessage(OPEN, fields);
 }
 

@@ -58,7 +58,8 @@ const DECODERS = {
     retryable: reader.readBoolean(),
     retryAfterMillis: reader.readVarint(),
   }),
-  24: () => ({ type: "move" as const }),
+  // MOVE, which gateways of release 0.2.0 send.
+  24: () => ({ type: "route" as const, redirects: false, urls: [] as string[], key: 0, movesNow: true }),
   25: (reader: ByteReader) => ({ type: "presence" as const, updates: readPresenceUpdates(reader) }),
   26: (reader: ByteReader) => ({
     type: "tokenAccepted" as const,
@@ -71,6 +72,7 @@ const DECODERS = {
     redirects: reader.readBoolean(),
     urls: Array.from({ length: reader.readVarint() }, () => reader.readString()),
     key: reader.readVarint(),
+    movesNow: readAppendedVarint(reader, 0) === 1,
   }),
   29: (reader: ByteReader) => ({ type: "pong" as const, id: reader.readVarint() }),
   30: (reader: ByteReader) => ({

@@ -36,7 +36,12 @@ export class Connection implements SocketListener, InboxHandler {
   /** Whether a page of entries has arrived in part. Only silence ends such a transfer. */
   isReceivingParts = false;
   hasUpgradeTimedOut = false;
-  listener: ConnectionListener;
+  /** Whether an edit was reported as slow, and no frame has arrived since. */
+  hasSlowEdit = false;
+  /** Null until the handshake is complete. */
+  handshakeMillis: number | null = null;
+  readonly #startMillis = performance.now();
+  readonly #listener: ConnectionListener;
   readonly #receiver: Omit<InboxHandler, "handleMessage">;
   readonly #inbox: Inbox;
   readonly #silenceTimer = new Timer(() => this.#handleSilence());
@@ -45,7 +50,6 @@ export class Connection implements SocketListener, InboxHandler {
   #receivedAtMillis = 0;
   #pingAtMillis = performance.now() + PING_INTERVAL_MILLIS;
   #isSilenceSuspected = false;
-  #isUpgraded = false;
 
   constructor(
     platform: Platform,
@@ -53,10 +57,10 @@ export class Connection implements SocketListener, InboxHandler {
     upgradeTimeoutMillis: number,
     listener: ConnectionListener,
     receiver: Omit<InboxHandler, "handleMessage">,
-    allowsFallback = true,
+    allowsFallback: boolean,
   ) {
     this.url = url;
-    this.listener = listener;
+    this.#listener = listener;
     this.#receiver = receiver;
     this.#inbox = new Inbox(platform, this);
     this.#socket = platform.openSocket(url, this, allowsFallback);
@@ -90,16 +94,16 @@ export class Connection implements SocketListener, InboxHandler {
 
   handleOpen(): void {
     if (this.#socket === null) return;
-    this.#isUpgraded = true;
+    this.handshakeMillis = performance.now() - this.#startMillis;
     this.#restartSilenceTimer(OPEN_MESSAGE_TIMEOUT_MILLIS);
-    this.listener.handleSocketOpen(this);
+    this.#listener.handleSocketOpen(this);
   }
 
   handleFrame(frame: Uint8Array): void {
     if (this.#socket === null) return;
     const nowMillis = performance.now();
     this.#receivedAtMillis = nowMillis;
-    this.#isSilenceSuspected = false;
+    this.#isSilenceSuspected = this.hasSlowEdit = false;
     // Frames drive the pings, because a hidden tab may run timers only once a minute.
     if (nowMillis >= this.#pingAtMillis) {
       this.#pingAtMillis = nowMillis + PING_INTERVAL_MILLIS;
@@ -113,7 +117,7 @@ export class Connection implements SocketListener, InboxHandler {
     this.#closeSocket();
     this.#inbox.waitUntilDrained(() => {
       const error = new LatticeError("unavailable", `The connection to ${this.url} failed: ${reason}`);
-      this.listener.handleLoss(this, error, true);
+      this.#listener.handleLoss(this, error, true);
     });
   }
 
@@ -130,7 +134,7 @@ export class Connection implements SocketListener, InboxHandler {
     } else if (message.type === "opened") {
       this.supportsParts = message.featureLevel >= FEATURE_LEVELS.transferParts;
     }
-    this.listener.handleMessage(this, message);
+    this.#listener.handleMessage(this, message);
   }
 
   handleEditsPart(message: MessageOf<"editsPart">): Uint8Array | null {
@@ -157,7 +161,7 @@ export class Connection implements SocketListener, InboxHandler {
 
   #handleSilence(): void {
     if (this.#isSilenceSuspected && !this.#inbox.hasBacklog) {
-      this.hasUpgradeTimedOut = !this.#isUpgraded;
+      this.hasUpgradeTimedOut = this.handshakeMillis === null;
       this.handleClose("the gateway is silent");
     } else {
       this.#isSilenceSuspected = true;

@@ -1,36 +1,46 @@
 import { encodePing } from "../protocol/client-messages.js";
-import type { ServerMessage } from "../protocol/server-messages.js";
 import { Timer } from "../util/timer.js";
-import type { Connection, ConnectionListener } from "./connection.js";
+import type { Connection } from "./connection.js";
 
 const MIN_PING_TIMEOUT_MILLIS = 100;
 const MIN_ADVANTAGE_MILLIS = 50;
 const ROUND_INTERVAL_MILLIS = 250;
-const PROBE_INTERVAL_MILLIS = 2000;
+const MIN_PROBE_INTERVAL_MILLIS = 1000;
+/** After a comparison without a move, an overloaded cluster gets no further handshakes from this client. */
+const MIN_COOLDOWN_MILLIS = 10_000;
+/** A gateway that vanishes during the cooldown must still be left within 3 s. */
+const COOLDOWN_PING_TIMEOUT_MILLIS = 750;
 /** Several rounds, so that one pause of a healthy gateway moves nobody. */
 const ROUND_COUNT = 3;
 
 export interface ProbeHandler {
   /** Whether the client's own transfer could delay a ping on the current connection. */
   isTransferring(): boolean;
-  connectAlternative(listener: ConnectionListener): Connection;
-  /** `connection` is open, has sent no OPEN, and now belongs to the handler. */
-  handleFasterGateway(connection: Connection): void;
+  /** Asks for a second connection, to be passed to `compareWith`. */
+  handleComparisonStart(): void;
+  /** The second connection is no longer needed. */
+  handleComparisonEnd(): void;
+  handleFasterGateway(): void;
 }
 
 /**
  * Finds out whether one connection's slow edits are due to its gateway, as docs/protocol.md describes. It pings that
- * gateway, and only if the answer is late does it connect to a second one and ping both at once. A slow owner or a slow
+ * gateway, and only if the answer is late does it ask for a second one and ping both at once. A slow owner or a slow
  * client link therefore moves nobody.
  */
-export class GatewayProbe implements ConnectionListener {
+export class GatewayProbe {
+  /** Whether the current gateway has answered during this probe, however late. */
+  hasAnswer = false;
   readonly #current: Connection;
   readonly #handler: ProbeHandler;
   readonly #timer = new Timer(() => (this.#handler.isTransferring() ? this.finish() : this.#nextStep?.()));
+  /** Null between probes. */
   #nextStep: (() => void) | null = null;
   #alternative: Connection | null = null;
+  #isComparing = false;
   #pingTimeoutMillis = MIN_PING_TIMEOUT_MILLIS;
   #nextProbeAtMillis = 0;
+  #cooldownEndMillis = 0;
   #pingCount = 0;
   #awaitedPingId: number | null = null;
   #pingSentAtMillis = 0;
@@ -42,54 +52,65 @@ export class GatewayProbe implements ConnectionListener {
   }
 
   handleSlowEdit(): void {
-    if (performance.now() < this.#nextProbeAtMillis || this.#handler.isTransferring()) return;
-    this.#nextProbeAtMillis = Infinity;
-    this.#sendPings();
-    this.#scheduleStep(this.#pingTimeoutMillis, () => {
-      this.#awaitedPingId = null;
-      this.#alternative = this.#handler.connectAlternative(this);
-    });
+    this.#current.hasSlowEdit = true;
+    if (this.#nextStep !== null || this.#handler.isTransferring()) return;
+    if (performance.now() >= this.#nextProbeAtMillis) this.#start();
+    else this.#scheduleStep(this.#nextProbeAtMillis, () => (this.#current.hasSlowEdit ? this.#start() : this.cancel()));
   }
 
-  finish(): void {
-    this.#timer.cancel();
-    this.#alternative?.close();
-    this.#alternative = this.#awaitedPingId = null;
-    this.#lostRoundCount = 0;
-    this.#nextProbeAtMillis = performance.now() + PROBE_INTERVAL_MILLIS;
-  }
-
-  handleSocketOpen(): void {
+  compareWith(alternative: Connection): void {
+    this.#alternative = alternative;
     this.#sendPings();
   }
 
-  /** Takes the messages of the alternative, and the PONGs of the current connection. */
-  handleMessage(connection: Connection, message: ServerMessage): void {
-    if (message.type !== "pong" || message.id !== this.#awaitedPingId) return;
+  handlePong(connection: Connection, pingId: number): void {
+    this.hasAnswer ||= connection === this.#current;
+    if (pingId !== this.#awaitedPingId) return;
     const roundTripMillis = performance.now() - this.#pingSentAtMillis;
     if (connection !== this.#current) {
-      this.#scheduleStep(1.5 * roundTripMillis + MIN_ADVANTAGE_MILLIS, () => this.#loseRound(connection));
+      const deadlineMillis = this.#pingSentAtMillis + 1.5 * roundTripMillis + MIN_ADVANTAGE_MILLIS;
+      this.#scheduleStep(deadlineMillis, () => this.#loseRound());
       return;
     }
     // A timely answer of the current gateway ends the probe. Its round trip is then what this client can expect.
     const timeoutMillis = Math.max(MIN_PING_TIMEOUT_MILLIS, 2 * roundTripMillis);
-    this.#pingTimeoutMillis =
-      this.#alternative === null ? Math.min(this.#pingTimeoutMillis, timeoutMillis) : timeoutMillis;
+    this.#pingTimeoutMillis = this.#isComparing ? timeoutMillis : Math.min(this.#pingTimeoutMillis, timeoutMillis);
     this.finish();
   }
 
-  handleLoss(): void {
-    this.finish();
+  finish(): void {
+    this.cancel();
+    this.#nextProbeAtMillis = drawDeadlineMillis(MIN_PROBE_INTERVAL_MILLIS);
+    if (!this.#isComparing) return;
+    this.#isComparing = false;
+    this.#cooldownEndMillis = drawDeadlineMillis(MIN_COOLDOWN_MILLIS);
+    this.#handler.handleComparisonEnd();
   }
 
-  #loseRound(winner: Connection): void {
+  /** Stops without calling the handler. */
+  cancel(): void {
+    this.#timer.cancel();
+    this.#nextStep = this.#alternative = this.#awaitedPingId = null;
+    this.#lostRoundCount = 0;
+  }
+
+  #start(): void {
+    this.hasAnswer = false;
+    this.#sendPings();
+    const minTimeoutMillis = this.#pingSentAtMillis < this.#cooldownEndMillis ? COOLDOWN_PING_TIMEOUT_MILLIS : 0;
+    this.#scheduleStep(this.#pingSentAtMillis + Math.max(this.#pingTimeoutMillis, minTimeoutMillis), () => {
+      this.#awaitedPingId = null;
+      this.#isComparing = true;
+      this.#handler.handleComparisonStart();
+    });
+  }
+
+  #loseRound(): void {
     this.#awaitedPingId = null;
     if (++this.#lostRoundCount < ROUND_COUNT) {
-      this.#scheduleStep(ROUND_INTERVAL_MILLIS, () => this.#sendPings());
+      this.#scheduleStep(this.#pingSentAtMillis + ROUND_INTERVAL_MILLIS, () => this.#sendPings());
     } else {
-      this.#alternative = null;
-      this.finish();
-      this.#handler.handleFasterGateway(winner);
+      this.#handler.handleFasterGateway();
     }
   }
 
@@ -100,8 +121,12 @@ export class GatewayProbe implements ConnectionListener {
     this.#alternative?.send(encodePing(this.#awaitedPingId));
   }
 
-  #scheduleStep(millisAfterPing: number, step: () => void): void {
+  #scheduleStep(deadlineMillis: number, step: () => void): void {
     this.#nextStep = step;
-    this.#timer.setDeadline(this.#pingSentAtMillis + millisAfterPing);
+    this.#timer.setDeadline(deadlineMillis);
   }
+}
+
+function drawDeadlineMillis(minDelayMillis: number): number {
+  return performance.now() + minDelayMillis * (1 + Math.random() / 2);
 }

@@ -1,101 +1,156 @@
+import type { MessageOf } from "../protocol/server-messages.js";
 import { shuffleItems } from "../util/random.js";
 
+/** Long enough for a gateway to restart and warm up. */
+const MIN_RETURN_DELAY_MILLIS = 30_000;
+const MAX_RETURN_DELAY_EXPONENT = 5;
 const MAX_RETURN_FAILURE_COUNT = 3;
-const MAX_ATTEMPTS_PER_ROUND = 4;
 /** Two suffice unless gateways disagree, as they may for a moment. */
 const MAX_REDIRECT_COUNT = 3;
+/** A gateway of release 0.2.0 lists its whole cell, which may have failed as a whole. */
+const MAX_ROUTE_COUNT = 5;
+/** A single URL may be a load balancer with several gateways. */
+const MIN_ATTEMPTS_BEFORE_LAST_RESORT = 2;
 
 /**
- * Chooses one stream's gateways. The first is its preferred gateway, to which it returns after a move or a failure, so
- * that a restarted gateway does not stay empty (journal/rolling-restart.md). A redirect replaces the preferred gateway
- * by one of the document's routes (journal/cells.md).
+ * Why a stream opens a connection: it has nothing against its gateway (`reconnect`); that has failed, asked it to move
+ * or lost a comparison (`leave`); it needs a second one to `compare` with; or it should `return` to its preferred one.
+ */
+export type Reason = "reconnect" | "leave" | "compare" | "return";
+
+/**
+ * Chooses every gateway that one stream connects to; other classes only give it a `Reason`. The stream returns to its
+ * preferred gateway after a move or a failure, so that a restarted gateway does not stay empty
+ * (journal/rolling-restart.md).
  */
 export class GatewaySelector {
-  preferredUrl: string;
+  /** The attempts since the last established connection. */
+  attemptCount = 0;
   readonly #urls: readonly string[];
   readonly #getStreamUrl: (gatewayUrl: string) => string;
   #routes: readonly string[] = [];
-  #selectedUrl: string | null = null;
-  /** The gateways that have failed since the last established connection. */
-  #failedUrls: readonly string[] = [];
+  #redirectUrl: string | undefined;
+  #routeKey = 0;
+  #currentUrl: string;
+  #preferredUrl: string;
+  /** The key of the route that named the preferred gateway, or 0 while that is a random choice. */
+  #preferredKey = 0;
+  #triedUrls: readonly string[] = [];
   #returnFailureCount = 0;
   #redirectCount = 0;
+  #lostComparisonCount = 0;
 
   constructor(gatewayUrls: readonly string[], documentId: string) {
     this.#getStreamUrl = (url) => `${url.replace(/^http/, "ws").replace(/\/$/, "")}/v1/documents/${documentId}/stream`;
     this.#urls = gatewayUrls.map(this.#getStreamUrl);
-    this.preferredUrl = shuffleItems(this.#urls)[0]!;
+    this.#currentUrl = this.#preferredUrl = shuffleItems(this.#urls)[0]!;
   }
 
-  /** How many failed attempts share one timeout. In a large cluster a few say nothing about the rest. */
-  get attemptsPerRound(): number {
-    return Math.max(1, Math.min(MAX_ATTEMPTS_PER_ROUND, Math.floor(this.#urls.length / 2)));
+  get isAtPreferredUrl(): boolean {
+    return this.#currentUrl === this.#preferredUrl;
   }
 
-  isRoute(url: string): boolean {
-    return this.#routes.includes(url);
+  get hasTriedAllGateways(): boolean {
+    return this.attemptCount > Math.max(MIN_ATTEMPTS_BEFORE_LAST_RESORT, this.#urls.length);
   }
 
-  /**
-   * Remembers those of `routeUrls` that lead to a configured URL, with their query, which is a hint for a load
-   * balancer. Returns whether to move to the preferred gateway now. A stream that had to leave its preferred gateway
-   * follows no redirect before it has returned.
-   */
-  handleRoute(routeUrls: readonly string[], redirects: boolean, currentUrl: string): boolean {
-    this.#routes = routeUrls.flatMap((routeUrl) => {
-      const gatewayUrl = routeUrl.split("?", 1)[0]!;
-      const url = this.#getStreamUrl(gatewayUrl);
-      return this.#urls.includes(url) ? [url + routeUrl.slice(gatewayUrl.length)] : [];
-    });
-    if (!redirects) this.#redirectCount = 0;
-    if (!redirects || this.#routes[0] === undefined || currentUrl !== this.preferredUrl) return false;
-    this.preferredUrl = this.#routes[0];
-    return ++this.#redirectCount <= MAX_REDIRECT_COUNT;
+  getRouteKey(url: string): number {
+    return url === this.#preferredUrl ? this.#preferredKey : 0;
   }
 
   /**
-   * Selects another gateway than the previous one and `excludedUrl`. Each is tried once before any is repeated. Attempts
-   * alternate between the routes and the other gateways, because a whole cell may have failed.
+   * Returns the gateway for the next attempt, if one suits while those to `pendingUrls` run. Routes come first, in their
+   * order. Each gateway is tried once before any is repeated.
    */
-  selectNextUrl(isFirstAttempt: boolean, excludedUrl?: string): string {
-    const previousUrl = this.#selectedUrl;
-    if (previousUrl === null) return (this.#selectedUrl = this.preferredUrl);
-    const avoidedUrls = [previousUrl, excludedUrl ?? previousUrl];
-    const failedUrls = [...new Set([...avoidedUrls, ...this.#failedUrls])];
-    const startsOver = isFirstAttempt || [...this.#urls, ...this.#routes].every((url) => failedUrls.includes(url));
-    this.#failedUrls = startsOver ? avoidedUrls : failedUrls;
-    const route = findBestUrl(this.#routes, this.#failedUrls);
-    const other = findBestUrl(shuffleItems(this.#urls.filter((url) => !this.isRoute(url))), this.#failedUrls);
-    const url = isFirstAttempt || !this.isRoute(previousUrl) ? (route ?? other) : (other ?? route);
-    return (this.#selectedUrl = url ?? previousUrl);
+  selectUrl(reason: Reason, pendingUrls: readonly string[], isConnected: boolean): string | undefined {
+    if (reason === "return") return pendingUrls.length === 0 ? this.#preferredUrl : undefined;
+    let avoidedUrls = [...new Set([...this.#triedUrls, this.#currentUrl])];
+    let url = reason === "reconnect" ? this.#currentUrl : this.#findBestUrl(avoidedUrls);
+    if (url === undefined) {
+      avoidedUrls = isConnected ? [...pendingUrls, this.#currentUrl] : [...pendingUrls];
+      url = avoidedUrls.includes(this.#currentUrl) ? this.#findBestUrl(avoidedUrls) : this.#currentUrl;
+    }
+    if (url === undefined && this.#urls.length > 1 && pendingUrls.length > 0) return undefined;
+    // A single URL may be a load balancer, and is its own alternative.
+    url ??= this.#urls[0]!;
+    this.#triedUrls = [...avoidedUrls, url];
+    this.attemptCount++;
+    return url;
   }
 
-  /** Returns a gateway to compare with `currentUrl`. A single URL may be a load balancer, and is its own alternative. */
-  drawAlternativeUrl(currentUrl: string): string {
-    return findBestUrl(shuffleItems(this.#routes.length > 1 ? this.#routes : this.#urls), [currentUrl]) ?? currentUrl;
+  /** Forgets the attempts so far, because they have led to an established connection. */
+  clearAttempts(): void {
+    this.attemptCount = 0;
+    this.#triedUrls = [];
   }
 
-  preferUrl(url: string): void {
-    this.preferredUrl = this.#selectedUrl = url;
-    this.#returnFailureCount = 0;
+  handleOpened(url: string): void {
+    this.#currentUrl = url;
+    if (this.isAtPreferredUrl) this.#returnFailureCount = 0;
+  }
+
+  /**
+   * Remembers those URLs of a route that lead to a configured one, and returns whether to return to the preferred
+   * gateway now. A stream that had to leave the gateway of an earlier route follows no other before it has returned.
+   */
+  handleRoute({ urls, redirects, key, movesNow }: Omit<MessageOf<"route">, "type">): boolean {
+    if (urls.length === 0) return false;
+    const resolvedUrls = urls.map((url) => this.#resolveRoute(url));
+    this.#routes = resolvedUrls.filter((url) => url !== undefined).slice(0, MAX_ROUTE_COUNT);
+    this.#redirectUrl = redirects ? this.#routes[0] : undefined;
+    this.#routeKey = key;
+    if (movesNow) return false;
+    const followsRoute = this.isAtPreferredUrl || this.#preferredKey === 0;
+    if (!redirects) {
+      this.#redirectCount = 0;
+      // Behind a load balancer, this is how the stream learns which gateway to avoid.
+      this.#currentUrl = resolvedUrls[0] ?? this.#currentUrl;
+    }
+    if (followsRoute) this.#preferUrl(this.#redirectUrl ?? this.#currentUrl);
+    return followsRoute && this.#redirectUrl !== undefined && ++this.#redirectCount <= MAX_REDIRECT_COUNT;
+  }
+
+  handleLostComparison(): void {
+    if (this.isAtPreferredUrl) this.#lostComparisonCount++;
+  }
+
+  /** The delay grows while the preferred gateway keeps losing comparisons, as it does if it is slow for this client alone. */
+  drawReturnDelayMillis(): number {
+    const exponent = Math.min(Math.max(0, this.#lostComparisonCount - 1), MAX_RETURN_DELAY_EXPONENT);
+    return MIN_RETURN_DELAY_MILLIS * 2 ** exponent * (1 + Math.random());
   }
 
   /** Prefers another gateway once the preferred one seems to have been removed. */
-  handleReturnFailure(currentUrl: string): void {
-    if (++this.#returnFailureCount < MAX_RETURN_FAILURE_COUNT) return;
-    this.preferredUrl = this.isRoute(currentUrl) ? currentUrl : (this.#routes[0] ?? currentUrl);
+  handleReturnFailure(): void {
+    if (this.isAtPreferredUrl || ++this.#returnFailureCount < MAX_RETURN_FAILURE_COUNT) return;
+    this.#preferUrl(this.#redirectUrl ?? this.#currentUrl);
+  }
+
+  #preferUrl(url: string): void {
+    if (url !== this.#preferredUrl) this.#lostComparisonCount = 0;
+    this.#preferredUrl = url;
+    this.#preferredKey = this.#routeKey;
     this.#returnFailureCount = 0;
   }
-}
 
-/** Returns the first candidate outside `avoidedUrls` on a host with the fewest of those. */
-function findBestUrl(candidates: readonly string[], avoidedUrls: readonly string[]): string | undefined {
-  const avoidedHosts = [...new Set(avoidedUrls)].map((url) => new URL(url).hostname);
-  return candidates
-    .filter((url) => !avoidedUrls.includes(url))
-    .map((url) => {
-      const { hostname } = new URL(url);
-      return { url, avoidedCount: avoidedHosts.filter((host) => host === hostname).length };
-    })
-    .sort((left, right) => left.avoidedCount - right.avoidedCount)[0]?.url;
+  /** Returns the first route outside `avoidedUrls`, or else a random URL on a host with the fewest of those. */
+  #findBestUrl(avoidedUrls: readonly string[]): string | undefined {
+    const isAllowed = (url: string) => !avoidedUrls.includes(url);
+    const route = this.#routes.find(isAllowed);
+    if (route !== undefined) return route;
+    const avoidedHosts = avoidedUrls.map((url) => new URL(url).hostname);
+    return shuffleItems(this.#urls.filter(isAllowed))
+      .map((url) => {
+        const { hostname } = new URL(url);
+        return { url, avoidedCount: avoidedHosts.filter((host) => host === hostname).length };
+      })
+      .sort((left, right) => left.avoidedCount - right.avoidedCount)[0]?.url;
+  }
+
+  /** Returns the configured URL that `routeUrl` names, with its query, which is a hint for a load balancer. */
+  #resolveRoute(routeUrl: string): string | undefined {
+    const gatewayUrl = routeUrl.split("?", 1)[0]!;
+    const url = this.#getStreamUrl(gatewayUrl);
+    return this.#urls.includes(url) ? url + routeUrl.slice(gatewayUrl.length) : undefined;
+  }
 }

@@ -6,15 +6,13 @@ import type { Settings } from "../settings.js";
 import { getBackoffMillis } from "../util/random.js";
 import { Timer } from "../util/timer.js";
 import { Connection, type ConnectionListener } from "./connection.js";
+import { ConnectionRace, type RaceHandler } from "./connection-race.js";
 import { GatewayProbe, type ProbeHandler } from "./gateway-probe.js";
-import { GatewaySelector } from "./gateway-selector.js";
+import { GatewaySelector, type Reason } from "./gateway-selector.js";
 import type { InboxHandler } from "./inbox.js";
 import type { Upload } from "./upload.js";
 
-const MIN_UPGRADE_TIMEOUT_MILLIS = 3000;
-const MAX_UPGRADE_TIMEOUT_MILLIS = 24_000;
-/** Long enough for a gateway to restart and warm up. */
-const MIN_RETURN_DELAY_MILLIS = 30_000;
+const MAX_ATTEMPTS_PER_BACKOFF = 4;
 const TOKEN_REFRESH_MARGIN_MILLIS = 60_000;
 const MIN_TOKEN_REFRESH_DELAY_MILLIS = 250;
 
@@ -26,28 +24,20 @@ export interface StreamListener extends InboxHandler {
 }
 
 /**
- * Keeps one document connected to some gateway: reconnects with backoff, moves between gateways, and refreshes the
- * token. A candidate connection replaces the current one when it receives OPENED, so only one delivers entries.
+ * Keeps one document connected to some gateway, and refreshes the token. Each `Reason` starts a `ConnectionRace` among
+ * the selector's choices. Its candidate replaces the current connection at OPENED, so only one delivers entries.
  */
-export class Stream implements ConnectionListener, ProbeHandler {
+export class Stream implements ConnectionListener, ProbeHandler, RaceHandler {
   readonly #platform: Platform;
   readonly #settings: Settings;
   readonly #listener: StreamListener;
   readonly #selector: GatewaySelector;
-  readonly #returnTimer = new Timer(() => this.#connectPreferredGateway());
-  readonly #retryTimer = new Timer(() => this.connect());
+  readonly #race = new ConnectionRace(this);
+  readonly #returnTimer = new Timer(() => this.#returnToPreferredGateway());
   readonly #refreshTimer = new Timer(() => this.#refreshToken());
   #current: Connection | null = null;
-  #candidate: Connection | null = null;
-  /** Whether the candidate is a return or a redirect to the preferred gateway, whose failure changes nothing. */
-  #isReturning = false;
-  #routeKey = 0;
-  #failureCount = 0;
-  #upgradeTimeoutCount = 0;
-  /** Whether a candidate is scheduled or in progress, other than for a return. */
-  #isReconnecting = false;
-  /** The gateway that holds the start of an upload, and so gets the next attempt. */
-  #uploadUrl: string | null = null;
+  /** Null unless the race is running. */
+  #reason: Reason | null = null;
   /** Null until the current connection has a slow edit. */
   #probe: GatewayProbe | null = null;
   #tokenExpiresAtMillis = 0;
@@ -67,29 +57,28 @@ export class Stream implements ConnectionListener, ProbeHandler {
     return this.#current;
   }
 
-  /** Starts opening a connection, unless that is in progress. The current connection serves until then. */
-  connect(): void {
-    if (this.#candidate !== null) return;
-    this.#retryTimer.cancel();
-    this.#stopProbe();
-    this.#isReconnecting = true;
-    this.#openCandidate(this.#uploadUrl ?? this.#selector.selectNextUrl(this.#failureCount <= 1, this.#current?.url));
-    this.#uploadUrl = null;
+  get #isLeaving(): boolean {
+    return this.#reason === "reconnect" || this.#reason === "leave";
   }
 
-  /** Like `connect`, but abandons an attempt in progress, because its OPEN may be out of date. */
+  /** Starts opening a connection, unless that is in progress. The current connection serves until then. */
+  connect(): void {
+    if (!this.#isLeaving || this.#race.attempts.length === 0) this.reopen();
+  }
+
+  /** Like `connect`, but abandons the attempts in progress, because an OPEN may be out of date. */
   reopen(): void {
-    this.#closeCandidate();
-    this.connect();
+    this.#stopProbe();
+    this.#startRace("reconnect");
   }
 
   disconnect(): void {
+    this.#clearAttemptsIfEstablished();
     this.#current?.close();
-    this.#current = null;
-    this.#closeCandidate();
+    this.#current = this.#reason = null;
+    this.#race.stop();
     this.#stopProbe();
     this.#returnTimer.cancel();
-    this.#retryTimer.cancel();
     this.#refreshTimer.cancel();
   }
 
@@ -103,7 +92,7 @@ export class Stream implements ConnectionListener, ProbeHandler {
   }
 
   handleSlowEdit(): void {
-    if (!this.#current?.supportsParts || this.#isReconnecting) return;
+    if (!this.#current?.supportsParts || this.#isLeaving) return;
     this.#probe ??= new GatewayProbe(this.#current, this);
     this.#probe.handleSlowEdit();
   }
@@ -112,32 +101,48 @@ export class Stream implements ConnectionListener, ProbeHandler {
     return this.#listener.getUnfinishedUpload() !== null || this.#current?.isBehind === true;
   }
 
-  connectAlternative(listener: ConnectionListener): Connection {
-    const url = this.#selector.drawAlternativeUrl(this.#current!.url);
-    return new Connection(this.#platform, url, MIN_UPGRADE_TIMEOUT_MILLIS, listener, this.#listener);
+  handleComparisonStart(): void {
+    this.#startRace("compare");
   }
 
-  handleFasterGateway(connection: Connection): void {
-    this.#closeCandidate();
-    this.#returnTimer.cancel();
-    this.#selector.preferUrl(connection.url);
-    connection.listener = this;
-    this.#candidate = connection;
-    this.#isReconnecting = true;
-    this.handleSocketOpen(connection);
+  handleComparisonEnd(): void {
+    this.#stopRace();
+  }
+
+  handleFasterGateway(): void {
+    this.#selector.handleLostComparison();
+    this.#requireConnection("leave", 0);
+  }
+
+  openConnection(pendingUrls: readonly string[], upgradeTimeoutMillis: number): Connection | null {
+    const url = this.#selector.selectUrl(this.#reason!, pendingUrls, this.isConnected);
+    if (url === undefined) return null;
+    const replacesHttpStream = this.#reason === "return" && this.#selector.isAtPreferredUrl;
+    if (this.#reason === "reconnect") this.#reason = "leave";
+    return new Connection(this.#platform, url, upgradeTimeoutMillis, this, this.#listener, !replacesHttpStream);
+  }
+
+  drawBackoffMillis(): number {
+    // In a large cluster a few failures say nothing about the rest.
+    const attemptsPerBackoff = Math.max(1, Math.min(MAX_ATTEMPTS_PER_BACKOFF, this.#settings.urls.length >> 1));
+    return getBackoffMillis(Math.floor(this.#selector.attemptCount / attemptsPerBackoff));
   }
 
   handleSocketOpen(connection: Connection): void {
+    this.#race.handleUpgrade(connection);
+  }
+
+  handleCandidate(connection: Connection): void {
+    if (this.#reason === "compare") {
+      this.#probe?.compareWith(connection);
+      return;
+    }
     this.#settings.getToken().then(
       (token) => {
-        if (connection === this.#candidate)
-          connection.sendOpenMessage(
-            encodeOpen(
-              token,
-              this.#listener.createOpenRequest(),
-              this.#selector.isRoute(connection.url) ? this.#routeKey : 0,
-            ),
-          );
+        if (connection !== this.#race.candidate) return;
+        const routeKey = this.#selector.getRouteKey(connection.url);
+        const isLastResort = !this.isConnected && this.#selector.hasTriedAllGateways;
+        connection.sendOpenMessage(encodeOpen(token, this.#listener.createOpenRequest(), routeKey, isLastResort));
       },
       (error: unknown) => this.handleLoss(connection, error as LatticeError, false),
     );
@@ -148,106 +153,115 @@ export class Stream implements ConnectionListener, ProbeHandler {
       this.#handleError(connection, message);
       return;
     }
-    if (message.type === "opened") this.#promoteCandidate(connection);
+    if (message.type === "pong") {
+      this.#probe?.handlePong(connection, message.id);
+      return;
+    }
+    if (message.type === "opened" && connection === this.#race.candidate) this.#promoteCandidate(connection);
     if (connection !== this.#current) return;
     if (message.type === "opened" || message.type === "tokenAccepted") {
       this.#tokenExpiresAtMillis = performance.now() + message.expiresInMillis;
       this.#scheduleTokenRefresh();
     }
-    if (message.type === "move") this.#scheduleRetry(connection, 0);
-    else if (message.type === "route") this.#handleRoute(connection, message);
-    else if (message.type === "pong") this.#probe?.handleMessage(connection, message);
+    if (message.type === "route") this.#handleRoute(message);
     else this.#listener.handleMessage(message);
   }
 
   handleLoss(connection: Connection, error: LatticeError, isLinkFailure: boolean, retryAfterMillis = 0): void {
     connection.close();
-    if (connection === this.#candidate && this.#isReturning) {
-      this.#closeCandidate();
-      if (connection.url !== this.#current!.url) this.#selector.handleReturnFailure(this.#current!.url);
-      this.#scheduleReturn();
-      return;
-    }
-    if (connection === this.#candidate) {
-      this.#candidate = null;
-      if (connection.hasUpgradeTimedOut) this.#upgradeTimeoutCount++;
-    } else if (connection === this.#current) {
+    if (connection === this.#current) {
+      this.#clearAttemptsIfEstablished();
       this.#current = null;
       this.#refreshTimer.cancel();
-      if (isLinkFailure && this.#listener.getUnfinishedUpload()?.isPartlyConfirmed) this.#uploadUrl = connection.url;
-    } else {
-      return;
+      // That gateway holds the start of the upload.
+      const keepsGateway = isLinkFailure && this.#listener.getUnfinishedUpload()?.isPartlyConfirmed;
+      this.#requireConnection(keepsGateway ? "reconnect" : "leave", retryAfterMillis);
+      this.#listener.handleConnectionLoss(error);
+    } else if (this.#race.attempts.includes(connection)) {
+      this.#handleAttemptFailure(connection, error, retryAfterMillis);
     }
-    this.#scheduleRetry(connection, retryAfterMillis);
-    this.#listener.handleConnectionLoss(error);
   }
 
-  #openCandidate(url: string, allowsFallback = true): void {
-    // With a fixed timeout, a gateway with a backlog of handshakes would serve only clients that have left.
-    const roundCount = Math.floor(this.#upgradeTimeoutCount / this.#selector.attemptsPerRound);
-    const timeoutMillis = Math.min(MIN_UPGRADE_TIMEOUT_MILLIS * 2 ** roundCount, MAX_UPGRADE_TIMEOUT_MILLIS);
-    this.#candidate = new Connection(this.#platform, url, timeoutMillis, this, this.#listener, allowsFallback);
+  #handleAttemptFailure(connection: Connection, error: LatticeError, retryAfterMillis: number): void {
+    if (this.#reason === "return") {
+      this.#selector.handleReturnFailure();
+      this.#stopRace();
+    } else if (this.#reason === "compare" && (this.#probe?.hasAnswer || connection === this.#race.candidate)) {
+      this.#probe?.finish();
+    } else {
+      this.#race.handleFailure(connection, retryAfterMillis);
+      if (this.#isLeaving) this.#listener.handleConnectionLoss(error);
+    }
+  }
+
+  #handleRoute(route: MessageOf<"route">): void {
+    if (this.#selector.handleRoute(route)) this.#returnTimer.setDelay(0);
+    else this.#scheduleReturn();
+    if (!route.movesNow) return;
+    this.#clearAttemptsIfEstablished();
+    this.#requireConnection("leave", 0);
+  }
+
+  /** Starts a race that ends only with a new current connection. It takes over the candidate of a comparison. */
+  #requireConnection(reason: Reason, minDelayMillis: number): void {
+    if (this.#isLeaving) return;
+    const alternative = this.#reason === "compare" ? this.#race.candidate : null;
+    this.#stopProbe();
+    this.#reason = reason;
+    if (alternative !== null) {
+      this.handleCandidate(alternative);
+    } else {
+      this.#race.stop();
+      this.#race.scheduleAttempt(minDelayMillis + this.drawBackoffMillis());
+    }
+  }
+
+  #startRace(reason: Reason): void {
+    this.#race.stop();
+    this.#clearAttemptsIfEstablished();
+    this.#reason = reason;
+    this.#race.startAttempt();
+  }
+
+  #stopRace(): void {
+    this.#race.stop();
+    this.#reason = null;
+    this.#scheduleReturn();
   }
 
   #stopProbe(): void {
-    this.#probe?.finish();
+    this.#probe?.cancel();
     this.#probe = null;
   }
 
-  #closeCandidate(): void {
-    this.#candidate?.close();
-    this.#candidate = null;
-    this.#isReturning = false;
+  /** OPENED alone does not reset the backoff: a gateway that fails after it must not cause a tight loop. */
+  #clearAttemptsIfEstablished(): void {
+    if (this.#current?.isEstablished && !this.#isLeaving) this.#selector.clearAttempts();
   }
 
   /** An HTTP stream returns to a WebSocket in the same way, because it may have won only during a fault. */
   #needsReturn(): boolean {
-    return this.#current?.url !== this.#selector.preferredUrl || this.#current.isFallback;
+    return !this.#selector.isAtPreferredUrl || this.#current?.isFallback === true;
   }
 
   #scheduleReturn(): void {
-    if (this.#current?.url === this.#selector.preferredUrl) this.#selector.preferUrl(this.#current.url);
-    if (this.#needsReturn()) this.#returnTimer.setDelay(MIN_RETURN_DELAY_MILLIS * (1 + Math.random()));
-  }
-
-  #handleRoute(connection: Connection, { urls, redirects, key }: MessageOf<"route">): void {
-    this.#routeKey = key;
-    const movesNow = this.#selector.handleRoute(urls, redirects, connection.url);
-    if (this.#isReconnecting) return;
-    if (movesNow) this.#returnTimer.setDelay(0);
-    else this.#scheduleReturn();
-  }
-
-  #connectPreferredGateway(): void {
-    if (this.#candidate !== null || !this.#needsReturn()) return;
-    if (this.#listener.getUnfinishedUpload() !== null || this.#current?.isReceivingParts) {
-      this.#scheduleReturn();
-      return;
+    if (this.#needsReturn() && !this.#returnTimer.isPending) {
+      this.#returnTimer.setDelay(this.#selector.drawReturnDelayMillis());
     }
-    this.#openCandidate(this.#selector.preferredUrl, this.#current?.url !== this.#selector.preferredUrl);
-    this.#isReturning = true;
   }
 
-  #scheduleRetry(previous: Connection, retryAfterMillis: number): void {
-    this.#stopProbe();
-    this.#isReconnecting = true;
-    // A return must not delay a move that is necessary.
-    this.#returnTimer.cancel();
-    if (this.#isReturning) this.#closeCandidate();
-    if (this.#candidate !== null) return;
-    // OPENED alone does not reset the backoff: a gateway that fails after it must not cause a tight loop.
-    if (previous.isEstablished) this.#failureCount = 0;
-    this.#retryTimer.setDelay(retryAfterMillis + getBackoffMillis(this.#failureCount++));
+  #returnToPreferredGateway(): void {
+    if (this.#reason !== null || !this.#needsReturn()) return;
+    if (this.#listener.getUnfinishedUpload() !== null || this.#current?.isReceivingParts) this.#scheduleReturn();
+    else this.#startRace("return");
   }
 
   #promoteCandidate(connection: Connection): void {
-    if (connection !== this.#candidate) return;
     this.#current?.close();
     this.#current = connection;
-    this.#candidate = null;
-    this.#isReturning = this.#isReconnecting = false;
-    this.#upgradeTimeoutCount = 0;
-    this.#uploadUrl = null;
+    this.#race.releaseCandidate();
+    this.#reason = null;
+    this.#selector.handleOpened(connection.url);
     this.#stopProbe();
     this.#returnTimer.cancel();
     this.#scheduleReturn();

@@ -12,6 +12,10 @@ export class Timer {
     this.#callback = callback;
   }
 
+  get isPending(): boolean {
+    return this.#deadlineMillis !== Infinity;
+  }
+
   /** Replaces the deadline. `Infinity` means none. */
   setDeadline(deadlineMillis: number): void {
     this.#deadlineMillis = deadlineMillis;

@@ -1,49 +1,75 @@
 import { describe, expect, it } from "vitest";
-import { GatewaySelector } from "../../src/sync/gateway-selector.js";
+import { GatewaySelector, type Reason } from "../../src/sync/gateway-selector.js";
 
-const CELL = ["http://b:1", "http://b:2", "http://c:1"];
+const KEY = 7;
 
 function getStreamUrl(host: string): string {
   return `ws://${host}/v1/documents/deal/stream`;
 }
 
 function createSelector(): GatewaySelector {
-  const selector = new GatewaySelector(["http://a:1", ...CELL], "deal");
-  selector.preferUrl(getStreamUrl("a:1"));
-  return selector;
+  return new GatewaySelector(["http://a:1", "http://b:1", "http://b:2", "http://c:1"], "deal");
 }
 
-function followRedirect(selector: GatewaySelector, routeUrls: string[]): boolean {
-  const movesNow = selector.handleRoute(routeUrls, true, selector.preferredUrl);
-  selector.preferUrl(selector.preferredUrl);
-  return movesNow;
+function selectUrl(selector: GatewaySelector, reason: Reason): string {
+  return selector.selectUrl(reason, [], false)!;
+}
+
+function followRedirect(selector: GatewaySelector, ...urls: string[]): boolean {
+  const returnsNow = selector.handleRoute({ urls, redirects: true, key: KEY, movesNow: false });
+  selector.handleOpened(selectUrl(selector, "return"));
+  return returnsNow;
 }
 
 describe("routes", () => {
   it("follows only routes to configured URLs", () => {
     const selector = createSelector();
-    expect(followRedirect(selector, ["http://unknown:1"])).toBe(false);
-    expect(followRedirect(selector, ["http://unknown:1", "http://c:1/"])).toBe(true);
-    expect(selector.preferredUrl).toBe(getStreamUrl("c:1"));
+    expect(followRedirect(selector, "http://unknown:1")).toBe(false);
+    expect(followRedirect(selector, "http://unknown:1", "http://c:1/")).toBe(true);
+    expect(selectUrl(selector, "return")).toBe(getStreamUrl("c:1"));
   });
 
-  it("keeps a load balancer's hint", () => {
+  it("avoids its own gateway behind a load balancer", () => {
     const selector = new GatewaySelector(["https://proxy/lattice"], "deal");
-    followRedirect(selector, ["https://proxy/lattice/?route=g2"]);
-    expect(selector.preferredUrl).toBe("wss://proxy/lattice/v1/documents/deal/stream?route=g2");
+    const urls = ["https://proxy/lattice/?route=g1", "https://proxy/lattice?route=g2"];
+    selector.handleRoute({ urls, redirects: false, key: KEY, movesNow: false });
+    expect(selectUrl(selector, "leave")).toBe("wss://proxy/lattice/v1/documents/deal/stream?route=g2");
+    expect(selectUrl(selector, "return")).toBe("wss://proxy/lattice/v1/documents/deal/stream?route=g1");
   });
 
-  it("tries another machine of the cell, and then another cell", () => {
+  it("tries routes in order, and keeps them through a move without advice", () => {
     const selector = createSelector();
-    followRedirect(selector, CELL);
-    expect([selector.selectNextUrl(true), selector.selectNextUrl(false)]).toEqual(["c:1", "a:1"].map(getStreamUrl));
-    expect(selector.handleRoute(CELL, true, getStreamUrl("a:1"))).toBe(false);
-    expect(selector.preferredUrl).toBe(getStreamUrl("b:1"));
+    followRedirect(selector, "http://b:1", "http://c:1", "http://b:2");
+    selector.handleRoute({ urls: [], redirects: false, key: 0, movesNow: true });
+    const expectedUrls = ["c:1", "b:2", "a:1", "b:1"].map(getStreamUrl);
+    expect(expectedUrls.map(() => selectUrl(selector, "leave"))).toEqual(expectedUrls);
+  });
+
+  it("follows no route while away, until three returns have failed", () => {
+    const selector = createSelector();
+    followRedirect(selector, "http://b:1", "http://c:1");
+    selector.handleOpened(selectUrl(selector, "leave"));
+    expect(selector.getRouteKey(getStreamUrl("c:1"))).toBe(0);
+    expect(selector.handleRoute({ urls: ["http://b:2"], redirects: true, key: KEY, movesNow: false })).toBe(false);
+    for (let count = 0; count < 3; count++) {
+      expect(selectUrl(selector, "return")).toBe(getStreamUrl("b:1"));
+      selector.handleReturnFailure();
+    }
+    expect(selectUrl(selector, "return")).toBe(getStreamUrl("b:2"));
+    expect(selector.getRouteKey(getStreamUrl("b:2"))).toBe(KEY);
+  });
+
+  it("returns later each time that the preferred gateway loses a comparison again", () => {
+    const selector = createSelector();
+    for (const minDelayMillis of [30_000, 60_000, 120_000]) {
+      selector.handleLostComparison();
+      expect(Math.floor(selector.drawReturnDelayMillis() / minDelayMillis)).toBe(1);
+    }
   });
 
   it("stops following gateways that disagree", () => {
     const selector = createSelector();
     const urls = ["http://b:1", "http://c:1", "http://b:1", "http://c:1"];
-    expect(urls.map((url) => followRedirect(selector, [url]))).toEqual([true, true, true, false]);
+    expect(urls.map((url) => followRedirect(selector, url))).toEqual([true, true, true, false]);
   });
 });

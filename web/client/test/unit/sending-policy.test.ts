@@ -72,6 +72,13 @@ class ScenarioRunner implements Platform {
     pong: (index: number) => this.#answerPing(this.#sockets[index]!),
     close: () => this.#sockets[this.#currentIndex]!.listener.handleClose("connection reset"),
     freezeHandshakes: () => (this.#freezesHandshakes = true),
+    upgrade: (index: number) => this.#sockets[index]!.listener.handleOpen(),
+    refuse: (index: number) => {
+      const fields = new ByteWriter().writeString("unavailable").writeString("").writeBoolean(true).writeVarint(0);
+      this.#sockets[index]!.listener.handleFrame(encodeMessage(23, fields));
+    },
+    skipActions: () => (this.#actions = []),
+    expectOpenCount: (count: number) => expect(this.#sockets.filter(({ isClosed }) => !isClosed)).toHaveLength(count),
     waitForConnect: async () => {
       for (let millis = 0; millis < 5000 && this.#sockets.at(-1)!.isClosed; millis++) await advanceTime(1);
     },

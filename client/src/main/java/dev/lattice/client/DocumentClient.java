@@ -367,7 +367,7 @@ public final class DocumentClient {
 
     private final class StreamHandler implements GatewayConnector.Handler {
         @Override
-        public ClientMessage.Open createOpenMessage(String token, int routeKey) {
+        public ClientMessage.Open createOpenMessage(String token, int routeKey, GatewayChoice choice) {
             // During a move the old connection still advances the copy, which a snapshot could then rewind.
             boolean acceptsSnapshot = pendingEdits.isEmpty() && connector.getActiveConnection() == null;
             return new ClientMessage.Open(
@@ -382,7 +382,7 @@ public final class DocumentClient {
                     Schema.VERSION,
                     parts.describeProgress(),
                     routeKey,
-                    GatewayChoice.UNSTATED);
+                    choice);
         }
 
         @Override

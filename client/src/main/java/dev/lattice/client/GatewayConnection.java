@@ -24,7 +24,7 @@ final class GatewayConnection implements ClientTransport.Listener {
         /** {@code isLinkFailure} is false if the client itself has given the gateway up. */
         void onFailure(GatewayConnection connection, String cause, boolean isLinkFailure);
 
-        default void onSlowEdit() {}
+        void onSlowEdit();
 
         void onError(ClientException error);
     }
@@ -42,7 +42,9 @@ final class GatewayConnection implements ClientTransport.Listener {
     private final URI gatewayUrl;
     private final DeadlineTimer timer;
     private final ClientTransport.Socket socket;
-    private Handler handler;
+    private final Handler handler;
+    private final long startNanos;
+    private long handshakeNanos;
     private long allowedSilenceNanos;
     private long lastReceivedNanos;
     private long lastSentNanos;
@@ -51,6 +53,7 @@ final class GatewayConnection implements ClientTransport.Listener {
     private boolean supportsParts;
     private boolean receivingParts;
     private boolean deadlineExtended;
+    private boolean hasSlowEdit;
     private boolean timedOut;
     private boolean closed;
 
@@ -64,7 +67,8 @@ final class GatewayConnection implements ClientTransport.Listener {
         this.handler = handler;
         this.gatewayUrl = gatewayUrl;
         this.timer = new DeadlineTimer(loop, this::checkDeadlines);
-        lastReceivedNanos = loop.getNanoTime();
+        startNanos = loop.getNanoTime();
+        lastReceivedNanos = startNanos;
         allowedSilenceNanos = upgradeTimeoutNanos;
         this.socket = environment.transport().connect(gatewayUrl, documentId, this);
         scheduleCheck();
@@ -76,6 +80,14 @@ final class GatewayConnection implements ClientTransport.Listener {
 
     boolean isClosed() {
         return closed;
+    }
+
+    boolean isUpgraded() {
+        return upgraded;
+    }
+
+    long getHandshakeNanos() {
+        return handshakeNanos;
     }
 
     boolean hasUpgradeTimedOut() {
@@ -96,11 +108,13 @@ final class GatewayConnection implements ClientTransport.Listener {
         return receivingParts;
     }
 
-    void setHandler(Handler newHandler) {
-        handler = newHandler;
+    /** Returns whether an edit was reported as slow, and no message has arrived since. */
+    boolean hasSlowEdit() {
+        return hasSlowEdit;
     }
 
     void reportSlowEdit() {
+        hasSlowEdit = true;
         handler.onSlowEdit();
     }
 
@@ -137,6 +151,7 @@ final class GatewayConnection implements ClientTransport.Listener {
         if (!closed) {
             upgraded = true;
             lastSentNanos = loop.getNanoTime();
+            handshakeNanos = lastSentNanos - startNanos;
             onReadProgress();
             setHeartbeatInterval(IDLE_HEARTBEAT_INTERVAL_NANOS);
             handler.onUpgraded(this);
@@ -146,6 +161,7 @@ final class GatewayConnection implements ClientTransport.Listener {
     @Override
     public void onMessage(ByteReader reader) {
         onReadProgress();
+        hasSlowEdit = false;
         try {
             while (!closed && reader.hasRemaining()) {
                 readMessage(reader);

@@ -1,27 +1,29 @@
 package dev.lattice.client;
 
+import dev.lattice.client.GatewaySelector.Reason;
 import dev.lattice.protocol.ErrorCode;
 import dev.lattice.protocol.client.ClientMessage;
+import dev.lattice.protocol.client.GatewayChoice;
 import dev.lattice.protocol.client.ServerMessage;
 import dev.lattice.protocol.codec.ByteReader;
 import dev.lattice.protocol.codec.MalformedDataException;
 import dev.lattice.runtime.EventLoop;
 import java.net.URI;
+import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps a client connected: chooses gateways, backs off, authenticates, and moves without a gap.
+ * Keeps a client connected: authenticates, backs off, and moves without a gap.
  *
- * <p>A connection is the <em>candidate</em> until it receives {@code OPENED}, and then the <em>active</em> one. After
- * {@code MOVE} both exist, and the active one works until its successor has opened. A <em>return</em> to the
- * preferred gateway works in the same way, but its failure changes nothing; a redirect is an immediate return. A {@link GatewayProbe} may supply
- * the candidate.
+ * <p>Each {@link Reason} starts a {@link ConnectionRace} among the {@link GatewaySelector}'s choices. Its candidate sends
+ * {@code OPEN}, and becomes the <em>active</em> connection at {@code OPENED}. The previous one works until then.
  */
-final class GatewayConnector implements GatewayConnection.Handler, GatewayProbe.Handler {
+final class GatewayConnector implements ConnectionRace.Handler, GatewayProbe.Handler {
     /** Receives the messages of the active connection. */
     interface Handler {
-        ClientMessage.Open createOpenMessage(String token, int routeKey);
+        ClientMessage.Open createOpenMessage(String token, int routeKey, GatewayChoice choice);
 
         void onOpened(GatewayConnection connection, ServerMessage.Opened opened);
 
@@ -48,56 +50,51 @@ final class GatewayConnector implements GatewayConnection.Handler, GatewayProbe.
     /** A reconnect that the client itself requests must leave time for copies to converge within 2 s. */
     private static final int MAX_REQUESTED_BACKOFF_EXPONENT = 3;
 
-    private static final long MIN_UPGRADE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
-    private static final int MAX_UPGRADE_TIMEOUT_EXPONENT = 3;
-
-    /** Long enough for a gateway to restart and warm up. */
-    private static final long MIN_RETURN_DELAY_NANOS = TimeUnit.SECONDS.toNanos(30);
+    private static final int MAX_ATTEMPTS_PER_BACKOFF = 4;
 
     /** A connection that ends sooner counts as a failed attempt, so a gateway that opens and closes is backed off. */
     private static final long STABLE_CONNECTION_NANOS = TimeUnit.SECONDS.toNanos(2);
 
-    private final ClientEnvironment environment;
     private final EventLoop loop;
-    private final String documentId;
     private final Handler handler;
     private final TokenCache tokenCache;
     private final GatewaySelector selector;
-    private final DeadlineTimer reconnectTimer;
+    private final ConnectionRace race;
     private final DeadlineTimer returnTimer;
+
+    /** How many attempts share one backoff. In a large cluster a few failures say nothing about the rest. */
+    private final int attemptsPerBackoff;
+
     private @Nullable GatewayConnection active;
-    private @Nullable GatewayConnection candidate;
+
+    /** Null unless the race is running. */
+    private @Nullable Reason reason;
 
     /** Null until the active connection has a slow edit. */
     private @Nullable GatewayProbe probe;
 
-    /** Whether a candidate is scheduled or in progress, other than for a return. */
-    private boolean connecting;
-
     private boolean tokenRefreshedSinceOpen;
     private boolean tokenExpiredBefore;
     private boolean hasOpened;
-    private int routeKey;
-    private int failureCount;
-    private int upgradeTimeoutCount;
     private long openedNanos;
     private boolean readingPaused;
     private boolean closed;
 
     GatewayConnector(ClientEnvironment environment, String documentId, TokenProvider tokenProvider, Handler handler) {
-        this.environment = environment;
+        List<URI> urls = environment.settings().gatewayUrls();
         this.loop = environment.loop();
-        this.documentId = documentId;
         this.handler = handler;
         this.tokenCache = new TokenCache(loop, tokenProvider, this::sendRefreshedToken);
-        this.selector = new GatewaySelector(environment.settings().gatewayUrls());
-        this.reconnectTimer = new DeadlineTimer(loop, this::connectSelectedGateway);
-        this.returnTimer = new DeadlineTimer(loop, this::connectPreferredGateway);
+        this.selector = new GatewaySelector(urls);
+        this.race = new ConnectionRace(environment, documentId, this);
+        this.returnTimer = new DeadlineTimer(loop, this::returnToPreferredGateway);
+        this.attemptsPerBackoff = Math.max(1, Math.min(MAX_ATTEMPTS_PER_BACKOFF, urls.size() / 2));
     }
 
     void start(int firstGatewayIndex) {
         selector.selectFirst(firstGatewayIndex);
-        connectSelectedGateway();
+        reason = Reason.RECONNECT;
+        race.startAttempt();
     }
 
     @Nullable
@@ -107,10 +104,12 @@ final class GatewayConnector implements GatewayConnection.Handler, GatewayProbe.
 
     /** Replaces all connections, because their {@code OPEN} no longer holds or their stream is unusable. */
     void reconnect() {
-        resetBackoffIfStable();
-        failureCount = Math.min(failureCount, MAX_REQUESTED_BACKOFF_EXPONENT);
+        clearAttemptsIfStable();
         closeConnections();
-        scheduleConnect(0);
+        if (!closed) {
+            reason = Reason.RECONNECT;
+            race.scheduleAttempt(drawBackoffNanos(MAX_REQUESTED_BACKOFF_EXPONENT));
+        }
         handler.onDisconnected();
     }
 
@@ -128,7 +127,30 @@ final class GatewayConnector implements GatewayConnection.Handler, GatewayProbe.
     }
 
     @Override
+    public @Nullable URI selectUrl(List<URI> pendingUrls) {
+        URI url = selector.selectUrl(Objects.requireNonNull(reason), pendingUrls, active != null, loop.getRandom());
+        if (reason == Reason.RECONNECT) {
+            reason = Reason.LEAVE;
+        }
+        return url;
+    }
+
+    @Override
+    public long drawBackoffNanos() {
+        return drawBackoffNanos(MAX_BACKOFF_EXPONENT);
+    }
+
+    @Override
     public void onUpgraded(GatewayConnection connection) {
+        race.handleUpgrade(connection);
+    }
+
+    @Override
+    public void onCandidate(GatewayConnection connection) {
+        if (reason == Reason.COMPARE) {
+            Objects.requireNonNull(probe).compareWith(connection);
+            return;
+        }
         tokenCache.requestToken(token -> {
             if (connection.isClosed()) {
                 return;
@@ -137,8 +159,10 @@ final class GatewayConnector implements GatewayConnection.Handler, GatewayProbe.
                 connection.abandon("The token provider returned no token");
             } else {
                 tokenRefreshedSinceOpen = false;
-                connection.send(
-                        handler.createOpenMessage(token, selector.isRoute(connection.getGatewayUrl()) ? routeKey : 0));
+                connection.send(handler.createOpenMessage(
+                        token,
+                        selector.getRouteKey(connection.getGatewayUrl()),
+                        selector.describeChoice(active != null)));
             }
         });
     }
@@ -147,25 +171,18 @@ final class GatewayConnector implements GatewayConnection.Handler, GatewayProbe.
     public void onMessage(GatewayConnection connection, ServerMessage message) {
         if (message instanceof ServerMessage.Failure failure) {
             handleErrorMessage(connection, failure);
-        } else if (connection != active) {
-            if (message instanceof ServerMessage.Opened opened) {
-                activateCandidate(connection, opened);
-            } else if (message instanceof ServerMessage.Move) {
-                connection.abandon("The gateway is stopping or cut off");
-            }
-        } else if (message instanceof ServerMessage.Move) {
-            resetBackoffIfStable();
-            scheduleConnectElsewhere(0);
-        } else if (message instanceof ServerMessage.Route route) {
-            routeKey = route.key();
-            if (selector.handleRoute(route.urls(), route.redirects())) {
-                returnTimer.scheduleBy(loop.getNanoTime());
-            }
-            scheduleReturn();
         } else if (message instanceof ServerMessage.Pong pong) {
             if (probe != null) {
-                probe.handleActivePong(pong);
+                probe.handlePong(connection, pong);
             }
+        } else if (connection != active) {
+            if (connection == race.getCandidate() && message instanceof ServerMessage.Opened opened) {
+                activateCandidate(connection, opened);
+            }
+        } else if (message instanceof ServerMessage.Move) {
+            handleRoute(ServerMessage.Route.MOVE_ANYWHERE);
+        } else if (message instanceof ServerMessage.Route route) {
+            handleRoute(route);
         } else {
             if (message instanceof ServerMessage.TokenAccepted accepted) {
                 tokenCache.setRemainingLifetime(accepted.expiresInMillis());
@@ -189,7 +206,7 @@ final class GatewayConnector implements GatewayConnection.Handler, GatewayProbe.
 
     @Override
     public void onSlowEdit() {
-        if (active != null && !connecting && active.supportsParts()) {
+        if (active != null && !isLeaving() && active.supportsParts()) {
             if (probe == null) {
                 probe = new GatewayProbe(loop, active, this);
             }
@@ -203,20 +220,22 @@ final class GatewayConnector implements GatewayConnection.Handler, GatewayProbe.
     }
 
     @Override
-    public GatewayConnection connectAlternative(GatewayConnection.Handler connectionHandler) {
-        URI url = selector.drawAlternativeUrl(loop.getRandom());
-        return new GatewayConnection(environment, url, documentId, MIN_UPGRADE_TIMEOUT_NANOS, connectionHandler);
+    public void onComparisonStart() {
+        stopRace();
+        clearAttemptsIfStable();
+        reason = Reason.COMPARE;
+        race.startAttempt();
     }
 
     @Override
-    public void onFasterGateway(GatewayConnection connection) {
-        resetBackoffIfStable();
-        closeCandidate();
-        selector.preferUrl(connection.getGatewayUrl());
-        connection.setHandler(this);
-        candidate = connection;
-        connecting = true;
-        onUpgraded(connection);
+    public void onComparisonEnd() {
+        stopRace();
+    }
+
+    @Override
+    public void onFasterGateway() {
+        selector.handleLostComparison();
+        requireConnection(Reason.LEAVE, 0);
     }
 
     @Override
@@ -242,49 +261,69 @@ final class GatewayConnector implements GatewayConnection.Handler, GatewayProbe.
                 false);
     }
 
+    private void handleRoute(ServerMessage.Route route) {
+        if (selector.handleRoute(route)) {
+            returnTimer.scheduleBy(loop.getNanoTime());
+        }
+        scheduleReturn();
+        if (route.movesNow()) {
+            clearAttemptsIfStable();
+            requireConnection(Reason.LEAVE, 0);
+        }
+    }
+
     private void handleFailure(GatewayConnection connection, String cause, long minDelayNanos, boolean keepsGateway) {
         connection.close();
-        if (connection == candidate && !connecting) {
-            candidate = null;
-            selector.handleReturnFailure();
-            scheduleReturn();
-            return;
-        }
-        if (connection.hasUpgradeTimedOut()) {
-            upgradeTimeoutCount++;
-        }
-        boolean wasActive = connection == active;
-        if (wasActive) {
-            resetBackoffIfStable();
+        if (connection == active) {
+            clearAttemptsIfStable();
             active = null;
-        } else {
-            candidate = null;
-            connecting = false;
-        }
-        if (keepsGateway && !connecting) {
-            scheduleConnect(minDelayNanos);
-        } else {
-            scheduleConnectElsewhere(minDelayNanos);
-        }
-        if (wasActive) {
+            requireConnection(keepsGateway ? Reason.RECONNECT : Reason.LEAVE, minDelayNanos);
             handler.onDisconnected();
+        } else if (reason == Reason.RETURN) {
+            selector.handleReturnFailure();
+            stopRace();
+            return;
+        } else if (reason == Reason.COMPARE) {
+            if (Objects.requireNonNull(probe).hasAnswer() || connection == race.getCandidate()) {
+                probe.finishProbe();
+            } else {
+                race.handleFailure(connection, minDelayNanos);
+            }
+            return;
+        } else {
+            race.handleFailure(connection, minDelayNanos);
         }
         handler.onConnectionFailure(connection.getGatewayUrl() + ": " + cause);
+    }
+
+    /** Starts a race that ends only with a new active connection. It takes over the candidate of a comparison. */
+    private void requireConnection(Reason newReason, long minDelayNanos) {
+        if (isLeaving()) {
+            return;
+        }
+        GatewayConnection alternative = reason == Reason.COMPARE ? race.getCandidate() : null;
+        stopProbe();
+        reason = newReason;
+        if (alternative != null) {
+            onCandidate(alternative);
+        } else {
+            race.stop();
+            race.scheduleAttempt(minDelayNanos + drawBackoffNanos());
+        }
     }
 
     private void activateCandidate(GatewayConnection connection, ServerMessage.Opened opened) {
         if (active != null) {
             active.close();
         }
+        race.releaseCandidate();
+        reason = null;
         selector.handleOpened(connection.getGatewayUrl());
         returnTimer.cancel();
         scheduleReturn();
         stopProbe();
         active = connection;
-        candidate = null;
-        connecting = false;
         hasOpened = true;
-        upgradeTimeoutCount = 0;
         openedNanos = loop.getNanoTime();
         connection.setReadingPaused(readingPaused);
         tokenCache.setRemainingLifetime(opened.expiresInMillis());
@@ -301,82 +340,60 @@ final class GatewayConnector implements GatewayConnection.Handler, GatewayProbe.
         }
     }
 
-    private void resetBackoffIfStable() {
-        if (active != null && !connecting && loop.getNanoTime() - openedNanos >= STABLE_CONNECTION_NANOS) {
-            failureCount = 0;
+    private boolean isLeaving() {
+        return reason != null && reason.isRequired();
+    }
+
+    private void clearAttemptsIfStable() {
+        if (active != null && !isLeaving() && loop.getNanoTime() - openedNanos >= STABLE_CONNECTION_NANOS) {
+            selector.clearAttempts();
         }
     }
 
-    private void scheduleConnectElsewhere(long minDelayNanos) {
-        if (!connecting) {
-            selector.selectNext(loop.getRandom(), failureCount == 0, active == null ? null : active.getGatewayUrl());
-            scheduleConnect(minDelayNanos);
-        }
-    }
-
-    private void scheduleConnect(long minDelayNanos) {
-        if (!closed) {
-            // A return must not delay a move that is necessary.
-            closeCandidate();
-            int attemptsPerRound = selector.getAttemptsPerRound();
-            long jitterNanos = loop.getRandom().nextLong(INITIAL_BACKOFF_NANOS << (failureCount / attemptsPerRound));
-            failureCount = Math.min(failureCount + 1, MAX_BACKOFF_EXPONENT * attemptsPerRound);
-            connecting = true;
-            reconnectTimer.scheduleBy(loop.getNanoTime() + minDelayNanos + jitterNanos);
-        }
-    }
-
-    private void connectSelectedGateway() {
-        connecting = true;
-        connectCandidate(selector.getSelectedUrl());
+    private long drawBackoffNanos(int maxExponent) {
+        int exponent = Math.min(selector.getAttemptCount() / attemptsPerBackoff, maxExponent);
+        return loop.getRandom().nextLong(INITIAL_BACKOFF_NANOS << exponent);
     }
 
     private void scheduleReturn() {
         if (!selector.isAtPreferredUrl()) {
-            returnTimer.scheduleBy(
-                    loop.getNanoTime() + loop.getRandom().nextLong(MIN_RETURN_DELAY_NANOS, 2 * MIN_RETURN_DELAY_NANOS));
+            returnTimer.scheduleBy(loop.getNanoTime() + selector.drawReturnDelayNanos(loop.getRandom()));
         }
     }
 
-    private void connectPreferredGateway() {
-        if (active == null || connecting || candidate != null || selector.isAtPreferredUrl()) {
+    private void returnToPreferredGateway() {
+        if (reason != null || selector.isAtPreferredUrl()) {
             return;
         }
         if (isTransferring()) {
             scheduleReturn();
         } else {
-            connectCandidate(selector.getPreferredUrl());
+            reason = Reason.RETURN;
+            race.startAttempt();
         }
     }
 
-    private void connectCandidate(URI gatewayUrl) {
-        // With a fixed timeout, a gateway with a backlog of handshakes would serve only clients that have left.
-        int exponent = Math.min(upgradeTimeoutCount / selector.getAttemptsPerRound(), MAX_UPGRADE_TIMEOUT_EXPONENT);
-        candidate =
-                new GatewayConnection(environment, gatewayUrl, documentId, MIN_UPGRADE_TIMEOUT_NANOS << exponent, this);
+    /** Ends a comparison or a return. */
+    private void stopRace() {
+        race.stop();
+        reason = null;
+        scheduleReturn();
     }
 
     private void closeConnections() {
-        reconnectTimer.cancel();
+        race.stop();
+        reason = null;
         returnTimer.cancel();
+        stopProbe();
         if (active != null) {
             active.close();
         }
         active = null;
-        closeCandidate();
-    }
-
-    private void closeCandidate() {
-        if (candidate != null) {
-            candidate.close();
-        }
-        candidate = null;
-        stopProbe();
     }
 
     private void stopProbe() {
         if (probe != null) {
-            probe.finishProbe();
+            probe.cancelProbe();
         }
         probe = null;
     }

@@ -1,136 +1,225 @@
 package dev.lattice.client;
 
+import dev.lattice.protocol.client.GatewayChoice;
+import dev.lattice.protocol.client.ServerMessage;
 import java.net.URI;
 import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
+import java.util.Random;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Chooses one client's gateways. The first is its <em>preferred</em> gateway, to which it returns after a move or a
- * failure. Otherwise a restarted gateway would stay empty, and the last one of a rolling restart would hold 2.7 times
- * the mean (journal/rolling-restart.md). A redirect replaces the preferred gateway by one of the document's
- * <em>routes</em> (journal/cells.md).
+ * Chooses every gateway that one client connects to; other classes only give it a {@link Reason}. The client returns to
+ * its <em>preferred</em> gateway after a move or a failure. Otherwise a restarted gateway would stay empty, and the last
+ * one of a rolling restart would hold 2.7 times the mean (journal/rolling-restart.md).
  */
 final class GatewaySelector {
+    /** Why the client opens a connection. */
+    enum Reason {
+        /** It needs a new connection, and has nothing against its gateway. */
+        RECONNECT,
+        /** Its gateway has failed, has asked it to move, or has lost a comparison. */
+        LEAVE,
+        /** It needs a second gateway to compare its own with. */
+        COMPARE,
+        /** It is not at its preferred gateway. */
+        RETURN;
+
+        boolean isRequired() {
+            return this == RECONNECT || this == LEAVE;
+        }
+    }
+
+    /** Long enough for a gateway to restart and warm up. */
+    private static final long MIN_RETURN_DELAY_NANOS = TimeUnit.SECONDS.toNanos(30);
+
+    private static final int MAX_RETURN_DELAY_EXPONENT = 5;
     private static final int MAX_RETURN_FAILURE_COUNT = 3;
-    private static final int MAX_ATTEMPTS_PER_ROUND = 4;
 
     /** Two suffice unless gateways disagree, as they may for a moment. */
     private static final int MAX_REDIRECT_COUNT = 3;
 
+    /** A gateway of release 0.2.0 lists its whole cell, which may have failed as a whole. */
+    private static final int MAX_ROUTE_COUNT = 5;
+
+    /** A single URL may be a load balancer with several gateways. */
+    private static final int MIN_ATTEMPTS_BEFORE_LAST_RESORT = 2;
+
     private final List<URI> urls;
     private List<URI> routes = List.of();
-    private URI selectedUrl;
+    private boolean routeRedirects;
+    private int routeKey;
+    private URI currentUrl;
     private URI preferredUrl;
+
+    /** The key of the route that named the preferred gateway, or 0 while that is a random choice. */
+    private int preferredKey;
+
     private int returnFailureCount;
     private int redirectCount;
+    private int lostComparisonCount;
 
-    /** The gateways that have failed since the last stable connection. */
-    private Set<URI> failedUrls = Set.of();
+    /** The attempts since the last stable connection. */
+    private int attemptCount;
+
+    private Set<URI> triedUrls = Set.of();
 
     GatewaySelector(List<URI> urls) {
         this.urls = urls;
-        selectedUrl = urls.get(0);
-        preferredUrl = selectedUrl;
+        currentUrl = urls.get(0);
+        preferredUrl = currentUrl;
     }
 
     void selectFirst(int firstIndex) {
-        preferUrl(urls.get(firstIndex));
-    }
-
-    URI getSelectedUrl() {
-        return selectedUrl;
-    }
-
-    URI getPreferredUrl() {
-        return preferredUrl;
+        currentUrl = urls.get(firstIndex);
+        preferredUrl = currentUrl;
     }
 
     boolean isAtPreferredUrl() {
-        return selectedUrl.equals(preferredUrl);
+        return currentUrl.equals(preferredUrl);
     }
 
-    boolean isRoute(URI url) {
-        return routes.contains(url);
+    int getAttemptCount() {
+        return attemptCount;
     }
 
-    /** Returns how many failed attempts share one backoff and timeout. In a large cluster a few say nothing about the rest. */
-    int getAttemptsPerRound() {
-        return Math.max(1, Math.min(MAX_ATTEMPTS_PER_ROUND, urls.size() / 2));
+    int getRouteKey(URI url) {
+        return url.equals(preferredUrl) ? preferredKey : 0;
     }
 
-    /**
-     * Remembers those of {@code routeUrls} that lead to a configured URL, and returns whether to move to the preferred
-     * gateway now. A client that had to leave its preferred gateway follows no redirect before it has returned.
-     */
-    boolean handleRoute(List<String> routeUrls, boolean redirects) {
-        routes = routeUrls.stream()
-                .map(this::resolveRoute)
-                .filter(Objects::nonNull)
-                .toList();
-        if (!redirects) {
-            redirectCount = 0;
-        }
-        if (!redirects || routes.isEmpty() || !isAtPreferredUrl()) {
-            return false;
-        }
-        preferredUrl = routes.get(0);
-        return ++redirectCount <= MAX_REDIRECT_COUNT;
+    GatewayChoice describeChoice(boolean isConnected) {
+        return !isConnected && attemptCount > Math.max(MIN_ATTEMPTS_BEFORE_LAST_RESORT, urls.size())
+                ? GatewayChoice.LAST_RESORT
+                : GatewayChoice.HAS_ALTERNATIVES;
     }
 
     /**
-     * Selects another gateway than the selected one and {@code excludedUrl}. Each is tried once before any is repeated.
-     * Attempts alternate between the routes and the other gateways, because a whole cell may have failed.
+     * Returns the gateway for the next attempt, or null if none suits while those to {@code pendingUrls} run. Routes come
+     * first, in their order. Each gateway is tried once before any is repeated.
      */
-    void selectNext(RandomGenerator random, boolean isFirstAttempt, @Nullable URI excludedUrl) {
-        var avoidedUrls = new HashSet<>(List.of(selectedUrl, Objects.requireNonNullElse(excludedUrl, selectedUrl)));
-        if (!isFirstAttempt) {
-            var allFailedUrls = new HashSet<>(failedUrls);
-            allFailedUrls.addAll(avoidedUrls);
-            avoidedUrls =
-                    allFailedUrls.containsAll(urls) && allFailedUrls.containsAll(routes) ? avoidedUrls : allFailedUrls;
+    @Nullable
+    URI selectUrl(Reason reason, List<URI> pendingUrls, boolean isConnected, RandomGenerator random) {
+        if (reason == Reason.RETURN) {
+            return pendingUrls.isEmpty() ? preferredUrl : null;
         }
-        failedUrls = avoidedUrls;
-        List<URI> bestRoutes = listBestUrls(routes, avoidedUrls);
-        List<URI> bestOthers =
-                listBestUrls(urls.stream().filter(url -> !isRoute(url)).toList(), avoidedUrls);
-        if (!bestRoutes.isEmpty() && (isFirstAttempt || !isRoute(selectedUrl) || bestOthers.isEmpty())) {
-            selectedUrl = bestRoutes.get(0);
-        } else if (!bestOthers.isEmpty()) {
-            selectedUrl = bestOthers.get(random.nextInt(bestOthers.size()));
+        var avoidedUrls = new HashSet<>(triedUrls);
+        avoidedUrls.add(currentUrl);
+        URI url = reason == Reason.RECONNECT ? currentUrl : findBestUrl(avoidedUrls, random);
+        if (url == null) {
+            avoidedUrls = new HashSet<>(pendingUrls);
+            if (isConnected) {
+                avoidedUrls.add(currentUrl);
+            }
+            url = avoidedUrls.contains(currentUrl) ? findBestUrl(avoidedUrls, random) : currentUrl;
         }
+        if (url == null) {
+            if (urls.size() > 1 && !pendingUrls.isEmpty()) {
+                return null;
+            }
+            // A single URL may be a load balancer, and is its own alternative.
+            url = urls.get(0);
+        }
+        avoidedUrls.add(url);
+        triedUrls = avoidedUrls;
+        attemptCount++;
+        return url;
     }
 
-    /** Returns a gateway to compare with the selected one. A single URL may be a load balancer, and is its own alternative. */
-    URI drawAlternativeUrl(RandomGenerator random) {
-        List<URI> bestUrls = listBestUrls(routes.size() > 1 ? routes : urls, Set.of(selectedUrl));
-        return bestUrls.isEmpty() ? selectedUrl : bestUrls.get(random.nextInt(bestUrls.size()));
-    }
-
-    void preferUrl(URI url) {
-        selectedUrl = url;
-        preferredUrl = url;
+    /** Forgets the attempts so far, because they have led to a stable connection. */
+    void clearAttempts() {
+        attemptCount = 0;
+        triedUrls = Set.of();
     }
 
     void handleOpened(URI url) {
-        selectedUrl = url;
+        currentUrl = url;
         if (isAtPreferredUrl()) {
             returnFailureCount = 0;
         }
     }
 
+    /**
+     * Remembers those URLs of {@code route} that lead to a configured one, and returns whether to return to the preferred
+     * gateway now. A client that had to leave the gateway of an earlier route follows no other before it has returned.
+     */
+    boolean handleRoute(ServerMessage.Route route) {
+        if (route.urls().isEmpty()) {
+            return false;
+        }
+        routes = route.urls().stream()
+                .map(this::resolveRoute)
+                .filter(Objects::nonNull)
+                .limit(MAX_ROUTE_COUNT)
+                .toList();
+        routeRedirects = route.redirects() && !routes.isEmpty();
+        routeKey = route.key();
+        if (route.movesNow()) {
+            return false;
+        }
+        boolean followsRoute = isAtPreferredUrl() || preferredKey == 0;
+        if (!route.redirects()) {
+            redirectCount = 0;
+            // Behind a load balancer, this is how the client learns which gateway to avoid.
+            currentUrl = Objects.requireNonNullElse(resolveRoute(route.urls().get(0)), currentUrl);
+        }
+        if (followsRoute) {
+            preferUrl(routeRedirects ? routes.get(0) : currentUrl);
+        }
+        return followsRoute && routeRedirects && ++redirectCount <= MAX_REDIRECT_COUNT;
+    }
+
+    void handleLostComparison() {
+        if (isAtPreferredUrl()) {
+            lostComparisonCount++;
+        }
+    }
+
+    /** The delay grows while the preferred gateway keeps losing comparisons, as it does if it is slow for this client alone. */
+    long drawReturnDelayNanos(RandomGenerator random) {
+        long minDelayNanos =
+                MIN_RETURN_DELAY_NANOS << Math.min(Math.max(0, lostComparisonCount - 1), MAX_RETURN_DELAY_EXPONENT);
+        return random.nextLong(minDelayNanos, 2 * minDelayNanos);
+    }
+
     /** Prefers another gateway once the preferred one seems to have been removed. */
     void handleReturnFailure() {
         if (++returnFailureCount == MAX_RETURN_FAILURE_COUNT) {
-            preferredUrl = routes.isEmpty() || isRoute(selectedUrl) ? selectedUrl : routes.get(0);
-            returnFailureCount = 0;
+            preferUrl(routeRedirects ? routes.get(0) : currentUrl);
         }
+    }
+
+    private void preferUrl(URI url) {
+        if (!url.equals(preferredUrl)) {
+            lostComparisonCount = 0;
+        }
+        preferredUrl = url;
+        preferredKey = routeKey;
+        returnFailureCount = 0;
+    }
+
+    /** Returns the first route outside {@code avoidedUrls}, or else a random URL on a host with the fewest of those. */
+    private @Nullable URI findBestUrl(Set<URI> avoidedUrls, RandomGenerator random) {
+        for (URI route : routes) {
+            if (!avoidedUrls.contains(route)) {
+                return route;
+            }
+        }
+        var candidates = new ArrayList<>(urls);
+        candidates.removeAll(avoidedUrls);
+        if (candidates.isEmpty()) {
+            return null;
+        }
+        Collections.shuffle(candidates, new Random(random.nextLong()));
+        List<String> avoidedHosts = avoidedUrls.stream().map(URI::getHost).toList();
+        return Collections.min(
+                candidates, Comparator.comparingInt(url -> Collections.frequency(avoidedHosts, url.getHost())));
     }
 
     /** Returns the configured URL that {@code routeUrl} names, with its query, which is a hint for a load balancer. */
@@ -148,24 +237,5 @@ final class GatewaySelector {
     private static String normalizeUrl(String url) {
         String httpUrl = url.startsWith("ws") ? "http" + url.substring(2) : url;
         return httpUrl.endsWith("/") ? httpUrl.substring(0, httpUrl.length() - 1) : httpUrl;
-    }
-
-    /** Returns the candidates outside {@code avoidedUrls} on the hosts with the fewest of those, in their order. */
-    private static List<URI> listBestUrls(List<URI> candidates, Set<URI> avoidedUrls) {
-        Map<String, Integer> avoidedCountByHost = new HashMap<>();
-        avoidedUrls.forEach(url -> avoidedCountByHost.merge(url.getHost(), 1, Integer::sum));
-        List<URI> bestUrls = new ArrayList<>();
-        int minCount = Integer.MAX_VALUE;
-        for (URI url : candidates) {
-            int count = avoidedCountByHost.getOrDefault(url.getHost(), 0);
-            if (count <= minCount && !avoidedUrls.contains(url)) {
-                if (count < minCount) {
-                    bestUrls.clear();
-                    minCount = count;
-                }
-                bestUrls.add(url);
-            }
-        }
-        return bestUrls;
     }
 }

@@ -14,8 +14,10 @@ import dev.lattice.protocol.client.ServerMessage;
 import dev.lattice.protocol.codec.ByteReader;
 import java.net.URI;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -36,6 +38,7 @@ class ClientConnectionTest {
         assertThat(second.gatewayUrl).isNotEqualTo(first.gatewayUrl);
         assertThat(second.getOpenMessage())
                 .usingRecursiveComparison()
+                .ignoringFields("gatewayChoice")
                 .isEqualTo(new ClientMessage.Open(1, "token-1", "client-1", 7, 2, new byte[] {1}, true));
     }
 
@@ -118,7 +121,7 @@ class ClientConnectionTest {
     }
 
     @Test
-    void skipsFrozenAndRefusingGatewaysWithinFourSeconds() {
+    void skipsFrozenAndRefusingGatewaysWithoutAwaitingTimeout() {
         fixture.transport.frozenGateways.add(GATEWAYS.get(0));
         fixture.transport.refusingGateways.add(GATEWAYS.get(1));
         long startNanos = fixture.loop.getNanoTime();
@@ -127,21 +130,58 @@ class ClientConnectionTest {
         FakeSocket socket = fixture.waitForOpenMessage();
 
         assertThat(socket.gatewayUrl).isEqualTo(GATEWAYS.get(2));
-        assertThat(Duration.ofNanos(socket.connectNanos - startNanos)).isLessThan(Duration.ofSeconds(4));
+        assertThat(Duration.ofNanos(socket.connectNanos - startNanos)).isLessThan(Duration.ofMillis(1050));
     }
 
     @Test
-    void doublesUpgradeTimeoutUpToItsLimit() {
-        fixture.transport.frozenGateways.addAll(GATEWAYS);
+    void doublesUpgradeTimeoutUpToItsLimitWithThreeAttemptsAtMost() {
+        var singleUrlFixture = new ClientFixture(ClientSettings.forGateways(GATEWAYS.subList(0, 1)));
+        FakeTransport transport = singleUrlFixture.transport;
+        transport.frozenGateways.addAll(GATEWAYS);
+        var timeoutsMillis = new TreeSet<Long>();
+        transport.observer = new FakeTransport.Observer() {
+            @Override
+            public void onConnect(FakeSocket socket) {
+                assertThat(transport.sockets).filteredOn(other -> !other.closed).hasSizeLessThanOrEqualTo(3);
+            }
 
-        fixture.client.open();
-        fixture.advanceMillis(80_000);
+            @Override
+            public void onClose(FakeSocket socket) {
+                timeoutsMillis.add(
+                        TimeUnit.NANOSECONDS.toMillis(singleUrlFixture.loop.getNanoTime() - socket.connectNanos));
+            }
+        };
 
-        List<FakeSocket> sockets = fixture.transport.sockets;
-        assertThat(IntStream.range(1, sockets.size())
-                        .mapToLong(index -> sockets.get(index).connectNanos - sockets.get(index - 1).connectNanos)
-                        .map(delayNanos -> TimeUnit.NANOSECONDS.toSeconds(delayNanos) / 3 * 3))
-                .containsExactly(3L, 6L, 12L, 24L, 24L);
+        singleUrlFixture.client.open();
+        singleUrlFixture.advanceMillis(200_000);
+
+        assertThat(timeoutsMillis).containsExactly(1_500L, 3_000L, 6_000L, 12_000L, 24_000L);
+    }
+
+    @Test
+    void followsRankedListAndNamesLastResortOnlyWithoutAnyConnection() {
+        FakeSocket first = fixture.openDocument("\n");
+        fixture.advanceWithHeartbeats(2000);
+
+        first.deliverMessages(new ServerMessage.Route(false, List.of("http://gateway-3", "http://gateway-2"), 5, true));
+        var opens = new ArrayList<String>();
+        for (int count = 0; count < 5; count++) {
+            FakeSocket socket = fixture.waitForOpenMessage();
+            opens.add(
+                    socket.gatewayUrl.getHost() + " " + socket.getOpenMessage().gatewayChoice());
+            if (count == 3) {
+                first.listener.onClose("Connection reset");
+            }
+            socket.deliverMessages(new ServerMessage.Failure("unavailable", "", true, 0));
+        }
+
+        assertThat(opens)
+                .containsExactly(
+                        "gateway-3 HAS_ALTERNATIVES",
+                        "gateway-2 HAS_ALTERNATIVES",
+                        "gateway-3 HAS_ALTERNATIVES",
+                        "gateway-2 HAS_ALTERNATIVES",
+                        "gateway-1 LAST_RESORT");
     }
 
     @Test
@@ -410,6 +450,7 @@ class ClientConnectionTest {
         assertThat(second.getMessages(ClientMessage.Submit.class)).isEmpty();
         assertThat(fixture.waitForOpenMessage().getOpenMessage())
                 .usingRecursiveComparison()
+                .ignoringFields("gatewayChoice")
                 .isEqualTo(new ClientMessage.Open(1, "token-1", "client-1", 7, 1, new byte[] {1}, false));
     }
 

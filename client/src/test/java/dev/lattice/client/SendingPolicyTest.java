@@ -141,6 +141,13 @@ class SendingPolicyTest {
                 case "pong" -> answerPing(sockets.get(value.intValue()));
                 case "close" -> sockets.get(currentIndex).listener.onClose("Connection reset");
                 case "freezeHandshakes" -> fixture.transport.frozenGateways.addAll(GATEWAYS);
+                case "upgrade" -> sockets.get(value.intValue()).listener.onOpen();
+                case "refuse" ->
+                    sockets.get(value.intValue())
+                            .deliverMessages(new ServerMessage.Failure("unavailable", "", true, 0));
+                case "skipActions" -> actions.clear();
+                case "expectOpenCount" ->
+                    assertThat(sockets).filteredOn(socket -> !socket.closed).hasSize(value.intValue());
                 case "waitForConnect" ->
                     assertThat(fixture.simulation.runUntil(() -> !fixture.getSocket().closed, Duration.ofSeconds(5)))
                             .isTrue();

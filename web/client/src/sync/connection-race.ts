@@ -1,0 +1,86 @@
+import { Timer } from "../util/timer.js";
+import type { Connection } from "./connection.js";
+
+const MAX_ATTEMPT_COUNT = 3;
+const MIN_STAGGER_MILLIS = 250;
+const MAX_STAGGER_MILLIS = 1000;
+const MIN_UPGRADE_TIMEOUT_MILLIS = 3000;
+const MAX_UPGRADE_TIMEOUT_MILLIS = 24_000;
+
+/** The owner of the race, which passes the events of its connections on to it. */
+export interface RaceHandler {
+  /** Returns null if no gateway suits while the attempts to `pendingUrls` run. */
+  openConnection(pendingUrls: readonly string[], upgradeTimeoutMillis: number): Connection | null;
+  drawBackoffMillis(): number;
+  handleCandidate(connection: Connection): void;
+}
+
+/**
+ * Staggered connection attempts, as RFC 8305 makes them for addresses. The first to complete its handshake becomes the
+ * candidate. The others continue until the race stops, because a gateway that refuses every client may have the fastest
+ * handshake.
+ */
+export class ConnectionRace {
+  candidate: Connection | null = null;
+  attempts: readonly Connection[] = [];
+  readonly #handler: RaceHandler;
+  readonly #timer = new Timer(() => this.startAttempt());
+  #handshakeMillis = MIN_STAGGER_MILLIS;
+  #timeoutCount = 0;
+
+  constructor(handler: RaceHandler) {
+    this.#handler = handler;
+  }
+
+  scheduleAttempt(delayMillis: number): void {
+    this.#timer.setDelay(delayMillis);
+  }
+
+  startAttempt(): void {
+    if (this.attempts.length >= MAX_ATTEMPT_COUNT) return;
+    // With a fixed timeout, a gateway with a backlog of handshakes would serve only clients that have left.
+    const roundCount = Math.floor(this.#timeoutCount / MAX_ATTEMPT_COUNT);
+    const timeoutMillis = Math.min(MIN_UPGRADE_TIMEOUT_MILLIS * 2 ** roundCount, MAX_UPGRADE_TIMEOUT_MILLIS);
+    // Additional attempts give up sooner, so that three silent gateways do not hold every slot for that long.
+    const connection = this.#handler.openConnection(
+      this.attempts.map(({ url }) => url),
+      this.attempts.length === 0 ? timeoutMillis : timeoutMillis / 2,
+    );
+    if (connection === null) return;
+    this.attempts = [...this.attempts, connection];
+    const staggerMillis = Math.max(MIN_STAGGER_MILLIS, Math.min(2 * this.#handshakeMillis, MAX_STAGGER_MILLIS));
+    this.scheduleAttempt(Math.max(staggerMillis * (1 + Math.random() / 4), this.#handler.drawBackoffMillis()));
+  }
+
+  handleUpgrade(connection: Connection): void {
+    if (this.candidate !== null || connection.handshakeMillis === null) return;
+    this.candidate = connection;
+    this.#handshakeMillis = connection.handshakeMillis;
+    this.#timer.cancel();
+    this.#handler.handleCandidate(connection);
+  }
+
+  /** Replaces a closed attempt: by one that has completed its handshake, or by a new one after the backoff. */
+  handleFailure(connection: Connection, minDelayMillis: number): void {
+    this.attempts = this.attempts.filter((attempt) => attempt !== connection);
+    if (connection.hasUpgradeTimedOut) this.#timeoutCount++;
+    if (this.candidate !== null && this.candidate !== connection) return;
+    this.candidate = null;
+    this.scheduleAttempt(minDelayMillis + this.#handler.drawBackoffMillis());
+    for (const attempt of this.attempts) this.handleUpgrade(attempt);
+  }
+
+  /** Stops the race, and leaves the candidate open. */
+  releaseCandidate(): void {
+    this.attempts = this.attempts.filter((attempt) => attempt !== this.candidate);
+    this.#timeoutCount = 0;
+    this.stop();
+  }
+
+  stop(): void {
+    this.#timer.cancel();
+    for (const attempt of this.attempts) attempt.close();
+    this.attempts = [];
+    this.candidate = null;
+  }
+}
