@@ -12,8 +12,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
-import java.util.TreeSet;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
@@ -25,7 +23,7 @@ class MonitoringTest {
     private static final Pattern METRIC_NAME = Pattern.compile("\\b[a-z]+_[a-z_]+\\b(?![(\"|])");
 
     @Test
-    void everyMetricOfTheDashboardAndTheAlertsExists(@TempDir Path directory) throws Exception {
+    void newClusterExportsDescribedMetricsForTheDashboardAndLogsNoError(@TempDir Path directory) throws Exception {
         List<String> expressions = new ArrayList<>(new ObjectMapper()
                 .readTree(MONITORING_DIRECTORY.resolve("dashboard.json").toFile())
                 .findValuesAsText("expr"));
@@ -38,8 +36,8 @@ class MonitoringTest {
                 .toList();
         assertThat(expectedNames).contains("lattice_log_disk_healthy", "jvm_memory_used_bytes");
 
-        Set<String> actualNames = new TreeSet<>();
-        try (var cluster = new TestCluster(directory, 1, 4)) {
+        List<String> lines = new ArrayList<>();
+        try (var cluster = new TestCluster(directory, 3, 4)) {
             // Refusals are counted by code, so that metric appears with the first one.
             assertThat(cluster.sendRequest("GET", "absent", "").status()).isEqualTo(404);
             for (LocalNode node : cluster.getCluster().getNodes()) {
@@ -48,10 +46,18 @@ class MonitoringTest {
                 HttpClient.newHttpClient()
                         .send(request, BodyHandlers.ofLines())
                         .body()
-                        .forEach(line -> actualNames.add(line.split("[{ ]", 2)[0]));
+                        .forEach(lines::add);
+                assertThat(Path.of(node.dataDir() + ".log"))
+                        .content()
+                        .contains("\"INFO\"")
+                        .doesNotContain("\"ERROR\"");
             }
         }
 
-        assertThat(actualNames).containsAll(expectedNames);
+        assertThat(lines).extracting(line -> line.split("[{ ]", 2)[0]).containsAll(expectedNames);
+        assertThat(lines)
+                .filteredOn(line -> line.startsWith("# HELP"))
+                .isNotEmpty()
+                .allMatch(line -> line.matches("# HELP \\S+ \\S.*"), "has a help text");
     }
 }

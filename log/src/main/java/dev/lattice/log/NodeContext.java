@@ -24,7 +24,7 @@ public record NodeContext(LogEnvironment environment, LogSettings settings, Leas
         environment.loop().schedule(settings.getRetryDelayNanos(), task);
     }
 
-    public void incrementCounter(String name, double amount) {
-        environment.metrics().counter("lattice.log." + name).increment(amount);
+    public void incrementCounter(LogCounter counter, double amount) {
+        counter.register(environment.metrics()).increment(amount);
     }
 }

@@ -15,24 +15,32 @@ final class ClusterGauges {
         registerGauge(
                 metrics,
                 "shards.unserved",
+                "Shards whose documents refuse edits and reads",
                 view -> view.findShards(shard -> !shard.served()).size());
         registerGauge(
                 metrics,
                 "shards.under.replicated",
+                "Shards with fewer than three running and verified replicas",
                 view -> view.findShards(ShardView::isUnderReplicated).size());
         registerGauge(
                 metrics,
                 "shards.moving",
+                "Shards whose replicas differ from the plan",
                 view -> view.findShards(ShardView::isMoving).size());
         registerGauge(
-                metrics, "sequencers.missing", view -> view.findMissingNodes().size());
+                metrics,
+                "sequencers.missing",
+                "Sequencers that have not reported for 6 s",
+                view -> view.findMissingNodes().size());
         registerGauge(
                 metrics,
                 "sequencers.degraded",
+                "Sequencers that are so slow that their peers take their shards",
                 view -> view.findDegradedSequencers().size());
         registerGauge(
                 metrics,
                 "gateways.degraded",
+                "Gateways that are so slow that they send clients away",
                 view -> view.findDegradedGateways().size());
     }
 
@@ -40,11 +48,13 @@ final class ClusterGauges {
         cluster = view;
     }
 
-    private void registerGauge(MeterRegistry metrics, String name, ToIntFunction<ClusterView> getValue) {
+    private void registerGauge(
+            MeterRegistry metrics, String name, String description, ToIntFunction<ClusterView> getValue) {
         Gauge.builder("lattice.coordination." + name, () -> {
                     ClusterView view = cluster;
                     return view == null ? Double.NaN : getValue.applyAsInt(view);
                 })
+                .description(description)
                 .register(metrics);
     }
 }

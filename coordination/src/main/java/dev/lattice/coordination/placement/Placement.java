@@ -55,7 +55,9 @@ public final class Placement {
         this.isElected = isElected;
         nodeTracker = new NodeTracker(loop, settings);
         gauges = new ClusterGauges(metrics);
-        planChanges = metrics.counter("lattice.coordination.plan.changes");
+        planChanges = Counter.builder("lattice.coordination.plan.changes")
+                .description("Changes of a shard's planned owner or replicas")
+                .register(metrics);
     }
 
     /** Call on the event loop. Placement runs for the life of the loop. */

@@ -39,8 +39,10 @@ public final class CoordinatorNode implements AutoCloseable {
         }
         node.supervisor.start();
         Gauge.builder("lattice.coordination.zookeeper.leader", () -> node.isLeader() ? 1 : 0)
+                .description("1 on the coordinator that leads and runs placement")
                 .register(metrics);
         Gauge.builder("lattice.coordination.zookeeper.serving", () -> node.isReady() ? 1 : 0)
+                .description("1 while this coordinator is synchronized with a quorum")
                 .register(metrics);
         loop.execute(() -> new Placement(loop, node.store, settings.placement(), metrics, node::isLeader).start());
         return node;

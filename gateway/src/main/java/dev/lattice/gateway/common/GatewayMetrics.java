@@ -58,7 +58,11 @@ public final class GatewayMetrics {
 
     /** Counts an error or a temporary refusal that was sent to a client. */
     public void countRefusal(ErrorCode code) {
-        registry.counter(PREFIX + "refusals", "code", code.getWireName()).increment();
+        Counter.builder(PREFIX + "refusals")
+                .description("Errors and temporary refusals sent to clients, by code")
+                .tag("code", code.getWireName())
+                .register(registry)
+                .increment();
     }
 
     private LongAdder createGauge(String name, String description) {

@@ -110,7 +110,9 @@ public final class GatewayServer implements AutoCloseable {
         var httpStreams = new HttpStreams(config.settings().identity().gatewayId(), registry);
         // The rest is for connections, cached entries and one large conversion.
         var budget = new MemoryBudget(Runtime.getRuntime().maxMemory() / 8 * 3);
-        Gauge.builder("lattice.gateway.budget.bytes", budget::getUsedBytes).register(registry);
+        Gauge.builder("lattice.gateway.budget.bytes", budget::getUsedBytes)
+                .description("Memory that users' requests have reserved")
+                .register(registry);
         var uploads = new UploadStore(budget);
         var conversionPermits = new ConversionQueues.Permits();
         var resources = new PublicResources(

@@ -23,7 +23,9 @@ final class HttpStreams {
 
     HttpStreams(String gatewayId, MeterRegistry registry) {
         this.gatewayId = gatewayId;
-        Gauge.builder("lattice.gateway.http.streams", streamsByKey, Map::size).register(registry);
+        Gauge.builder("lattice.gateway.http.streams", streamsByKey, Map::size)
+                .description("Connections that use an HTTP stream instead of a WebSocket")
+                .register(registry);
     }
 
     /** Returns the secret key with which the client sends messages to {@code stream}. */

@@ -1,5 +1,6 @@
 package dev.lattice.log.cluster;
 
+import dev.lattice.log.LogCounter;
 import dev.lattice.log.NodeContext;
 import dev.lattice.protocol.cluster.ForcedRecovery;
 import dev.lattice.protocol.cluster.MetadataTable;
@@ -115,7 +116,7 @@ public final class ShardDirectory {
                 .compareAndSet(MetadataTable.SHARDS, Integer.toString(shard), version, newRecord, outcome -> {
                     changingShards.clear(shard);
                     if (outcome == MetadataStore.Outcome.APPLIED) {
-                        context.incrementCounter("handovers", context.isLocalNode(newRecord.owner()) ? 0 : 1);
+                        context.incrementCounter(LogCounter.HANDOVERS, context.isLocalNode(newRecord.owner()) ? 0 : 1);
                         learnRecord(new Versioned<>(newRecord, version + 1));
                     }
                 });

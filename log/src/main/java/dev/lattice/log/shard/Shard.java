@@ -1,5 +1,6 @@
 package dev.lattice.log.shard;
 
+import dev.lattice.log.LogCounter;
 import dev.lattice.log.storage.Replica;
 import dev.lattice.log.transport.InboundLink;
 import dev.lattice.log.transport.Peer;
@@ -214,7 +215,7 @@ final class Shard {
             return;
         }
         LOGGER.debug("Starting epoch={} of shard={}", record.epoch(), shard);
-        services.context().incrementCounter("takeovers", 1);
+        services.context().incrementCounter(LogCounter.TAKEOVERS, 1);
         var ownership = new Ownership(services, replica);
         owner = new OwnerRole(ownership, new Reconfiguration(services, ownership, record));
         // The epoch-start entry then follows the owner's probes at once, instead of a round trip later.

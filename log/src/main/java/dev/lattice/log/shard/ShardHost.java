@@ -1,5 +1,6 @@
 package dev.lattice.log.shard;
 
+import dev.lattice.log.LogCounter;
 import dev.lattice.log.LogSettings;
 import dev.lattice.log.NodeContext;
 import dev.lattice.log.OwnershipListener;
@@ -84,11 +85,26 @@ public final class ShardHost {
         services.directory().start(events);
         transferServer.start();
         services.scheduler().activateAllShards();
-        registerGauge("shards.serving", () -> countShards(shard -> shard.findServingOwnership() != null));
-        registerGauge("shards.unverified", () -> countShards(Shard::isUnverifiedMember));
-        registerGauge("unapplied.bytes", storage::getUnappliedBytes);
-        registerGauge("degraded", () -> services.health().isDegraded() ? 1 : 0);
-        registerGauge("disk.healthy", () -> services.health().isDiskHealthy() ? 1 : 0);
+        registerGauge(
+                "shards.serving",
+                "Shards that this node owns and serves",
+                () -> countShards(shard -> shard.findServingOwnership() != null));
+        registerGauge(
+                "shards.unverified",
+                "Replicas on this node that count toward no quorum yet",
+                () -> countShards(Shard::isUnverifiedMember));
+        registerGauge("unapplied.bytes", "Log entries that are not yet in the store", storage::getUnappliedBytes);
+        registerGauge(
+                "degraded",
+                "1 while this node is so slow that its peers take its shards",
+                () -> services.health().isDegraded() ? 1 : 0);
+        registerGauge(
+                "disk.healthy",
+                "0 while the disk is stalled, full or failing",
+                () -> services.health().isDiskHealthy() ? 1 : 0);
+        for (LogCounter counter : LogCounter.values()) {
+            counter.register(context.environment().metrics());
+        }
     }
 
     public NodeHealth getNodeHealth() {
@@ -235,8 +251,9 @@ public final class ShardHost {
     }
 
     /** Registers a gauge. It is read from another thread without synchronization, so it may be slightly stale. */
-    private void registerGauge(String name, Supplier<Number> getValue) {
+    private void registerGauge(String name, String description, Supplier<Number> getValue) {
         Gauge.builder("lattice.log." + name, getValue)
+                .description(description)
                 .register(context.environment().metrics());
     }
 }

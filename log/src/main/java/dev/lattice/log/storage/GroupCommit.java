@@ -51,7 +51,9 @@ public final class GroupCommit {
     GroupCommit(NodeContext context, long writeCounter) {
         this.context = context;
         this.loop = context.getLoop();
-        this.syncTimer = context.environment().metrics().timer("lattice.log.journal.sync");
+        this.syncTimer = Timer.builder("lattice.log.journal.sync")
+                .description("Time to write and fsync one group commit")
+                .register(context.environment().metrics());
         this.lastRecordNumber = writeCounter;
         this.writeCounter = writeCounter;
     }

@@ -1,5 +1,6 @@
 package dev.lattice.log.transfer;
 
+import dev.lattice.log.LogCounter;
 import dev.lattice.log.NodeContext;
 import dev.lattice.runtime.EventLoop;
 import java.util.concurrent.TimeUnit;
@@ -14,7 +15,7 @@ final class CopyThrottle {
     }
 
     void recordBytes(long byteCount) {
-        context.incrementCounter("copy.bytes", (double) byteCount);
+        context.incrementCounter(LogCounter.COPY_BYTES, (double) byteCount);
         long durationNanos =
                 TimeUnit.SECONDS.toNanos(byteCount) / context.settings().copyBytesPerSecond();
         nextRequestNanos = Math.max(nextRequestNanos, context.getLoop().getNanoTime()) + durationNanos;

@@ -1,5 +1,6 @@
 package dev.lattice.log.transfer;
 
+import dev.lattice.log.LogCounter;
 import dev.lattice.log.NodeContext;
 import dev.lattice.log.storage.LogPosition;
 import dev.lattice.log.storage.NodeStorage;
@@ -95,7 +96,7 @@ public final class Transfers {
             cancelTransfer(shard);
             if (outcome == TransferOutcome.COMPLETED) {
                 LOGGER.info("Copied shard={} through index={}", shard, replica.getCommitIndex());
-                context.incrementCounter("copies", 1);
+                context.incrementCounter(LogCounter.COPIES, 1);
                 onCompleted.run();
             }
         });

@@ -1,5 +1,6 @@
 package dev.lattice.log.witness;
 
+import dev.lattice.log.LogCounter;
 import dev.lattice.log.NodeContext;
 import dev.lattice.log.storage.GroupCommit;
 import dev.lattice.protocol.cluster.MetadataTable;
@@ -178,7 +179,7 @@ public final class Witness {
         unpublished = false;
         publishing = true;
         publicationCredit--;
-        context.incrementCounter("witness.publications", 1);
+        context.incrementCounter(LogCounter.WITNESS_PUBLICATIONS, 1);
         String nodeId = context.getNodeId();
         var record = new WitnessRecord(observations.values().stream()
                 .map(observationsByWitness -> observationsByWitness.get(nodeId))

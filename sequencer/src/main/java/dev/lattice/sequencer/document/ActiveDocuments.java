@@ -6,6 +6,7 @@ import dev.lattice.sequencer.SequencerSettings;
 import dev.lattice.sequencer.shard.DocumentLog;
 import dev.lattice.sequencer.shard.Failures;
 import dev.lattice.sequencer.store.DocumentVersion;
+import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -38,9 +39,15 @@ public final class ActiveDocuments {
         this.loop = loop;
         this.settings = settings;
         this.waitingBytes = new ByteBudget(settings.maxWaitingBytes());
-        registry.gauge("lattice.sequencer.active.documents", this, cache -> cache.documents.size());
-        registry.gauge("lattice.sequencer.active.bytes", this, cache -> cache.heapBytes);
-        registry.gauge("lattice.sequencer.waiting.bytes", waitingBytes, ByteBudget::getReservedBytes);
+        Gauge.builder("lattice.sequencer.active.documents", this, cache -> cache.documents.size())
+                .description("Documents whose content is in memory")
+                .register(registry);
+        Gauge.builder("lattice.sequencer.active.bytes", this, cache -> cache.heapBytes)
+                .description("Estimated heap of the documents in memory")
+                .register(registry);
+        Gauge.builder("lattice.sequencer.waiting.bytes", waitingBytes, ByteBudget::getReservedBytes)
+                .description("Edits that wait for their document to load or for their turn")
+                .register(registry);
     }
 
     /** Submits an edit to a document whose creation has committed. */

@@ -30,11 +30,16 @@ public final class SequencerMetrics {
                         .mapToObj(Duration::ofMillis)
                         .toArray(Duration[]::new))
                 .register(registry);
-        snapshotReads = registry.counter("lattice.sequencer.snapshot.reads");
-        storedEntriesRead = registry.counter("lattice.sequencer.storage.entries.read");
-        readFailures = registry.counter("lattice.sequencer.storage.read.failures");
-        uploadExpiries = registry.counter("lattice.sequencer.upload.expiries");
-        rebases = registry.counter("lattice.sequencer.rebases");
+        snapshotReads = describeCounter("snapshot.reads", "Document contents read from memory or storage")
+                .register(registry);
+        storedEntriesRead = describeCounter("storage.entries.read", "Log entries read from storage")
+                .register(registry);
+        readFailures = describeCounter("storage.read.failures", "Reads of a stored document that failed")
+                .register(registry);
+        uploadExpiries = describeCounter("upload.expiries", "Unfinished uploads that were discarded")
+                .register(registry);
+        rebases = describeCounter("rebases", "Late edits that were transformed through stored history")
+                .register(registry);
     }
 
     /** Counts an edit that was not appended. */
@@ -42,10 +47,9 @@ public final class SequencerMetrics {
         refusalsByReason
                 .computeIfAbsent(
                         reason,
-                        key -> registry.counter(
-                                "lattice.sequencer.refusals",
-                                "reason",
-                                key.name().toLowerCase(Locale.ROOT)))
+                        key -> describeCounter("refusals", "Edits that were not appended, by reason")
+                                .tag("reason", key.name().toLowerCase(Locale.ROOT))
+                                .register(registry))
                 .increment();
     }
 
@@ -75,5 +79,9 @@ public final class SequencerMetrics {
 
     void recordReadFailure() {
         readFailures.increment();
+    }
+
+    private static Counter.Builder describeCounter(String name, String description) {
+        return Counter.builder("lattice.sequencer." + name).description(description);
     }
 }

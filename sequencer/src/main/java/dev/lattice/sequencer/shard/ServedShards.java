@@ -14,6 +14,7 @@ import dev.lattice.runtime.storage.KeyValueStore;
 import dev.lattice.sequencer.SequencerSettings;
 import dev.lattice.sequencer.store.DocumentReader;
 import dev.lattice.sequencer.store.LogRecord;
+import io.micrometer.core.instrument.Gauge;
 import java.util.Arrays;
 import java.util.EnumMap;
 import java.util.List;
@@ -55,8 +56,12 @@ public final class ServedShards {
             taskQueues.put(taskClass, new TaskQueue(loop, environment.readExecutor(), taskClass.createPermits()));
         }
         budget = new MemoryBudget(settings.getBudgetBytes());
-        environment.metrics().gauge("lattice.sequencer.budget.bytes", budget, MemoryBudget::getUsedBytes);
-        environment.metrics().gauge("lattice.sequencer.open.documents", this, ServedShards::countOpenDocuments);
+        Gauge.builder("lattice.sequencer.budget.bytes", budget, MemoryBudget::getUsedBytes)
+                .description("Memory that users' requests have reserved")
+                .register(environment.metrics());
+        Gauge.builder("lattice.sequencer.open.documents", this, ServedShards::countOpenDocuments)
+                .description("Documents with a subscription, a request or unapplied records")
+                .register(environment.metrics());
         standbyDocuments = new StandbyDocuments(this, config.shardCount(), settings);
         standbyDocuments.scheduleRefresh();
     }

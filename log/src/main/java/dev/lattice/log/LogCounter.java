@@ -1,0 +1,26 @@
+package dev.lattice.log;
+
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.MeterRegistry;
+
+/** The log's counters. All are registered at the start, because Prometheus's {@code increase} misses a series' first value. */
+public enum LogCounter {
+    TAKEOVERS("takeovers", "Epochs that this node has started as a shard's owner"),
+    HANDOVERS("handovers", "Shards that this node has handed over to another owner"),
+    WITNESS_PUBLICATIONS("witness.publications", "Writes of the peers' disk positions to the coordinators"),
+    COPIES("copies", "Shards that this node has copied from a peer"),
+    COPY_BYTES("copy.bytes", "Bytes that this node has transferred for shard copies");
+
+    private final String meterName;
+    private final String description;
+
+    LogCounter(String name, String description) {
+        this.meterName = "lattice.log." + name;
+        this.description = description;
+    }
+
+    /** Returns the counter, which is registered unless it exists. */
+    public Counter register(MeterRegistry registry) {
+        return Counter.builder(meterName).description(description).register(registry);
+    }
+}
