@@ -160,7 +160,7 @@ export class Run {
     const interval: FaultInterval = {
       name,
       isOutage: fault.isOutage ?? false,
-      slowRole: fault.slowRole,
+      evictionMillis: fault.evictionMillis,
       startedAt: getNowMillis(),
       removedAt: Infinity,
       endedAt: Infinity,

@@ -179,7 +179,7 @@ await test("reports slow deliveries from 5 s after a node became slow, and not b
     const fault = {
       name: "starve",
       isOutage: false,
-      slowRole: "gateway",
+      evictionMillis: 5000,
       slowGatewayUrl: "http://slow",
       startedAt,
       removedAt,

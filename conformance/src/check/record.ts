@@ -95,8 +95,8 @@ export interface FaultInterval {
   name: string;
   /** More than a minority is down, so edits may wait until `endedAt`. */
   isOutage: boolean;
-  /** The role of the one node that is slow until `removedAt`. */
-  slowRole?: string | undefined;
+  /** One node is slow until `removedAt`, and must have lost its work this long after `startedAt`. */
+  evictionMillis?: number | undefined;
   /** That node's own URL, if it is a gateway. */
   slowGatewayUrl?: string;
   startedAt: number;

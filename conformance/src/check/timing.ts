@@ -6,7 +6,6 @@ export const RECOVERY_BOUND_MILLIS = 10_000;
 export const EDIT_WAIT_RULE = "edits wait at most 10 s";
 const CONVERGENCE_BOUND_MILLIS = 2000;
 const LATENCY_BOUND_MILLIS = 200;
-const SLOWDOWN_BOUND_MILLIS = 5000;
 
 export interface TimingResult {
   summaryLines: string[];
@@ -53,12 +52,12 @@ export function checkTiming(
     const isMet = getPercentile(steady, 0.99) < LATENCY_BOUND_MILLIS;
     addFigure("p99 is under 200 ms", isMet, `steady state: ${describeLatencies(steady)}`);
   }
-  for (const [{ name, startedAt }, latencies] of slowdowns) {
+  for (const [{ name, startedAt, evictionMillis = 0 }, latencies] of slowdowns) {
     const sorted = Float64Array.from(latencies).sort();
     addFigure(
-      "p99 is under 200 ms from 5 s after a node becomes slow",
+      `p99 is under 200 ms from ${evictionMillis / 1000} s after a node becomes slow`,
       sorted.length > 0 && getPercentile(sorted, 0.99) < LATENCY_BOUND_MILLIS,
-      `${name} at ${formatSeconds(startedAt)}, after 5 s: ${sorted.length > 0 ? describeLatencies(sorted) : "no deliveries"}`,
+      `${name} at ${formatSeconds(startedAt)}, after ${evictionMillis / 1000} s: ${sorted.length > 0 ? describeLatencies(sorted) : "no deliveries"}`,
     );
   }
   if (excluded.length > 0) {
@@ -170,7 +169,7 @@ function collectLatencies(records: DocumentRecord[], faults: FaultInterval[]) {
   const steady: number[] = [];
   const excluded: number[] = [];
   const slowdowns = new Map(
-    faults.filter(({ slowRole }) => slowRole !== undefined).map((fault) => [fault, [] as number[]]),
+    faults.filter(({ evictionMillis }) => evictionMillis !== undefined).map((fault) => [fault, [] as number[]]),
   );
   const deliveries = new LongestDelays(faults);
   const startedAt = Math.min(...records.flatMap(({ creations }) => creations[0]?.at ?? []));
@@ -194,7 +193,7 @@ function collectLatencies(records: DocumentRecord[], faults: FaultInterval[]) {
               const isExempt = record.pinnedRoutes.has(`${edit.clientId}@${fault.slowGatewayUrl ?? ""}`);
               if (
                 !isExempt &&
-                edit.typedAt >= fault.startedAt + SLOWDOWN_BOUND_MILLIS &&
+                edit.typedAt >= fault.startedAt + (fault.evictionMillis ?? 0) &&
                 edit.typedAt <= fault.removedAt
               ) {
                 latencies.push(at - edit.typedAt);

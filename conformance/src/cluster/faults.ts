@@ -5,7 +5,7 @@ import { getNowMillis, sleep } from "../time.js";
 import type { ClusterNode } from "./cluster-node.js";
 import type { Cluster } from "./cluster.js";
 import { clearSharedMemory, CLIENT_ADDRESS, dropPacketsFrom } from "./hosts.js";
-import { delayPackets, delaySyncs, losePackets, type Slowdown, starveNode } from "./slowdowns.js";
+import { delayPackets, delaySyncs, losePackets, type Slowdown, stallNode, starveNode } from "./slowdowns.js";
 
 export interface FaultContext {
   cluster: Cluster;
@@ -22,8 +22,8 @@ export interface FaultContext {
 export interface Fault {
   /** More than a minority is down at some point, so edits may wait until the nodes are back. */
   isOutage?: boolean;
-  /** The role of a node that is slow throughout, which must not show in latencies for long. */
-  slowRole?: string;
+  /** One node is slow throughout, which must not show in latencies after this time. */
+  evictionMillis?: number;
   needsNamespaces?: boolean;
   needsFourthSequencer?: boolean;
   needsCells?: boolean;
@@ -33,7 +33,8 @@ export interface Fault {
 }
 
 const PAUSE_MILLIS = 8000;
-const SLOWDOWN_MILLIS = 20_000;
+/** How long a node stays slow after it must have lost its work. */
+const SLOWDOWN_MILLIS = 15_000;
 const OVERLAP_MILLIS = 20_000;
 /** Longer than the promised recovery, so that a cluster that only waits for the fault to end misses the bound. */
 const LONG_FAULT_MILLIS = 13_000;
@@ -138,9 +139,10 @@ async function overlapFaults(context: FaultContext, nodes: ClusterNode[]): Promi
 }
 
 function createSlowdownFault(slowDown: Slowdown, target: "owner" | "follower" | "gateway" | "coordinator"): Fault {
+  const evictionMillis = slowDown === stallNode ? 15_000 : 5000;
   return {
-    slowRole: target,
-    needsNamespaces: slowDown !== starveNode,
+    evictionMillis,
+    needsNamespaces: slowDown !== starveNode && slowDown !== stallNode,
     async inject({ cluster, random, owner, followers, reportSlowGateway }) {
       const findTarget = {
         owner: () => owner,
@@ -153,7 +155,7 @@ function createSlowdownFault(slowDown: Slowdown, target: "owner" | "follower" | 
       if (target === "gateway") {
         reportSlowGateway(node);
       }
-      await slowDown(node, SLOWDOWN_MILLIS);
+      await slowDown(node, evictionMillis + SLOWDOWN_MILLIS);
     },
   };
 }
@@ -210,6 +212,8 @@ export const FAULTS: Record<string, Fault> = {
   "starve-follower": createSlowdownFault(starveNode, "follower"),
   "starve-gateway": createSlowdownFault(starveNode, "gateway"),
   "starve-coordinator": createSlowdownFault(starveNode, "coordinator"),
+  "stall-owner": createSlowdownFault(stallNode, "owner"),
+  "stall-gateway": createSlowdownFault(stallNode, "gateway"),
   "delay-owner": createSlowdownFault(delayPackets, "owner"),
   "delay-gateway": createSlowdownFault(delayPackets, "gateway"),
   "lossy-owner": createSlowdownFault(losePackets, "owner"),

@@ -12,14 +12,10 @@ export type Slowdown = (node: ClusterNode, durationMillis: number) => Promise<vo
 const DELAY_SCRIPT = fileURLToPath(new URL("../../../delay-packets.py", import.meta.url));
 
 /** Lets the node run for 30 ms of every 930. */
-export const starveNode: Slowdown = async (node, durationMillis) => {
-  for (const deadline = getNowMillis() + durationMillis; getNowMillis() < deadline;) {
-    node.sendSignal("SIGSTOP");
-    await sleep(900);
-    node.sendSignal("SIGCONT");
-    await sleep(30);
-  }
-};
+export const starveNode = createPauseCycle(900, 30);
+
+/** Stops the node for 250 ms of every 5 s, the shortest and rarest stalls that must cost it its work. */
+export const stallNode = createPauseCycle(250, 4750);
 
 /** Delays every packet that the node sends by 150 ms. */
 export const delayPackets: Slowdown = ({ host }, durationMillis) =>
@@ -45,6 +41,17 @@ export const delaySyncs: Slowdown = async (node, durationMillis) => {
   }
   throw new Error(`${node.id} has no journal thread`);
 };
+
+function createPauseCycle(pauseMillis: number, runMillis: number): Slowdown {
+  return async (node, durationMillis) => {
+    for (const deadline = getNowMillis() + durationMillis; getNowMillis() < deadline;) {
+      node.sendSignal("SIGSTOP");
+      await sleep(pauseMillis);
+      node.sendSignal("SIGCONT");
+      await sleep(runMillis);
+    }
+  };
+}
 
 async function runProgramFor(command: string[], durationMillis: number): Promise<void> {
   const child = spawn(command[0]!, command.slice(1), { stdio: ["pipe", "ignore", "inherit"] });

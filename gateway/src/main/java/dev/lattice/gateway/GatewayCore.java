@@ -6,7 +6,7 @@ import dev.lattice.gateway.auth.RevocationList;
 import dev.lattice.gateway.auth.UserQuotas;
 import dev.lattice.gateway.common.TimerWheel;
 import dev.lattice.gateway.routing.ClientRoutes;
-import dev.lattice.gateway.routing.HealthMonitor;
+import dev.lattice.gateway.routing.GatewayHealth;
 import dev.lattice.gateway.routing.RequestClient;
 import dev.lattice.gateway.routing.ShardRouter;
 import dev.lattice.gateway.routing.Subscriptions;
@@ -33,7 +33,7 @@ public final class GatewayCore {
     private final UploadStore uploads;
     private final ClusterLevel clusterLevel;
     private final StreamHub hub;
-    private final HealthMonitor health;
+    private final GatewayHealth health;
 
     public GatewayCore(GatewayEnvironment environment, GatewaySettings settings) {
         loop = environment.loop();
@@ -45,11 +45,11 @@ public final class GatewayCore {
         quotas = new UserQuotas(loop, wheel, settings.userLimits());
         uploads = environment.uploads();
         clusterLevel = environment.network().getClusterLevel();
-        health = new HealthMonitor(loop, router, identity, this::setDegraded);
+        health = new GatewayHealth(loop, router, clusterLevel, identity, this::setDegraded);
         hub = new StreamHub(new StreamContext(
                 loop,
                 wheel,
-                new Subscriptions(router),
+                new Subscriptions(loop, router, health),
                 requests,
                 authenticator,
                 revocations,
@@ -73,6 +73,7 @@ public final class GatewayCore {
         // A cell's gateways can appear after its clients have opened, as in a conversion to cells.
         health.setArrivalListener(hub::sendMissingRoutes);
         router.start();
+        health.start();
         removeExpiredUploads();
     }
 
@@ -103,7 +104,7 @@ public final class GatewayCore {
         return loop.getRandom();
     }
 
-    public HealthMonitor getHealth() {
+    public GatewayHealth getHealth() {
         return health;
     }
 

@@ -2,14 +2,20 @@ package dev.lattice.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.lattice.gateway.auth.Role;
 import dev.lattice.gateway.auth.UserLimits;
+import dev.lattice.ot.Delta;
 import dev.lattice.protocol.client.ClientMessage;
 import dev.lattice.protocol.client.GatewayChoice;
 import dev.lattice.protocol.client.ServerMessage;
 import dev.lattice.protocol.link.GatewayIdentity;
 import dev.lattice.protocol.link.GatewayMessage;
+import dev.lattice.protocol.link.HealthReport;
 import dev.lattice.protocol.link.OwnerMessage;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -28,7 +34,7 @@ class DegradedGatewayTest {
         assertThat(fixture.core.isReady()).isFalse();
         assertThat(fixture.getGauge("degraded")).isEqualTo(1);
         assertThat(alice.received.getAll(ServerMessage.Move.class)).hasSize(1);
-        assertThat(fixture.second.messages).contains(new GatewayMessage.Probe(List.of(), List.of("gateway")));
+        assertThat(getLastReport(fixture.second).verdicts()).containsExactly("gateway");
         alice.submitInsert(1, 1, "x");
         fixture.runMillis(50);
         assertThat(alice.received.getText()).isEqualTo("xhello\n");
@@ -91,8 +97,37 @@ class DegradedGatewayTest {
         cells.second.commitMicros = 500_000;
         cells.runMillis(4_000);
 
-        assertThat(cells.first.messages.contains(new GatewayMessage.Probe(List.of("s2"), List.of())))
-                .isEqualTo(expectsOutlier);
+        assertThat(getLastReport(cells.first).outliers().containsKey("s2")).isEqualTo(expectsOutlier);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, false", "2, true"})
+    void reportsOwnerWithFastProbesOnlyIfItDelaysSeveralDocuments(int documentCount, boolean expectsOutlier) {
+        var cell = new GatewayFixture(1, UserLimits.DEFAULT, new GatewayIdentity("gateway", "other", ""));
+        var typists = new ArrayList<FakeConnection>();
+        for (int index = 0; index < documentCount; index++) {
+            String documentId = "document-" + index;
+            cell.store.createDocument(documentId, Delta.insertAt(0, "\n"));
+            String token = cell.createToken("alice", documentId, Role.EDITOR, false, Duration.ofHours(1));
+            var typist = new FakeConnection(cell.core, documentId, 0);
+            typist.sendToGateway(new ClientMessage.Open(1, token, "typist", 0, 0, new byte[0], false));
+            typists.add(typist);
+        }
+        cell.first.editDelayNanos = TimeUnit.MILLISECONDS.toNanos(150);
+
+        for (int clientSeq = 1; clientSeq <= 25; clientSeq++) {
+            cell.runMillis(200);
+            for (FakeConnection typist : typists) {
+                typist.submitInsert(clientSeq, 1, "x");
+            }
+        }
+
+        assertThat(getLastReport(cell.second).outliers().containsKey("s1")).isEqualTo(expectsOutlier);
+    }
+
+    private static HealthReport getLastReport(FakeSequencer sequencer) {
+        List<GatewayMessage.Probe> probes = GatewayFixture.selectByType(sequencer.messages, GatewayMessage.Probe.class);
+        return probes.get(probes.size() - 1).report();
     }
 
     private void reportOutlier(String gatewayId, GatewayIdentity... liveGateways) {

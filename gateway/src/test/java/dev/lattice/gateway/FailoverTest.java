@@ -49,7 +49,8 @@ class FailoverTest {
         FakeConnection alice = fixture.openEditor("alice");
         fixture.firstProcess.pause();
         fixture.runMillis(1_700);
-        assertThat(fixture.second.messages).contains(new GatewayMessage.Probe(List.of("s1"), List.of()));
+        assertThat(selectByType(fixture.second.messages, GatewayMessage.Probe.class))
+                .anyMatch(probe -> probe.report().outliers().containsKey("s1"));
 
         fixture.second.announceOwner(2, "s2");
         fixture.runMillis(6_000);
@@ -73,7 +74,8 @@ class FailoverTest {
         fixture.runMillis(4_000);
 
         assertThat(selectByType(fixture.second.messages, GatewayMessage.Probe.class))
-                .containsOnly(new GatewayMessage.Probe(List.of(), List.of()));
+                .isNotEmpty()
+                .allMatch(probe -> probe.report().outliers().isEmpty());
         assertThat(alice.received.getAll(ServerMessage.Move.class)).isEmpty();
     }
 

@@ -12,6 +12,7 @@ import dev.lattice.protocol.codec.DeltaCodec;
 import dev.lattice.protocol.link.DocumentRequest;
 import dev.lattice.protocol.link.DocumentResponse;
 import dev.lattice.protocol.link.GatewayMessage;
+import dev.lattice.protocol.link.HealthReport;
 import dev.lattice.protocol.link.NodeAddress;
 import dev.lattice.protocol.link.OwnerMessage;
 import dev.lattice.protocol.link.ShardRoute;
@@ -22,16 +23,21 @@ import dev.lattice.runtime.Network;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 
 /** The sequencer's side of the gateway links, for a cluster with one shard. */
 public final class FakeSequencer {
     int featureLevel = FeatureLevel.HIGHEST;
     String cell = "";
     long commitMicros;
+
+    /** Delays the commit of each streamed edit, and no probe. */
+    long editDelayNanos;
 
     private static final int MAX_PAGE_BYTES = 1 << 20;
 
@@ -87,6 +93,13 @@ public final class FakeSequencer {
         liveLinks.forEach(link -> link.send(message));
     }
 
+    /** Sends one probe that reports {@code outlierIds}. */
+    public void broadcastProbe(List<String> outlierIds) {
+        Map<String, Long> outliers =
+                outlierIds.stream().collect(Collectors.toMap(gatewayId -> gatewayId, unused -> 150L));
+        broadcast(new OwnerMessage.Probe(new HealthReport(outliers, List.of(), List.of(), true)));
+    }
+
     public void answerHeldSubscriptions() {
         heldSubscriptions.forEach(Runnable::run);
         heldSubscriptions.clear();
@@ -131,7 +144,7 @@ public final class FakeSequencer {
     }
 
     private void sendProbes() {
-        broadcast(new OwnerMessage.Probe(outlierGateways));
+        broadcastProbe(outlierGateways);
         loop.schedule(TimeUnit.MILLISECONDS.toNanos(250), this::sendProbes);
     }
 
@@ -224,9 +237,11 @@ public final class FakeSequencer {
                 subscribers.stream()
                         .filter(subscriber ->
                                 subscriber.link() == link && subscriber.subscriptionId() == edit.subscriptionId())
-                        .forEach(subscriber -> commitEntry(
-                                subscriber.documentId(),
-                                new Entry(edit.user(), edit.clientId(), edit.clientSeq(), 7, edit.delta())));
+                        .forEach(subscriber -> loop.schedule(
+                                editDelayNanos,
+                                () -> commitEntry(
+                                        subscriber.documentId(),
+                                        new Entry(edit.user(), edit.clientId(), edit.clientSeq(), 7, edit.delta()))));
             }
         }
 

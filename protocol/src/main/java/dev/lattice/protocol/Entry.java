@@ -15,6 +15,15 @@ public record Entry(String user, String clientId, long clientSeq, long timeMilli
                 reader.readString(), reader.readString(), reader.readVarint(), reader.readVarint(), reader.readBytes());
     }
 
+    /** Returns whether the encoded {@code entry} has this edit ID. It decodes no text unless {@code clientSeq} matches. */
+    public static boolean hasEditId(byte[] entry, String clientId, long clientSeq) {
+        var reader = new ByteReader(entry);
+        reader.skipBytes(reader.readVarint32());
+        ByteReader encodedClientId = reader.readDelimited();
+        return reader.readVarint() == clientSeq
+                && encodedClientId.readUtf8(encodedClientId.getRemainingBytes()).equals(clientId);
+    }
+
     public Entry withDelta(byte[] newDelta) {
         return new Entry(user, clientId, clientSeq, timeMillis, newDelta);
     }

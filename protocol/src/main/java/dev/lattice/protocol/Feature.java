@@ -12,6 +12,8 @@ public enum Feature {
     CANCELLATION(2),
     /** A redline names the user of each format. */
     FORMAT_USERS(3),
+    /** A gateway probes only the sequencers of a few cells. Older nodes take a link without probes for dead. */
+    CELL_PROBES(3),
     /** The owner checks original edits for conflicts, and sends the changes of its list of marks. */
     CONFLICT_CHECKS(3);
 

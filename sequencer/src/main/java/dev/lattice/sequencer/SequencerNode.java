@@ -8,10 +8,10 @@ import dev.lattice.protocol.cluster.ClusterConfig;
 import dev.lattice.runtime.Network;
 import dev.lattice.sequencer.admin.AdminSession;
 import dev.lattice.sequencer.document.ActiveDocuments;
-import dev.lattice.sequencer.link.HealthMonitor;
 import dev.lattice.sequencer.link.LiveService;
 import dev.lattice.sequencer.link.RequestSession;
 import dev.lattice.sequencer.link.RevocationRelay;
+import dev.lattice.sequencer.link.SequencerHealth;
 import dev.lattice.sequencer.link.ServiceContext;
 import dev.lattice.sequencer.link.ShardDirectory;
 import dev.lattice.sequencer.shard.SequencerMetrics;
@@ -79,7 +79,7 @@ public final class SequencerNode {
                     directory,
                     new RevocationRelay(environment.loop(), environment.metadata()),
                     metrics);
-            var health = new HealthMonitor(environment.loop(), log, directory);
+            var health = new SequencerHealth(environment, log, directory);
             var statusReporter = new StatusReporter(environment, log, shards, activeDocuments, health);
             health.setChangeListener(statusReporter::reportChange);
             member = new ClusterMember(shards, directory, statusReporter);

@@ -8,7 +8,7 @@ import dev.lattice.protocol.cluster.NodeStatus;
 import dev.lattice.runtime.MetadataStore;
 import dev.lattice.runtime.MetadataStore.Outcome;
 import dev.lattice.sequencer.document.ActiveDocuments;
-import dev.lattice.sequencer.link.HealthMonitor;
+import dev.lattice.sequencer.link.SequencerHealth;
 import dev.lattice.sequencer.shard.ServedShards;
 import java.util.Comparator;
 import java.util.Map;
@@ -29,7 +29,7 @@ final class StatusReporter {
     private final ReplicatedLog log;
     private final ServedShards shards;
     private final ActiveDocuments activeDocuments;
-    private final HealthMonitor healthMonitor;
+    private final SequencerHealth sequencerHealth;
     private Map<Integer, Integer> shardEditsPerSecond = Map.of();
     private Map<String, Integer> documentEditsPerSecond = Map.of();
     private long sampledAtNanos;
@@ -44,8 +44,8 @@ final class StatusReporter {
             ReplicatedLog log,
             ServedShards shards,
             ActiveDocuments activeDocuments,
-            HealthMonitor healthMonitor) {
-        this.healthMonitor = healthMonitor;
+            SequencerHealth sequencerHealth) {
+        this.sequencerHealth = sequencerHealth;
         this.environment = environment;
         this.log = log;
         this.shards = shards;
@@ -146,10 +146,10 @@ final class StatusReporter {
                 health.unverifiedShards(),
                 shardEditsPerSecond,
                 documentEditsPerSecond,
-                healthMonitor.listDegradedSequencers(),
-                healthMonitor.listDegradedGateways(),
+                sequencerHealth.listDegradedSequencers(),
+                sequencerHealth.listDegradedGateways(),
                 NodeRelease.CURRENT,
-                healthMonitor.getGatewayReleases());
+                sequencerHealth.getGatewayReleases());
         environment
                 .metadata()
                 .compareAndSet(MetadataTable.STATUSES, environment.nodeId(), expectedVersion, status, outcome -> {

@@ -12,6 +12,7 @@ import dev.lattice.protocol.link.DocumentRequest;
 import dev.lattice.protocol.link.DocumentResponse;
 import dev.lattice.protocol.link.GatewayIdentity;
 import dev.lattice.protocol.link.GatewayMessage;
+import dev.lattice.protocol.link.HealthReport;
 import dev.lattice.protocol.link.OwnerMessage;
 import dev.lattice.protocol.link.RequestFrame;
 import dev.lattice.runtime.Link;
@@ -37,7 +38,7 @@ final class FakeGateway {
     final List<OwnerMessage> messages = new ArrayList<>();
     Consumer<OwnerMessage> messageListener = messages::add;
     boolean liveLinkClosed;
-    List<String> outlierSequencers = List.of();
+    Map<String, Long> outlierSequencers = Map.of();
 
     /** False by default, as in a gateway of release 0.1.0. */
     boolean acceptsParts;
@@ -189,7 +190,7 @@ final class FakeGateway {
     }
 
     private void sendHeartbeats() {
-        sendMessage(new GatewayMessage.Probe(outlierSequencers, List.of()));
+        sendMessage(new GatewayMessage.Probe(new HealthReport(outlierSequencers, List.of(), List.of(), true)));
         process.schedule(TimeUnit.SECONDS.toNanos(1), this::sendHeartbeats);
     }
 }

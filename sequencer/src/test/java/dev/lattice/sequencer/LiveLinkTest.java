@@ -253,11 +253,11 @@ class LiveLinkTest {
 
     @Test
     void degradesSequencerOnlyWhenMostGatewaysReportIt() {
-        reader.outlierSequencers = List.of("second");
+        reader.outlierSequencers = Map.of("second", 150L);
         fixture.runForMillis(3_000);
         assertThat(fixture.log.degradedNodeIds).isEmpty();
 
-        gateway.outlierSequencers = List.of("second");
+        gateway.outlierSequencers = Map.of("second", 150L);
         fixture.runForMillis(1_500);
         assertThat(fixture.log.degradedNodeIds).containsExactly("second");
         assertThat(gateway.listMessages(OwnerMessage.ProbeReply.class))
@@ -272,7 +272,7 @@ class LiveLinkTest {
         assertThat(gateway.listMessages(OwnerMessage.Gateways.class))
                 .anyMatch(change -> change.added().contains(new GatewayIdentity("reader")))
                 .endsWith(new OwnerMessage.Gateways(List.of(), List.of("reader")));
-        assertThat(gateway.listMessages(OwnerMessage.Probe.class)).hasSizeBetween(60, 66);
+        assertThat(gateway.listMessages(OwnerMessage.Probe.class)).hasSizeBetween(120, 132);
         reader.process.resume();
         fixture.runForMillis(50);
         assertThat(reader.liveLinkClosed).isTrue();

@@ -42,7 +42,8 @@ record ScheduleResult(
         try {
             if (singleFault) {
                 // Some faults outlast the 10 s within which the cluster must work around them.
-                new SingleFaultSchedule(run, fault).runSchedule(Duration.ofMillis(random.nextInt(15_000)));
+                int maxMillis = fault == Fault.SEQUENCER_STALLS || fault == Fault.GATEWAY_STALLS ? 45_000 : 15_000;
+                new SingleFaultSchedule(run, fault).runSchedule(Duration.ofMillis(random.nextInt(maxMillis)));
             } else if (rollback) {
                 new RollbackSchedule(run).runSchedule();
             } else {

@@ -40,9 +40,15 @@ public record ScheduleSettings(
 
     /** Returns fast links and disks with the production limits but for the upload timeout, under which the time bounds apply. */
     static ScheduleSettings pickRealisticSettings(RandomGenerator random, Deployment deployment) {
+        return pickRealisticSettings(
+                random, deployment, random.nextInt(3, 6), random.nextInt(deployment.cellCount() > 1 ? 1 : 2, 4));
+    }
+
+    static ScheduleSettings pickRealisticSettings(
+            RandomGenerator random, Deployment deployment, int sequencerCount, int gatewayCount) {
         return new ScheduleSettings(
-                random.nextInt(3, 6),
-                random.nextInt(deployment.cellCount() > 1 ? 1 : 2, 4),
+                sequencerCount,
+                gatewayCount,
                 random.nextInt(1, 5),
                 random.nextInt(1, 3),
                 4,

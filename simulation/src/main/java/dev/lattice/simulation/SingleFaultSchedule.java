@@ -9,7 +9,6 @@ import java.util.List;
 final class SingleFaultSchedule {
     private static final Duration STEADY_DELAY = Duration.ofMillis(200);
     private static final Duration RECOVERY_TIME = Duration.ofSeconds(10);
-    private static final Duration DEGRADATION_TIME = Duration.ofSeconds(5);
     private static final Duration CHECK_INTERVAL = Duration.ofMillis(20);
 
     private final ClusterRun run;
@@ -31,8 +30,8 @@ final class SingleFaultSchedule {
         List<String> gatewayNames = listEditorGateways();
 
         faultStartNanos = run.context.getNanoTime();
-        steadyFromNanos =
-                faultStartNanos + (fault.isSlowness() ? DEGRADATION_TIME : duration.plus(RECOVERY_TIME)).toNanos();
+        steadyFromNanos = faultStartNanos
+                + fault.getEvictionTime().orElse(duration.plus(RECOVERY_TIME)).toNanos();
         run.faults.injectFault(fault, run.faults.pickOwner(), duration);
         runWithDelayChecks(duration.plus(RECOVERY_TIME).plusSeconds(1));
 

@@ -101,6 +101,10 @@ final class SimulatedLink implements Link {
         return process;
     }
 
+    boolean connectsHosts(String ownPrefix, String peerPrefix) {
+        return process.getHost().startsWith(ownPrefix) && peerHost.startsWith(peerPrefix);
+    }
+
     boolean isClosed() {
         return closed;
     }

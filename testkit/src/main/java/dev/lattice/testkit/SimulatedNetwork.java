@@ -155,6 +155,15 @@ public final class SimulatedNetwork {
         }
     }
 
+    /** Returns the frames so far, in both directions, on the open links between hosts whose names have these prefixes. */
+    public long countFrames(String firstPrefix, String secondPrefix) {
+        return links.stream()
+                .filter(link ->
+                        link.connectsHosts(firstPrefix, secondPrefix) || link.connectsHosts(secondPrefix, firstPrefix))
+                .mapToLong(link -> link.countSegments().sentCount())
+                .sum();
+    }
+
     public boolean isBlocked(String sourceHost, String targetHost) {
         return !blockedRoutes.isEmpty() && blockedRoutes.contains(new Route(sourceHost, targetHost));
     }

@@ -32,12 +32,12 @@ public final class ClientRoutes {
     private static final int FALLBACK_COUNT = 4;
 
     private final ShardRouter router;
-    private final HealthMonitor health;
+    private final GatewayHealth health;
     private final GatewayIdentity identity;
     private final Supplier<RandomGenerator> getRandom;
 
     public ClientRoutes(
-            ShardRouter router, HealthMonitor health, GatewayIdentity identity, Supplier<RandomGenerator> getRandom) {
+            ShardRouter router, GatewayHealth health, GatewayIdentity identity, Supplier<RandomGenerator> getRandom) {
         this.router = router;
         this.health = health;
         this.identity = identity;

@@ -308,6 +308,7 @@ public final class RequestClient {
                 if (call.job.isCancelled()) {
                     completeAsUnavailable(call);
                 } else if (link != null && link.owner.isResponsive()) {
+                    link.owner.markNeeded();
                     if (ageNanos >= RESPONSE_TIMEOUT_NANOS) {
                         link.close();
                         completeAsUnavailable(call);

@@ -3,6 +3,7 @@ package dev.lattice.gateway.routing;
 import dev.lattice.protocol.codec.ByteReader;
 import dev.lattice.protocol.link.GatewayIdentity;
 import dev.lattice.protocol.link.GatewayMessage;
+import dev.lattice.protocol.link.HealthReport;
 import dev.lattice.protocol.link.OwnerMessage;
 import dev.lattice.runtime.Link;
 import dev.lattice.runtime.LinkListener;
@@ -16,11 +17,11 @@ import org.slf4j.LoggerFactory;
 /**
  * The live link to one sequencer address. It reconnects by itself, and detects silence.
  *
- * <p>Silence is counted in ticks, not on the clock: a gateway that was itself paused must not blame the sequencer.
+ * <p>Silence is counted in ticks, not on the clock: a gateway that was itself paused must not blame the sequencer. It
+ * counts from an unanswered probe, because a link that is not observed may be idle.
  */
 final class SequencerLink implements LinkListener {
     static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
-    /** Four missed probes. */
     static final int UNRESPONSIVE_TICKS = 10;
 
     private static final int CONNECT_TIMEOUT_TICKS = 30;
@@ -49,7 +50,12 @@ final class SequencerLink implements LinkListener {
     private @Nullable Link link;
     private @Nullable String nodeId;
     private String cell = "";
-    private int ticksSinceReceive;
+    private int silentTicks;
+    private int ticksSinceFrame;
+    private int ticksSinceProbe;
+    private int ticksSinceNeeded;
+    private int subscriptionCount;
+    private boolean awaitingFrame = true;
     private int ticksInState;
     private int failureCount;
     private boolean readingFirstMap;
@@ -76,12 +82,17 @@ final class SequencerLink implements LinkListener {
     }
 
     boolean isResponsive() {
-        return nodeId != null && ticksSinceReceive < UNRESPONSIVE_TICKS;
+        return nodeId != null && silentTicks < UNRESPONSIVE_TICKS;
     }
 
-    /** Returns whether nothing has arrived for {@code durationNanos}, up to 5 s, on this connection or an earlier one. */
+    /** Returns whether anything has arrived within the last second. */
+    boolean hasRecentFrame() {
+        return nodeId != null && ticksSinceFrame < UNRESPONSIVE_TICKS;
+    }
+
+    /** Returns whether an answer has been due for {@code durationNanos}, up to 5 s, on this connection or an earlier one. */
     boolean isSilentFor(long durationNanos) {
-        return ticksSinceReceive * TICK_NANOS >= durationNanos;
+        return silentTicks * TICK_NANOS >= durationNanos;
     }
 
     /** Returns whether the shard map that is being delivered is the connection's first, which lists old routes too. */
@@ -120,6 +131,28 @@ final class SequencerLink implements LinkListener {
         }
     }
 
+    void sendProbe(HealthReport report) {
+        ticksSinceProbe = 0;
+        awaitingFrame = true;
+        send(new GatewayMessage.Probe(report));
+    }
+
+    /** Returns whether a link without regular probes needs one: twice a second if it is in use but quiet, or else every 5 s. */
+    boolean isKeepaliveDue() {
+        return ticksSinceProbe >= SILENCE_TIMEOUT_TICKS
+                || (ticksSinceNeeded < UNRESPONSIVE_TICKS
+                        && Math.min(ticksSinceProbe, ticksSinceFrame) >= UNRESPONSIVE_TICKS / 2);
+    }
+
+    /** Records that something waits for the sequencer, so that its silence must be noticed soon. */
+    void markNeeded() {
+        ticksSinceNeeded = 0;
+    }
+
+    void addSubscriptions(int count) {
+        subscriptionCount += count;
+    }
+
     void connect() {
         if (link == null) {
             ticksInState = 0;
@@ -136,17 +169,18 @@ final class SequencerLink implements LinkListener {
     }
 
     void handleTick() {
-        ticksInState = Math.min(ticksInState + 1, SILENCE_TIMEOUT_TICKS);
-        ticksSinceReceive = Math.min(ticksSinceReceive + 1, SILENCE_TIMEOUT_TICKS);
+        ticksInState = countTick(ticksInState);
+        ticksSinceFrame = countTick(ticksSinceFrame);
+        ticksSinceProbe = countTick(ticksSinceProbe);
+        ticksSinceNeeded = subscriptionCount > 0 ? 0 : countTick(ticksSinceNeeded);
+        silentTicks = awaitingFrame ? countTick(silentTicks) : 0;
         if (link == null) {
             if (ticksInState >= Math.min(failureCount, MAX_BACKOFF_TICKS)) {
                 connect();
             }
-        } else if (nodeId == null
-                ? ticksInState >= CONNECT_TIMEOUT_TICKS
-                : ticksSinceReceive >= SILENCE_TIMEOUT_TICKS) {
+        } else if (nodeId == null ? ticksInState >= CONNECT_TIMEOUT_TICKS : silentTicks >= SILENCE_TIMEOUT_TICKS) {
             disconnect();
-        } else if (nodeId != null && ticksSinceReceive == UNRESPONSIVE_TICKS) {
+        } else if (nodeId != null && silentTicks == UNRESPONSIVE_TICKS) {
             LOGGER.warn("Sequencer {} at {} is silent", nodeId, address);
             listener.onUnresponsive(this);
         }
@@ -154,7 +188,9 @@ final class SequencerLink implements LinkListener {
 
     @Override
     public void onFrame(Link source, ByteReader frame) {
-        ticksSinceReceive = 0;
+        silentTicks = 0;
+        ticksSinceFrame = 0;
+        awaitingFrame = false;
         OwnerMessage message = OwnerMessage.readFrom(frame);
         readingFirstMap = nodeId == null;
         if (readingFirstMap && message instanceof OwnerMessage.ShardMap map) {
@@ -184,10 +220,15 @@ final class SequencerLink implements LinkListener {
         }
         link = null;
         nodeId = null;
+        awaitingFrame = true;
         ticksInState = 0;
         failureCount++;
         queuedFrames.clear();
         queuedBytes = 0;
         listener.onDisconnected(this);
+    }
+
+    private static int countTick(int tickCount) {
+        return Math.min(tickCount + 1, SILENCE_TIMEOUT_TICKS);
     }
 }

@@ -38,6 +38,9 @@ public final class ShardRouter {
         /** The shard's serving link or epoch changed. */
         void onRouteChanged(int shard);
 
+        /** The sequencer {@code nodeId} of this gateway's cluster has answered on a new connection. */
+        default void onConnected(SequencerLink link, String nodeId) {}
+
         default void onMessage(SequencerLink link, OwnerMessage message) {}
 
         default void onUnresponsive(SequencerLink link) {}
@@ -76,7 +79,7 @@ public final class ShardRouter {
      * of them. After that one suffices, because an unavailable shard must not take every gateway out of service.
      */
     public boolean isReady() {
-        return startupTicksLeft == 0 && routes != null && routes.countReachableShards() > 0;
+        return startupTicksLeft == 0 && routes != null && routes.countReachableShards() > 0 && hasRecentFrame();
     }
 
     public void setRevocationListener(Consumer<List<Revocation>> listener) {
@@ -117,11 +120,9 @@ public final class ShardRouter {
         return routes != null && routes.hasSeenEpochStart(shard);
     }
 
-    /** Returns the links on which a sequencer has answered. */
-    List<SequencerLink> listConnectedLinks() {
-        return linksByAddress.values().stream()
-                .filter(link -> link.getNodeId() != null)
-                .toList();
+    /** Returns whether some sequencer has sent anything within the last second, as those that observe this gateway do. */
+    public boolean hasRecentFrame() {
+        return linksByAddress.values().stream().anyMatch(SequencerLink::hasRecentFrame);
     }
 
     /** Returns the sequencers from whose advertised address nothing has arrived for {@code durationNanos}. */
@@ -144,8 +145,12 @@ public final class ShardRouter {
         loop.schedule(SequencerLink.TICK_NANOS, this::handleTick);
         linksByAddress.values().removeIf(this::closeIfObsolete);
         linksByAddress.values().forEach(SequencerLink::handleTick);
-        if (startupTicksLeft > 0 && routes != null) {
-            startupTicksLeft = routes.countReachableShards() == routes.getShardCount() ? 0 : startupTicksLeft - 1;
+        if (routes != null && routes.countReachableShards() == routes.getShardCount()) {
+            startupTicksLeft = 0;
+        } else if (routes != null) {
+            startupTicksLeft = Math.max(0, startupTicksLeft - 1);
+            // The missing owner may be behind an idle link that has died unnoticed.
+            linksByAddress.values().forEach(SequencerLink::markNeeded);
         }
         listeners.forEach(Listener::onTick);
     }
@@ -176,6 +181,9 @@ public final class ShardRouter {
             table = replaceCluster(source, map);
         }
         network.getClusterLevel().raiseTo(map.featureLevel());
+        if (source.isReadingFirstMap()) {
+            listeners.forEach(listener -> listener.onConnected(source, map.nodeId()));
+        }
         for (NodeAddress node : map.nodes()) {
             addressesByNodeId.put(node.nodeId(), node.address());
             connectTo(node.address());

@@ -13,6 +13,7 @@ public final class Subscription {
     private final Subscriptions subscriptions;
     final String documentId;
     final SubscriptionListener listener;
+    final EditTimer editTimer = new EditTimer();
     int shard;
     /** Where {@code Subscribe} was sent under {@link #id}; null while there is no route or a retry is pending. */
     @Nullable
@@ -69,6 +70,7 @@ public final class Subscription {
         if (!link.hasCapacity()) {
             return false;
         }
+        editTimer.recordSubmit(subscriptions.getNanoTime(), clientId, edit, headSeq);
         link.send(new GatewayMessage.Submit(
                 id,
                 connectionId,

@@ -3,6 +3,7 @@ package dev.lattice.gateway.routing;
 import dev.lattice.gateway.common.RefusalException;
 import dev.lattice.protocol.link.GatewayMessage;
 import dev.lattice.protocol.link.OwnerMessage;
+import dev.lattice.runtime.EventLoop;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -23,7 +24,9 @@ public final class Subscriptions {
 
     private static final int DEFERRAL_SPREAD_TICKS = 15;
 
+    private final EventLoop loop;
     private final ShardRouter router;
+    private final GatewayHealth health;
     private final Map<Integer, Set<Subscription>> subscriptionsByShard = new TreeMap<>();
     private final Int2ObjectHashMap<Subscription> subscriptionsById = new Int2ObjectHashMap<>();
     private final Set<Subscription> pendingRetries = new LinkedHashSet<>();
@@ -31,8 +34,10 @@ public final class Subscriptions {
     private int lastId;
     private long tick;
 
-    public Subscriptions(ShardRouter router) {
+    public Subscriptions(EventLoop loop, ShardRouter router, GatewayHealth health) {
+        this.loop = loop;
         this.router = router;
+        this.health = health;
         router.addListener(new RouterEvents());
     }
 
@@ -45,6 +50,10 @@ public final class Subscriptions {
 
     long getTick() {
         return tick;
+    }
+
+    long getNanoTime() {
+        return loop.getNanoTime();
     }
 
     boolean isDeferred(Subscription subscription) {
@@ -72,6 +81,7 @@ public final class Subscriptions {
         } while (subscriptionsById.containsKey(lastId));
         subscription.id = lastId;
         subscription.link = link;
+        link.addSubscriptions(1);
         subscription.attemptCount++;
         subscriptionsById.put(lastId, subscription);
         link.send(subscription.createRequest());
@@ -93,7 +103,9 @@ public final class Subscriptions {
     private void clearAttachment(Subscription subscription) {
         if (subscription.link != null) {
             subscriptionsById.remove(subscription.id);
+            subscription.link.addSubscriptions(-1);
         }
+        subscription.editTimer.reset();
         subscription.link = null;
         subscription.accepted = false;
         pendingRetries.remove(subscription);
@@ -113,12 +125,16 @@ public final class Subscriptions {
         return subscriptionsByShard.values().stream().flatMap(Set::stream).toList();
     }
 
-    private void dispatchMessage(Subscription subscription, OwnerMessage message) {
+    private void dispatchMessage(SequencerLink link, Subscription subscription, OwnerMessage message) {
         SubscriptionListener listener = subscription.listener;
         if (message instanceof OwnerMessage.Entries entries) {
             subscription.headSeq = Math.max(
                     subscription.headSeq, entries.firstSeq() + entries.entries().size() - 1);
             subscription.markUsed();
+            long submitNanos = subscription.editTimer.finishTiming(entries.entries());
+            if (submitNanos != EditTimer.NONE) {
+                health.recordEdit(link, submitNanos);
+            }
             listener.onEntries(entries.firstSeq(), entries.entries());
         } else if (message instanceof OwnerMessage.Subscribed subscribed) {
             subscription.accepted = true;
@@ -136,8 +152,10 @@ public final class Subscriptions {
         } else if (message instanceof OwnerMessage.Checksum checksum) {
             listener.onChecksum(checksum.seq(), checksum.checksum());
         } else if (message instanceof OwnerMessage.Resend resend) {
+            subscription.editTimer.reset();
             listener.onResend(resend);
         } else if (message instanceof OwnerMessage.Rejected rejected) {
+            subscription.editTimer.reset();
             listener.onRejected(rejected);
         } else if (message instanceof OwnerMessage.Presence presence) {
             subscription.markUsed();
@@ -178,7 +196,7 @@ public final class Subscriptions {
                 // Messages for a subscription that has since moved or closed are still in flight.
                 Subscription subscription = subscriptionsById.get(addressed.subscriptionId());
                 if (subscription != null && subscription.link == link) {
-                    dispatchMessage(subscription, message);
+                    dispatchMessage(link, subscription, message);
                 }
             } else if (message instanceof OwnerMessage.DocumentChanged changed) {
                 Subscription subscription = deferredByDocumentId.get(changed.documentId());

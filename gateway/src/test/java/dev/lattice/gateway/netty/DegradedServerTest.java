@@ -23,7 +23,7 @@ class DegradedServerTest {
             var gateways = List.of(new GatewayIdentity("gateway"), new GatewayIdentity("peer"));
             fixture.runOnSequencer(sequencer -> sequencer.broadcast(new OwnerMessage.Gateways(gateways, List.of())));
             ServerFixture.waitUntil(() -> {
-                fixture.runOnSequencer(sequencer -> sequencer.broadcast(new OwnerMessage.Probe(List.of("gateway"))));
+                fixture.runOnSequencer(sequencer -> sequencer.broadcastProbe(List.of("gateway")));
                 return fixture.getGauge("degraded") == 1 && !fixture.server.isReady();
             });
 

@@ -5,9 +5,10 @@ import dev.lattice.log.transport.Peer;
 import dev.lattice.log.transport.PeerNetwork;
 import dev.lattice.runtime.EventLoop;
 import dev.lattice.runtime.health.LatencyMeter;
+import dev.lattice.runtime.health.Medians;
 
 /**
- * Estimates this node's share of a commit: a sync of its journal, and a round trip to a typical peer. Real commits would
+ * Estimates this node's share of a commit: a sync of its journal, or a round trip to a typical peer. Real commits would
  * not do. A node without shards has none, so it would look healthy, and they include the disks of other nodes.
  */
 public final class CommitLatency {
@@ -29,13 +30,10 @@ public final class CommitLatency {
     }
 
     public void handleTick() {
-        long[] roundTrips = network.listPeers().stream()
-                .filter(Peer::isReachable)
-                .mapToLong(Peer::getRoundTripNanos)
-                .sorted()
-                .toArray();
-        latencyNanos = syncMeter.getLatencyNanos(loop.getNanoTime())
-                + (roundTrips.length == 0 ? 0 : roundTrips[(roundTrips.length - 1) / 2]);
+        long roundTripNanos = Medians.findLowerMedian(
+                network.listPeers().stream().filter(Peer::isReachable).mapToLong(Peer::getRoundTripNanos));
+        // A commit waits for both at once, and a sum would count one pause of this process twice.
+        latencyNanos = Math.max(syncMeter.getLatencyNanos(loop.getNanoTime()), roundTripNanos);
         groupCommit
                 .getBatchDelay()
                 .recordRound(network.listPeers().stream()
@@ -47,7 +45,7 @@ public final class CommitLatency {
             syncMeter.recordProbe(loop.getNanoTime());
             groupCommit.runAfterSync(() -> {
                 syncPending = false;
-                syncMeter.recordReply(loop.getNanoTime(), 0);
+                syncMeter.recordReply(loop.getNanoTime());
             });
         }
     }

@@ -73,7 +73,7 @@ public final class Peer {
         return heartbeatMeter.getQueueingNanos();
     }
 
-    /** Returns the worst recent round trip of a heartbeat. */
+    /** Returns the latest round trip of a heartbeat, or the age of an unanswered one if that is higher. */
     public long getRoundTripNanos() {
         return heartbeatMeter.getLatencyNanos(context.getLoop().getNanoTime());
     }
@@ -216,7 +216,7 @@ public final class Peer {
                 PeerResponse response = PeerResponse.readFrom(frame);
                 if (response instanceof PeerResponse.HeartbeatReply reply) {
                     incarnation = Math.max(incarnation, reply.incarnation());
-                    heartbeatMeter.recordReply(context.getLoop().getNanoTime(), 0);
+                    heartbeatMeter.recordReply(context.getLoop().getNanoTime());
                     handleHeartbeatReply(frameLink, reply);
                 } else if (response instanceof PeerResponse.Observations message) {
                     witness.learnObservations(message.observations());

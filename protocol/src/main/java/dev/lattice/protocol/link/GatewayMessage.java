@@ -30,8 +30,7 @@ public sealed interface GatewayMessage extends TypedMessage {
             case Presence.TYPE -> new Presence(fields.readVarint32(), fields.readList(ByteReader::readBytes));
             case Disconnected.TYPE -> new Disconnected(fields.readVarint32(), fields.readVarint());
             // Feature level 1 sends types 6 and 7, which only show that the gateway is alive.
-            case Probe.TYPE ->
-                new Probe(fields.readList(ByteReader::readString), fields.readList(ByteReader::readString));
+            case Probe.TYPE -> new Probe(HealthReport.readFrom(fields));
             case ProbeReply.TYPE -> new ProbeReply(fields.readVarint());
             default -> null;
         };
@@ -179,13 +178,8 @@ public sealed interface GatewayMessage extends TypedMessage {
         }
     }
 
-    /**
-     * Sent every 200 ms, and answered at once. The sequencer closes a link that is silent for 15 s.
-     *
-     * @param outlierSequencers those that this gateway finds much slower than the rest, or silent
-     * @param degradedGateways those that this gateway has judged degraded
-     */
-    record Probe(List<String> outlierSequencers, List<String> degradedGateways) implements GatewayMessage {
+    /** Answered at once. Sent every 125 ms on an observed link. The sequencer closes a link that is silent for 15 s. */
+    record Probe(HealthReport report) implements GatewayMessage {
         public static final int TYPE = 30;
 
         @Override
@@ -195,8 +189,7 @@ public sealed interface GatewayMessage extends TypedMessage {
 
         @Override
         public void writeFields(ByteWriter writer) {
-            writer.writeList(outlierSequencers, ByteWriter::writeString)
-                    .writeList(degradedGateways, ByteWriter::writeString);
+            report.writeTo(writer);
         }
     }
 

@@ -26,7 +26,7 @@ public sealed interface OwnerMessage extends TypedMessage {
                         FeatureLevel.readAppended(fields),
                         fields.hasRemaining() ? fields.readString() : "");
             // Feature level 1 sends type 2, which only shows that the sequencer is alive.
-            case Probe.TYPE -> new Probe(fields.readList(ByteReader::readString));
+            case Probe.TYPE -> new Probe(HealthReport.readFrom(fields));
             case ProbeReply.TYPE -> new ProbeReply(fields.readVarint());
             case Gateways.TYPE ->
                 new Gateways(
@@ -101,8 +101,8 @@ public sealed interface OwnerMessage extends TypedMessage {
         }
     }
 
-    /** Sent every 250 ms, and answered at once. It names the gateways that are much slower than the rest, or silent. */
-    record Probe(List<String> outlierGateways) implements OwnerMessage {
+    /** Answered at once. Sent every 125 ms on an observed link, and on others when the relayed verdicts change. */
+    record Probe(HealthReport report) implements OwnerMessage {
         public static final int TYPE = 30;
 
         @Override
@@ -112,7 +112,7 @@ public sealed interface OwnerMessage extends TypedMessage {
 
         @Override
         public void writeFields(ByteWriter writer) {
-            writer.writeList(outlierGateways, ByteWriter::writeString);
+            report.writeTo(writer);
         }
     }
 
@@ -131,7 +131,7 @@ public sealed interface OwnerMessage extends TypedMessage {
         }
     }
 
-    /** The first lists every gateway that the sender hears from; later ones list only changes. */
+    /** The first lists every gateway that the sender observes and hears; later ones list only changes. */
     record Gateways(List<GatewayIdentity> added, List<String> removedIds) implements OwnerMessage {
         public static final int TYPE = 32;
 

@@ -1,104 +1,126 @@
 package dev.lattice.runtime.health;
 
 import java.util.Collection;
-import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 
 /**
- * The nodes of a group that should lose their work: those that most observers report as outliers, each until a probation
- * has passed without such reports. Every member of the group computes this from the same reports.
+ * The nodes of one role and cell that should lose their work: those that most observers report as outliers, each until a
+ * probation has passed without such reports. At most a third are degraded, and these are the worst ones now. Every member
+ * computes this from the same reports.
  */
-public final class DegradedNodes {
-    static final long FIRST_PROBATION_NANOS = TimeUnit.SECONDS.toNanos(10);
+final class DegradedNodes {
+    static final long FIRST_PROBATION_NANOS = TimeUnit.SECONDS.toNanos(5);
 
     /** The probation doubles each time, up to this. */
-    static final long MAX_PROBATION_NANOS = 64 * FIRST_PROBATION_NANOS;
+    static final long MAX_PROBATION_NANOS = 128 * FIRST_PROBATION_NANOS;
 
     /** A node that works this long after its probation has had its full load again, and starts from the first probation. */
     private static final long HISTORY_NANOS = TimeUnit.MINUTES.toNanos(2);
 
     private static final int MAX_SHARE_DIVISOR = 3;
 
-    private record Probation(long lengthNanos, long endNanos) {}
+    /** A node's latest eviction. {@code lastReportNanos} is when it was last an outlier during that. */
+    private record Eviction(long startNanos, long lastReportNanos, long probationNanos) {
+        long getEndNanos() {
+            return lastReportNanos + probationNanos;
+        }
 
-    private final Map<String, Probation> probations = new HashMap<>();
-
-    /** In the order in which they were degraded. */
-    private Set<String> nodeIds = Set.of();
-
-    public boolean contains(String nodeId) {
-        return nodeIds.contains(nodeId);
+        /** Returns whether the node recovered as soon as it had lost its work. Reports last 6 s longer than their cause. */
+        boolean suggestsOverload() {
+            return lastReportNanos - startNanos < 2 * FIRST_PROBATION_NANOS;
+        }
     }
 
-    public List<String> listNodeIds() {
-        return List.copyOf(new TreeSet<>(nodeIds));
+    private final Map<String, Eviction> evictions = new HashMap<>();
+    private Map<String, Long> delayMillisByOutlier = Map.of();
+    private List<String> nodeIds = List.of();
+
+    /** Returns the degraded nodes, in the order of their IDs. */
+    List<String> listNodeIds() {
+        return nodeIds;
     }
 
     /**
-     * Reassesses the group, and returns whether the set of degraded nodes changed.
+     * Reassesses the cell.
      *
-     * @param cellsByNode the live nodes of one role. Those of one cell take each other's work.
-     * @param reports the latest outliers according to each live observer
+     * @param memberIds the cell's live nodes, which take each other's work
+     * @param hasForeignPeer whether another cell has a healthy node, which can take the work of a cell's only node
+     * @param reports the outliers and their delays, according to each observer that has a vote
      */
-    public boolean updateNodes(
-            long nowNanos, Map<String, String> cellsByNode, Collection<? extends Collection<String>> reports) {
-        Set<String> group = cellsByNode.keySet();
-        probations.values().removeIf(probation -> nowNanos - probation.endNanos() > HISTORY_NANOS);
-        Set<String> outliers = findMajorityOutliers(group, reports);
-        // Nodes that are out stay ahead of new outliers. Load that overwhelms any node would otherwise circulate.
-        var candidates = new LinkedHashSet<>(nodeIds);
-        candidates.removeIf(
-                nodeId -> !group.contains(nodeId) || !(outliers.contains(nodeId) || isOnProbation(nodeId, nowNanos)));
-        candidates.addAll(outliers);
-        var degraded = new LinkedHashSet<String>();
-        for (String cell : candidates.stream().map(cellsByNode::get).distinct().toList()) {
-            List<String> cellCandidates = candidates.stream()
-                    .filter(nodeId -> cell.equals(cellsByNode.get(nodeId)))
-                    .toList();
-            int cellSize = Collections.frequency(cellsByNode.values(), cell);
-            // The peers of a cell's only node are in the other cells.
-            boolean hasHealthyPeer =
-                    cellSize == 1 ? candidates.size() < group.size() : cellCandidates.size() < cellSize;
-            int maxCount = hasHealthyPeer ? Math.max(1, cellSize / MAX_SHARE_DIVISOR) : 0;
-            cellCandidates.stream().limit(maxCount).forEach(degraded::add);
-        }
-        for (String nodeId : degraded) {
-            if (outliers.contains(nodeId)) {
-                restartProbation(nodeId, nowNanos);
-            }
-        }
-        boolean changed = !degraded.equals(nodeIds);
-        nodeIds = degraded;
-        return changed;
+    void updateNodes(
+            long nowNanos,
+            Collection<String> memberIds,
+            boolean hasForeignPeer,
+            Collection<Map<String, Long>> reports) {
+        evictions.values().removeIf(eviction -> nowNanos - eviction.getEndNanos() > HISTORY_NANOS);
+        delayMillisByOutlier = findMajorityOutliers(memberIds, reports);
+        boolean hasHealthyPeer =
+                memberIds.size() == 1 ? hasForeignPeer : delayMillisByOutlier.size() < memberIds.size();
+        List<String> degradedIds = Stream.concat(
+                        nodeIds.stream()
+                                .filter(nodeId -> memberIds.contains(nodeId) && isOnProbation(nodeId, nowNanos)),
+                        delayMillisByOutlier.keySet().stream())
+                .distinct()
+                .sorted(Comparator.comparingLong(nodeId -> -computePriority(nodeId, nowNanos)))
+                .limit(hasHealthyPeer ? Math.max(1, memberIds.size() / MAX_SHARE_DIVISOR) : 0)
+                .sorted()
+                .toList();
+        degradedIds.stream()
+                .filter(delayMillisByOutlier::containsKey)
+                .forEach(nodeId -> restartProbation(nodeId, nowNanos));
+        nodeIds = degradedIds;
     }
 
-    private static Set<String> findMajorityOutliers(
-            Set<String> group, Collection<? extends Collection<String>> reports) {
-        var reportCounts = new TreeMap<String, Integer>();
-        reports.forEach(report -> report.forEach(nodeId -> reportCounts.merge(nodeId, 1, Integer::sum)));
-        reportCounts
-                .entrySet()
-                .removeIf(entry -> !group.contains(entry.getKey()) || 2 * entry.getValue() <= reports.size());
-        return reportCounts.keySet();
+    private static Map<String, Long> findMajorityOutliers(
+            Collection<String> memberIds, Collection<Map<String, Long>> reports) {
+        var delays = new TreeMap<String, Long>();
+        for (Map<String, Long> report : reports) {
+            for (String nodeId : report.keySet()) {
+                delays.computeIfAbsent(
+                        nodeId,
+                        key -> Medians.findLowerMedian(
+                                reports.stream().mapToLong(other -> other.getOrDefault(key, 0L))));
+            }
+        }
+        delays.entrySet().removeIf(entry -> entry.getValue() == 0 || !memberIds.contains(entry.getKey()));
+        return delays;
+    }
+
+    /**
+     * Ranks the candidates for the cap. A degraded node yields only to one with twice its delay, so that two slow nodes do
+     * not alternate. A load that overwhelms any node would circulate, so a node that it has passed through displaces
+     * nobody until its own probation would have ended.
+     */
+    private long computePriority(String nodeId, long nowNanos) {
+        long delayMillis = delayMillisByOutlier.getOrDefault(nodeId, 0L);
+        if (nodeIds.contains(nodeId)) {
+            return 2 * delayMillis;
+        }
+        Eviction previous = evictions.get(nodeId);
+        return previous != null && previous.suggestsOverload() && nowNanos < previous.getEndNanos() ? -1 : delayMillis;
     }
 
     private boolean isOnProbation(String nodeId, long nowNanos) {
-        Probation probation = probations.get(nodeId);
-        return probation != null && nowNanos < probation.endNanos();
+        Eviction eviction = evictions.get(nodeId);
+        return eviction != null && nowNanos < eviction.getEndNanos();
     }
 
     private void restartProbation(String nodeId, long nowNanos) {
-        Probation previous = probations.get(nodeId);
-        long lengthNanos = previous == null
-                ? FIRST_PROBATION_NANOS
-                : Math.min(MAX_PROBATION_NANOS, (nodeIds.contains(nodeId) ? 1 : 2) * previous.lengthNanos());
-        probations.put(nodeId, new Probation(lengthNanos, nowNanos + lengthNanos));
+        Eviction previous = evictions.get(nodeId);
+        Eviction current;
+        if (previous == null) {
+            current = new Eviction(nowNanos, nowNanos, FIRST_PROBATION_NANOS);
+        } else if (nodeIds.contains(nodeId)) {
+            current = new Eviction(previous.startNanos(), nowNanos, previous.probationNanos());
+        } else {
+            current = new Eviction(nowNanos, nowNanos, Math.min(MAX_PROBATION_NANOS, 2 * previous.probationNanos()));
+        }
+        evictions.put(nodeId, current);
     }
 }

@@ -46,7 +46,7 @@ class BatchDelayTest {
             nowNanos += MILLISECONDS.toNanos(1_000);
             for (int index = 0; index < meters.size(); index++) {
                 meters.get(index).recordProbe(nowNanos);
-                meters.get(index).recordReply(nowNanos + MILLISECONDS.toNanos(roundTripMillis[index]), 0);
+                meters.get(index).recordReply(nowNanos + MILLISECONDS.toNanos(roundTripMillis[index]));
             }
             delay.recordRound(
                     meters.stream().mapToLong(LatencyMeter::getQueueingNanos).toArray());

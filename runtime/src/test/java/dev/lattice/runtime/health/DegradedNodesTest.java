@@ -3,15 +3,15 @@ package dev.lattice.runtime.health;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.List;
-import java.util.Set;
+import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
-/** Each letter is a node. */
+/** Each letter is a node. How often a report repeats it is its delay. */
 class DegradedNodesTest {
     private final DegradedNodes nodes = new DegradedNodes();
+    private boolean hasForeignPeer;
     private long nowSeconds;
 
     @Test
@@ -40,18 +40,46 @@ class DegradedNodesTest {
     }
 
     @Test
-    void endsProbationWhenTheOnlyOtherNodeBecomesSlow() {
+    void recoveredNodeGivesUpItsProbation() {
+        judge("abc", "c");
+        assertThat(judge("abc", "")).isEqualTo("c");
+
+        assertThat(judge("abc", "a")).isEqualTo("a");
+    }
+
+    @Test
+    void recoveredNodeOfTwoGivesUpItsProbation() {
         judge("ab", "a");
 
-        assertThat(judge("ab", "b")).isEmpty();
         assertThat(judge("ab", "b")).isEqualTo("b");
     }
 
     @Test
-    void doesNotReplaceNodeOnProbationByNewOutlier() {
-        judge("abc", "c");
+    void degradesTheWorstNodeAndReplacesItOnlyByOneWithTwiceItsDelay() {
+        assertThat(judge("abc", "abb")).isEqualTo("b");
+        assertThat(judge("abc", "aaaabb")).isEqualTo("b");
+        assertThat(judge("abc", "aaaaabb")).isEqualTo("a");
+    }
 
-        assertThat(judge("abc", "a")).isEqualTo("c");
+    @Test
+    void loadThatOverwhelmsEveryNodeMovesAtLengtheningIntervals() {
+        String loadedId = "a";
+        int evictionCount = 0;
+        while (nowSeconds < 600) {
+            if (judge("abc", loadedId).equals(loadedId)) {
+                evictionCount++;
+                loadedId = loadedId.equals("a") ? "b" : "a";
+            }
+        }
+        assertThat(evictionCount).isBetween(2, 16);
+    }
+
+    @Test
+    void followsFaultThatAlternatesBetweenTwoNodes() {
+        while (nowSeconds < 600) {
+            String slowId = nowSeconds / 20 % 2 == 0 ? "a" : "b";
+            assertThat(judge("abc", slowId)).isEqualTo(slowId);
+        }
     }
 
     @Test
@@ -59,16 +87,16 @@ class DegradedNodesTest {
         for (int count = 0; count < 100; count++) {
             assertThat(judge("abc", "a")).isEqualTo("a");
         }
-        assertThat(measureProbationSeconds()).isEqualTo(10);
+        assertThat(measureProbationSeconds()).isEqualTo(5);
     }
 
     @Test
     void doublesProbationUpToItsLimitAndResetsItAfterLongHealth() {
-        assertThat(Stream.generate(this::measureProbationSeconds).limit(8))
-                .containsExactly(10L, 20L, 40L, 80L, 160L, 320L, 640L, 640L);
+        assertThat(Stream.generate(this::measureProbationSeconds).limit(9))
+                .containsExactly(5L, 10L, 20L, 40L, 80L, 160L, 320L, 640L, 640L);
 
         nowSeconds += 120;
-        assertThat(measureProbationSeconds()).isEqualTo(10);
+        assertThat(measureProbationSeconds()).isEqualTo(5);
     }
 
     @Test
@@ -82,39 +110,32 @@ class DegradedNodesTest {
     private long measureProbationSeconds() {
         judge("abc", "a");
         long startSeconds = nowSeconds;
-        while (nodes.contains("a")) {
+        while (nodes.listNodeIds().contains("a")) {
             judge("abc", "");
         }
         return nowSeconds - startSeconds;
     }
 
     @Test
-    void limitsDegradedNodesInEachCell() {
-        assertThat(judge("abcABC", "abA")).isEqualTo("Aa");
-    }
-
-    @Test
     void degradesOnlyNodeOfCellWhileAnotherCellHasHealthyNode() {
-        assertThat(judge("aA", "aA")).isEmpty();
-        assertThat(judge("aA", "A")).isEqualTo("A");
+        assertThat(judge("a", "a")).isEmpty();
+        hasForeignPeer = true;
+        assertThat(judge("a", "a")).isEqualTo("a");
     }
 
     /** Advances by one second, and returns the degraded nodes. */
-    private String judge(String group, String... reports) {
-        List<String> before = nodes.listNodeIds();
-        boolean changed = nodes.updateNodes(
+    private String judge(String cell, String... reports) {
+        nodes.updateNodes(
                 SECONDS.toNanos(++nowSeconds),
-                // Upper-case nodes form a second cell.
-                splitNodeIds(group).stream()
-                        .collect(Collectors.toMap(
-                                nodeId -> nodeId,
-                                nodeId -> Character.isUpperCase(nodeId.charAt(0)) ? "upper" : "lower")),
-                Stream.of(reports).map(DegradedNodesTest::splitNodeIds).toList());
-        assertThat(changed).isEqualTo(!nodes.listNodeIds().equals(before));
+                countLetters(cell).keySet(),
+                hasForeignPeer,
+                Stream.of(reports).map(DegradedNodesTest::countLetters).toList());
         return String.join("", nodes.listNodeIds());
     }
 
-    private static Set<String> splitNodeIds(String letters) {
-        return letters.chars().mapToObj(Character::toString).collect(Collectors.toSet());
+    private static Map<String, Long> countLetters(String letters) {
+        return letters.chars()
+                .mapToObj(Character::toString)
+                .collect(Collectors.groupingBy(letter -> letter, Collectors.counting()));
     }
 }

@@ -20,28 +20,29 @@ class LatencyMeterTest {
     void matchesRepliesToProbesInOrder() {
         meter.recordProbe(0);
         meter.recordProbe(10);
-        meter.recordReply(20, 0);
+        meter.recordReply(20);
         meter.recordProbe(30);
-        meter.recordReply(35, 0);
-        meter.recordReply(80, 7);
+        meter.recordReply(35);
+        meter.recordReply(80);
 
-        assertThat(meter.getLatencyNanos(500)).isEqualTo(57);
+        assertThat(meter.getLatencyNanos(500)).isEqualTo(50);
     }
 
     @Test
-    void keepsWorstLatencyForOneWindow() {
+    void ignoresProbesSentBeforeSinceNanos() {
         meter.recordProbe(0);
-        meter.recordReply(900, 0);
+        assertThat(meter.getLatencyNanos(800, 1)).isZero();
+        meter.recordReply(900);
+        assertThat(meter.getLatencyNanos(950, 1)).isZero();
         meter.recordProbe(1_000);
-        meter.recordReply(1_005, 0);
 
-        assertThat(meter.getLatencyNanos(900 + LatencyMeter.WINDOW_NANOS)).isEqualTo(900);
-        assertThat(meter.getLatencyNanos(901 + LatencyMeter.WINDOW_NANOS)).isEqualTo(5);
+        assertThat(meter.getLatencyNanos(1_005, 1)).isEqualTo(5);
+        assertThat(meter.getLatencyNanos(1_005)).isEqualTo(900);
     }
 
     @Test
     void ignoresReplyWithoutProbe() {
-        meter.recordReply(10, 0);
+        meter.recordReply(10);
         meter.recordProbe(20);
 
         assertThat(meter.getLatencyNanos(50)).isEqualTo(30);

@@ -4,13 +4,17 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.IntToLongFunction;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class OutlierDetectorTest {
     private final OutlierDetector detector = new OutlierDetector();
+    private List<String> degradedIds = List.of();
     private long nowMillis;
 
     @ParameterizedTest(name = "{0}")
@@ -28,42 +32,108 @@ class OutlierDetectorTest {
         "the observer is cut off, silent silent, ''"
     })
     void findsOutliers(String description, String latenciesMillis, String expectedOutliers) {
-        assertThat(String.join(" ", observe(3_000, latenciesMillis))).isEqualTo(expectedOutliers);
+        assertThat(String.join(" ", observe(3_000, latenciesMillis).keySet())).isEqualTo(expectedOutliers);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 30, 60, 90, 120})
+    void reportsThirdStallOf250MillisAndKeepsReportingBetweenStalls(int offsetMillis) {
+        IntToLongFunction getLatency = node -> node == 2 ? measureStall(offsetMillis, 250, 5_000) : 5;
+
+        assertThat(observe(10_000, getLatency)).isEmpty();
+        observe(500, getLatency);
+        while (nowMillis < 60_000) {
+            assertThat(observe(125, getLatency)).containsOnlyKeys("c");
+        }
     }
 
     @Test
-    void requiresUninterruptedSlowness() {
-        assertThat(observe(2_400, "5 5 900")).isEmpty();
-        assertThat(observe(200, "5 5 5")).isEmpty();
-        assertThat(observe(2_400, "5 5 900")).isEmpty();
-        assertThat(observe(400, "5 5 900")).containsExactly("c");
-        assertThat(observe(200, "5 5 5")).isEmpty();
+    void ignoresOneStall() {
+        while (nowMillis < 12_000) {
+            assertThat(observe(125, node -> node == 2 ? measureStall(0, 1_490, 60_000) : 5))
+                    .isEmpty();
+        }
+    }
+
+    @Test
+    void ignoresStallsThatEveryNodeHasInTurn() {
+        while (nowMillis < 60_000) {
+            assertThat(observe(125, node -> measureStall(1_000 * node, 250, 3_000)))
+                    .isEmpty();
+        }
+    }
+
+    @Test
+    void ignoresReturnFromSilence() {
+        observe(1_375, node -> node == 2 ? nowMillis : 5);
+        observe(3_000, "5 5 silent");
+
+        assertThat(observe(500, "5 5 300")).isEmpty();
     }
 
     @Test
     void reportsSilenceAtOnce() {
-        assertThat(observe(200, "5 5 silent")).containsExactly("c");
+        assertThat(observe(125, "5 5 silent")).containsOnlyKeys("c");
     }
 
     @Test
-    void doesNotCountItsOwnPause() {
-        observe(200, "5 5 900");
-        nowMillis += 5_000;
-
-        assertThat(observe(1_000, "5 5 900")).isEmpty();
+    void lowersDelayOfRecoveredNodeAndForgetsItAfterSixSeconds() {
+        assertThat(observe(20_000, "5 5 900")).containsEntry("c", 900L);
+        assertThat(observe(3_000, "5 5 5")).containsEntry("c", 450L);
+        assertThat(observe(3_000, "5 5 5")).isEmpty();
     }
 
-    /** Observes the nodes a, b, c and so on every 200 ms, and returns the last result. */
-    private List<String> observe(long durationMillis, String latenciesMillis) {
-        var latencies = new TreeMap<String, Long>();
-        for (String value : latenciesMillis.split(" ", -1)) {
-            latencies.put(
-                    Character.toString('a' + latencies.size()),
-                    value.equals("silent") ? OutlierDetector.SILENT : MILLISECONDS.toNanos(Long.parseLong(value)));
-        }
-        List<String> outliers = List.of();
-        for (long endMillis = nowMillis + durationMillis; nowMillis < endMillis; nowMillis += 200) {
-            outliers = detector.updateOutliers(MILLISECONDS.toNanos(nowMillis), latencies);
+    @Test
+    void comparesWithNodesThatAreNotDegraded() {
+        assertThat(observe(3_000, "5 400 500")).isEmpty();
+
+        degradedIds = List.of("b");
+        assertThat(observe(3_000, "5 400 500")).containsOnlyKeys("b", "c");
+    }
+
+    @Test
+    void doesNotCompareOverloadedNodesWithIdleDegradedOne() {
+        degradedIds = List.of("a");
+
+        assertThat(observe(3_000, "5 200 500")).isEmpty();
+    }
+
+    @Test
+    void comparesOnlyWorkingNodeWithDegradedOne() {
+        degradedIds = List.of("a");
+
+        assertThat(observe(3_000, "5 500")).containsOnlyKeys("b");
+    }
+
+    /** Returns the latency of a probe that is sent now to a node which stalls once per period. */
+    private long measureStall(long offsetMillis, long stallMillis, long periodMillis) {
+        return Math.max(5, stallMillis - Math.floorMod(nowMillis - offsetMillis, periodMillis));
+    }
+
+    private Map<String, Long> observe(long durationMillis, String latenciesMillis) {
+        String[] values = latenciesMillis.split(" ", -1);
+        return observe(
+                durationMillis,
+                values.length,
+                node -> values[node].equals("silent") ? -1 : Long.parseLong(values[node]));
+    }
+
+    private Map<String, Long> observe(long durationMillis, IntToLongFunction getLatencyMillis) {
+        return observe(durationMillis, 3, getLatencyMillis);
+    }
+
+    /** Samples the nodes a, b, c and so on every 125 ms, and returns the last result. A negative latency is silence. */
+    private Map<String, Long> observe(long durationMillis, int nodeCount, IntToLongFunction getLatencyMillis) {
+        Map<String, Long> outliers = Map.of();
+        for (long endMillis = nowMillis + durationMillis; nowMillis < endMillis; nowMillis += 125) {
+            var latencies = new TreeMap<String, Long>();
+            for (int node = 0; node < nodeCount; node++) {
+                long latencyMillis = getLatencyMillis.applyAsLong(node);
+                latencies.put(
+                        Character.toString('a' + node),
+                        latencyMillis < 0 ? OutlierDetector.SILENT : MILLISECONDS.toNanos(latencyMillis));
+            }
+            outliers = detector.updateOutliers(MILLISECONDS.toNanos(nowMillis), latencies, degradedIds);
         }
         return outliers;
     }

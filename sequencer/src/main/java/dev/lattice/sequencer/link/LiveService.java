@@ -15,11 +15,11 @@ public final class LiveService {
     static final long TICK_MILLIS = 125;
 
     final ServiceContext context;
-    final HealthMonitor health;
+    final SequencerHealth health;
     private final Set<LiveSession> sessions = new LinkedHashSet<>();
     private final Map<DocumentLog, Topic> topics = new HashMap<>();
 
-    public LiveService(ServiceContext context, HealthMonitor health) {
+    public LiveService(ServiceContext context, SequencerHealth health) {
         this.context = context;
         this.health = health;
     }
@@ -30,6 +30,7 @@ public final class LiveService {
         context.shards()
                 .setRecentCommitListener(documentId -> broadcastMessage(new OwnerMessage.DocumentChanged(documentId)));
         network.listen(Network.Service.LIVE, link -> new LiveSession(this, link));
+        health.start();
         scheduleTick();
     }
 
@@ -58,7 +59,7 @@ public final class LiveService {
         context.loop().schedule(TimeUnit.MILLISECONDS.toNanos(TICK_MILLIS), () -> {
             context.directory().refreshServedRoutes();
             List.copyOf(sessions).forEach(LiveSession::handleTick);
-            health.handleTick();
+            health.announceLiveGateways();
             scheduleTick();
         });
     }

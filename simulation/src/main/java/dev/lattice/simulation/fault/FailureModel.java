@@ -40,7 +40,7 @@ final class FailureModel {
     boolean tryAdmitDamage(Fault.Damage damage, SequencerHost host) {
         boolean replacing = lostHost != null && isReferenced(lostHost.getName());
         boolean allowed = switch (damage) {
-            case NONE, SLOWNESS -> true;
+            case NONE, SLOWNESS, STALLS -> true;
             case RESTART -> !replacing;
             case DATA_LOSS -> !replacing && (damagedHost == null || damagedHost == host);
             case MACHINE_LOSS ->

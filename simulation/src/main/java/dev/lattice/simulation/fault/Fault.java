@@ -4,6 +4,7 @@ import dev.lattice.testkit.SimulatedCoordinator;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.function.Function;
 import java.util.stream.Stream;
 
@@ -75,6 +76,8 @@ public enum Fault {
             target -> SlowFaults.delayHost(target, target.gateway().getName())),
     SEQUENCER_PACKET_LOSS(Damage.NONE, 3_000, target -> SlowFaults.dropPackets(target, target.sequencer())),
     GATEWAY_PACKET_LOSS(Damage.NONE, 3_000, target -> SlowFaults.dropPackets(target, target.gateway())),
+    SEQUENCER_STALLS(Damage.STALLS, 1_500, target -> SlowFaults.stallHost(target, target.sequencer())),
+    GATEWAY_STALLS(Damage.STALLS, 1_500, target -> SlowFaults.stallHost(target, target.gateway())),
     ALL_SEQUENCERS_KILL(Damage.RESTART, 0, ProcessFaults::killAllSequencers),
     TOTAL_POWER_LOSS(Damage.RESTART, 0, ProcessFaults::cutAllPower),
     NETWORK_DELAY(Damage.NONE, 0, NetworkFaults::delayNetwork),
@@ -87,6 +90,8 @@ public enum Fault {
         NONE,
         /** None, but the node must lose its work. */
         SLOWNESS,
+        /** As {@link #SLOWNESS}, but it takes longer to notice. */
+        STALLS,
         /** The node may come back unverified. */
         RESTART,
         DATA_LOSS,
@@ -112,9 +117,13 @@ public enum Fault {
         return Duration.ofMillis(maxDelayMillis);
     }
 
-    /** Returns whether delays must be those of steady state soon after the fault starts, however long it lasts. */
-    public boolean isSlowness() {
-        return damage == Damage.SLOWNESS;
+    /** Returns after how long delays must be those of steady state although the fault lasts, if they must. */
+    public Optional<Duration> getEvictionTime() {
+        return switch (damage) {
+            case SLOWNESS -> Optional.of(Duration.ofSeconds(5));
+            case STALLS -> Optional.of(Duration.ofSeconds(15));
+            default -> Optional.empty();
+        };
     }
 
     public String getName() {

@@ -1,13 +1,15 @@
 package dev.lattice.simulation.fault;
 
 import dev.lattice.simulation.cluster.Host;
+import dev.lattice.simulation.cluster.SimulatedCluster;
 import dev.lattice.testkit.SimulatedDisk;
 import dev.lattice.testkit.SimulatedNetwork;
 import dev.lattice.testkit.Simulation;
 import java.time.Duration;
+import java.util.random.RandomGenerator;
 
 /** Faults that leave a machine working, but slowly. Each method injects one, and returns the action that ends it. */
-final class SlowFaults {
+public final class SlowFaults {
     private static final Duration STARVED_PAUSE = Duration.ofMillis(900);
     private static final Duration STARVED_RUN = Duration.ofMillis(30);
     private static final Duration HOST_DELAY = Duration.ofMillis(150);
@@ -17,9 +19,21 @@ final class SlowFaults {
     private SlowFaults() {}
 
     static Runnable starveHost(FaultTarget target, Host host) {
-        var starvation = new Starvation(target.cluster().getContext().getSimulation(), host);
-        starvation.pauseHost();
-        return starvation::end;
+        return pauseRepeatedly(target.cluster(), host, STARVED_PAUSE, STARVED_RUN);
+    }
+
+    /** Stalls {@code host} for 250 ms to 1 s, once every 2 to 5 s. The hardest case to notice is the likeliest. */
+    static Runnable stallHost(FaultTarget target, Host host) {
+        RandomGenerator random = target.getRandom();
+        Duration pause = Duration.ofMillis(random.nextBoolean() ? 250 : random.nextInt(250, 1_000));
+        Duration period = Duration.ofMillis(random.nextBoolean() ? 5_000 : random.nextInt(2_000, 5_000));
+        return pauseRepeatedly(target.cluster(), host, pause, period.minus(pause));
+    }
+
+    public static Runnable pauseRepeatedly(SimulatedCluster cluster, Host host, Duration pause, Duration run) {
+        var cycle = new PauseCycle(cluster.getContext().getSimulation(), host, pause, run);
+        cycle.pauseHost();
+        return cycle::end;
     }
 
     static Runnable delayHost(FaultTarget target, String host) {
@@ -42,27 +56,31 @@ final class SlowFaults {
         return () -> network.impairHost(host, Duration.ZERO, 0);
     }
 
-    private static final class Starvation {
+    private static final class PauseCycle {
         private final Simulation simulation;
         private final Host host;
+        private final Duration pause;
+        private final Duration run;
         private boolean ended;
 
-        Starvation(Simulation simulation, Host host) {
+        PauseCycle(Simulation simulation, Host host, Duration pause, Duration run) {
             this.simulation = simulation;
             this.host = host;
+            this.pause = pause;
+            this.run = run;
         }
 
         void pauseHost() {
             if (!ended) {
                 host.pause();
-                simulation.schedule(STARVED_PAUSE.toNanos(), this::resumeHost);
+                simulation.schedule(pause.toNanos(), this::resumeHost);
             }
         }
 
         void resumeHost() {
             if (!ended) {
                 host.resume();
-                simulation.schedule(STARVED_RUN.toNanos(), this::pauseHost);
+                simulation.schedule(run.toNanos(), this::pauseHost);
             }
         }
 

@@ -1,0 +1,56 @@
+package dev.lattice.protocol.link;
+
+import dev.lattice.protocol.codec.ByteReader;
+import dev.lattice.protocol.codec.ByteWriter;
+import dev.lattice.protocol.codec.Encodable;
+import dev.lattice.protocol.codec.MalformedDataException;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * The content of a probe, in either direction of a live link.
+ *
+ * @param outliers the nodes of the receiver's role that the sender finds slow or silent, with their mean delay in
+ *     milliseconds
+ * @param verdicts the degraded nodes of the sender's role and cell
+ * @param relayedVerdicts the degraded nodes of the receiver's role, in the cells that the sender observes
+ * @param observing whether the two ends observe each other. Otherwise only {@code relayedVerdicts} is current
+ */
+public record HealthReport(
+        Map<String, Long> outliers, List<String> verdicts, List<String> relayedVerdicts, boolean observing)
+        implements Encodable {
+    /** The least delay of an outlier in release 0.2.0, which sends only the IDs. */
+    private static final long UNKNOWN_DELAY_MILLIS = 100;
+
+    /** Reads all that remains of {@code reader}. In release 0.2.0, a sequencer sends one list and a gateway two. */
+    public static HealthReport readFrom(ByteReader reader) {
+        List<String> outlierIds = reader.readList(ByteReader::readString);
+        List<String> verdicts = reader.hasRemaining() ? reader.readList(ByteReader::readString) : List.of();
+        boolean isComplete = reader.hasRemaining();
+        List<Long> delays = isComplete
+                ? reader.readList(ByteReader::readVarint)
+                : Collections.nCopies(outlierIds.size(), UNKNOWN_DELAY_MILLIS);
+        if (delays.size() != outlierIds.size()) {
+            throw new MalformedDataException(
+                    "A probe has outlierCount=" + outlierIds.size() + " but delayCount=" + delays.size());
+        }
+        var outliers = new LinkedHashMap<String, Long>();
+        for (int index = 0; index < outlierIds.size(); index++) {
+            outliers.put(outlierIds.get(index), delays.get(index));
+        }
+        return isComplete
+                ? new HealthReport(outliers, verdicts, reader.readList(ByteReader::readString), reader.readBoolean())
+                : new HealthReport(outliers, verdicts, List.of(), true);
+    }
+
+    @Override
+    public void writeTo(ByteWriter writer) {
+        writer.writeList(List.copyOf(outliers.keySet()), ByteWriter::writeString)
+                .writeList(verdicts, ByteWriter::writeString)
+                .writeList(List.copyOf(outliers.values()), ByteWriter::writeVarint)
+                .writeList(relayedVerdicts, ByteWriter::writeString)
+                .writeBoolean(observing);
+    }
+}

@@ -1,0 +1,190 @@
+package dev.lattice.sequencer.link;
+
+import dev.lattice.log.LogEnvironment;
+import dev.lattice.log.ReplicatedLog;
+import dev.lattice.protocol.cluster.NodeRelease;
+import dev.lattice.protocol.link.GatewayIdentity;
+import dev.lattice.protocol.link.GatewayMessage;
+import dev.lattice.protocol.link.HealthReport;
+import dev.lattice.protocol.link.OwnerMessage;
+import dev.lattice.runtime.EventLoop;
+import dev.lattice.runtime.health.HealthMonitor;
+import dev.lattice.runtime.health.ProbedLink;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BinaryOperator;
+import java.util.stream.Collectors;
+
+/** Connects a sequencer's {@link HealthMonitor} to its live links, and tells all gateways which of the observed ones are live. */
+public final class SequencerHealth {
+    private final EventLoop loop;
+    private final ReplicatedLog log;
+    private final ShardDirectory directory;
+    private final HealthMonitor monitor;
+    private final EvictionLog sequencerEvictions;
+    private final EvictionLog gatewayEvictions;
+    private final Map<LiveSession, Gateway> gateways = new LinkedHashMap<>();
+    private Map<String, GatewayIdentity> liveGateways = Map.of();
+    private Runnable changeListener = () -> {};
+
+    public SequencerHealth(LogEnvironment environment, ReplicatedLog log, ShardDirectory directory) {
+        this.loop = environment.loop();
+        this.log = log;
+        this.directory = directory;
+        monitor = new HealthMonitor(loop, environment.cell(), new SequencerRole());
+        sequencerEvictions = new EvictionLog("sequencer", environment.metrics());
+        gatewayEvictions = new EvictionLog("gateway", environment.metrics());
+    }
+
+    /** Sets the task that runs when a node becomes degraded or recovers. */
+    public void setChangeListener(Runnable listener) {
+        changeListener = listener;
+    }
+
+    /** Returns the degraded sequencers of this node's cell. */
+    public List<String> listDegradedSequencers() {
+        return monitor.listDegradedInCell();
+    }
+
+    /** Returns the degraded gateways among those that this node observes. */
+    public List<String> listDegradedGateways() {
+        return monitor.listDegradedObserved();
+    }
+
+    /** Returns how many gateways have a link to this node, responsive or not. */
+    public int countGateways() {
+        return getGatewayReleases().size();
+    }
+
+    /** Returns the release of each gateway that has a link to this node. Of two under one ID, the older counts. */
+    public Map<String, NodeRelease> getGatewayReleases() {
+        var releases = new TreeMap<String, NodeRelease>();
+        gateways.values()
+                .forEach(gateway -> releases.merge(
+                        gateway.identity.gatewayId(),
+                        gateway.identity.release(),
+                        BinaryOperator.minBy(Comparator.comparingInt(NodeRelease::maxFeatureLevel))));
+        return releases;
+    }
+
+    void start() {
+        monitor.start();
+    }
+
+    void handleMessage(LiveSession session, GatewayMessage message) {
+        Gateway gateway = gateways.get(session);
+        if (gateway == null) {
+            if (message instanceof GatewayMessage.Hello hello) {
+                addSession(session, hello.identity());
+            }
+        } else if (message instanceof GatewayMessage.Probe probe) {
+            session.sendMessage(
+                    new OwnerMessage.ProbeReply(TimeUnit.NANOSECONDS.toMicros(log.getCommitLatencyNanos())));
+            gateway.observed = probe.report().observing();
+            monitor.handleProbe(gateway, probe.report());
+        } else if (message instanceof GatewayMessage.ProbeReply reply) {
+            gateway.recordReply(loop.getNanoTime(), reply.extraMicros());
+        }
+    }
+
+    void removeSession(LiveSession session) {
+        Gateway gateway = gateways.remove(session);
+        if (gateway != null) {
+            monitor.removeLink(gateway);
+        }
+    }
+
+    /** Sends every gateway the changes in the list of live ones. */
+    void announceLiveGateways() {
+        Map<String, GatewayIdentity> previous = liveGateways;
+        liveGateways = new TreeMap<>();
+        for (Gateway gateway : gateways.values()) {
+            if (gateway.observed && !gateway.isSilent()) {
+                liveGateways.put(gateway.identity.gatewayId(), gateway.identity);
+            }
+        }
+        if (!liveGateways.equals(previous)) {
+            var change = new OwnerMessage.Gateways(
+                    liveGateways.values().stream()
+                            .filter(identity -> !identity.equals(previous.get(identity.gatewayId())))
+                            .toList(),
+                    previous.keySet().stream()
+                            .filter(gatewayId -> !liveGateways.containsKey(gatewayId))
+                            .toList());
+            gateways.keySet().forEach(session -> session.sendMessage(change));
+        }
+    }
+
+    private void addSession(LiveSession session, GatewayIdentity identity) {
+        var gateway = new Gateway(session, identity);
+        gateways.put(session, gateway);
+        monitor.addLink(gateway);
+        session.sendMessage(new OwnerMessage.Gateways(List.copyOf(liveGateways.values()), List.of()));
+    }
+
+    /** One live link. Each event loop of a gateway has its own. */
+    private static final class Gateway extends ProbedLink {
+        final LiveSession session;
+        final GatewayIdentity identity;
+
+        /** The gateway decides this, in each probe. */
+        boolean observed = true;
+
+        Gateway(LiveSession session, GatewayIdentity identity) {
+            super(identity.gatewayId(), identity.cell());
+            this.session = session;
+            this.identity = identity;
+        }
+
+        @Override
+        protected boolean isObserved() {
+            return observed;
+        }
+
+        @Override
+        protected boolean isVoter() {
+            return true;
+        }
+
+        @Override
+        protected boolean isSilent() {
+            return session.isSilent();
+        }
+
+        @Override
+        protected void sendProbe(HealthReport report) {
+            session.sendMessage(new OwnerMessage.Probe(report));
+        }
+    }
+
+    private final class SequencerRole implements HealthMonitor.Role {
+        @Override
+        public Map<String, String> getCellsByLiveNode() {
+            return log.listLiveNodes().stream().collect(Collectors.toMap(nodeId -> nodeId, directory::getCell));
+        }
+
+        /** Any gateway can take another's clients. */
+        @Override
+        public String getComparisonGroup(String cell) {
+            return "";
+        }
+
+        @Override
+        public Collection<String> listSilentNodes() {
+            return List.of();
+        }
+
+        @Override
+        public void onVerdictsChanged() {
+            log.setDegradedNodes(monitor.listDegradedPeers());
+            sequencerEvictions.recordDegradedNodes(listDegradedSequencers());
+            gatewayEvictions.recordDegradedNodes(listDegradedGateways());
+            changeListener.run();
+        }
+    }
+}
