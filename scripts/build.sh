@@ -46,6 +46,11 @@ if is_outdated web/editor/dist/index.html web/*.json web/*/src web/*/*.{json,htm
   rm -rf cli/target/classes/editor
 fi
 
+# The Node.js processes that `lattice bench` starts.
+if is_outdated web/editor/target/bench/web/client/bench/sdk-process.js web/*.json web/*/bench conformance/src/cluster; then
+  run_build_step web/node_modules/.bin/tsc --project web/tsconfig.bench.json
+fi
+
 if is_outdated lib/lattice.jar pom.xml ./*/pom.xml ./*/src/main web/editor/dist; then
   require_command mvn "Apache Maven 3.8 or newer"
   require_command "${JAVA_HOME:+$JAVA_HOME/bin/}javac" "JDK 17 or newer"

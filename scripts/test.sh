@@ -5,7 +5,7 @@ cd "$(dirname "${BASH_SOURCE[0]}")/.."
 
 # The suites of a stage run concurrently. Those of the first inject faults on a schedule and need idle cores, which
 # those of the second would not leave.
-readonly STAGES=("faults conformance cells nginx haproxy release sdk" "lint web editor firefox java")
+readonly STAGES=("faults conformance cells nginx haproxy release sdk" "lint web closing-call editor firefox java")
 readonly ALL_SUITES="${STAGES[*]}"
 # Most suites run a cluster of eight JVMs, so a smaller machine runs one suite at a time.
 readonly MIN_CORES_FOR_PARALLEL_SUITES=16
@@ -18,6 +18,7 @@ list_commands() {
   case $1 in
     lint) echo shellcheck shfmt promtool ;;
     editor) echo "${CHROMIUM_PATH:-chromium|chromium-browser|google-chrome}" nginx haproxy ;;
+    closing-call) echo "${CHROMIUM_PATH:-chromium|chromium-browser|google-chrome}" ;;
     firefox) echo "${FIREFOX_PATH:-firefox-esr|firefox}" nginx haproxy ;;
     sdk | conformance) echo nginx haproxy ;;
     nginx | haproxy) echo "$1" ;;
@@ -62,6 +63,7 @@ run_suite() {
     cells) node conformance/dist/src/main.js --cells ;;
     nginx | haproxy) node conformance/dist/src/main.js --load-balancer "$1" ;;
     faults) ./lattice bench faults-short --ignore-timing --temporary-dir "$TMPDIR" ;;
+    closing-call) ./lattice bench closing-call-short --ignore-timing --temporary-dir "$TMPDIR" ;;
     release) scripts/test-release.sh ;;
     java)
       # Error Prone sees only the files that are compiled, so incremental compilation state is removed first.

@@ -27,7 +27,6 @@ export default defineConfig({
           sequence: { groupOrder: 1 },
         },
       },
-      { test: { ...TIMEOUTS, name: "bench", include: ["bench/*.test.ts"], sequence: { groupOrder: 2 } } },
     ],
   },
 });

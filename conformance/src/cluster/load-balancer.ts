@@ -21,16 +21,32 @@ function adaptNginxMainConfiguration(configuration: string): string {
     .replace("include lattice.conf;", `access_log off; ${temporaryPaths.join(" ")} include nginx.conf;`);
 }
 
+/** Repeats each line about gateway-2 for the further gateways. */
+function replaceAddresses(template: string, address: string, gatewayAddresses: readonly string[]): string {
+  const createLine = (line: string, index: number) =>
+    line
+      .replaceAll("gateway-2", `gateway-${index + 1}`)
+      .replace(/127\.0\.0\.1:(\d+)/, (_, port) => (port === "8000" ? address : gatewayAddresses[index]!));
+  return template.replace(/^.*(?:gateway-2|127\.0\.0\.1:).*$/gm, (line) =>
+    /gateway-2|:8081/.test(line)
+      ? gatewayAddresses
+          .slice(1)
+          .map((_, index) => createLine(line, index + 1))
+          .join("\n")
+      : createLine(line, 0),
+  );
+}
+
 export interface LoadBalancerOptions {
   kind: LoadBalancerKind;
   deployDirectory: string;
   /** Receives the configuration and the log. */
   directory: string;
-  /** `host:port` of gateway-1 and gateway-2. */
+  /** `host:port` of gateway-1, gateway-2 and so on. */
   gatewayAddresses: readonly string[];
 }
 
-/** Runs a configuration of deploy/ on loopback, changed only in its addresses. */
+/** Runs a configuration of deploy/ on loopback, changed only in its list of addresses. */
 export class LoadBalancer {
   private constructor(
     readonly url: string,
@@ -39,15 +55,9 @@ export class LoadBalancer {
 
   static async start({ kind, deployDirectory, directory, gatewayAddresses }: LoadBalancerOptions) {
     const address = `127.0.0.1:${await reservePortRange()}`;
-    const addressesByPort: Record<string, string | undefined> = {
-      8000: address,
-      8080: gatewayAddresses[0],
-      8081: gatewayAddresses[1],
-    };
     const fileName = kind === "nginx" ? "nginx.conf" : "haproxy.cfg";
     const template = await readFile(join(deployDirectory, fileName), "utf8");
-    const configuration = template.replace(/127\.0\.0\.1:(\d+)/g, (_, port: string) => addressesByPort[port]!);
-    await writeFile(join(directory, fileName), configuration);
+    await writeFile(join(directory, fileName), replaceAddresses(template, address, gatewayAddresses));
     if (kind === "nginx") {
       const mainConfiguration = await readFile(join(deployDirectory, "nginx-main.conf"), "utf8");
       await writeFile(join(directory, "nginx-main.conf"), adaptNginxMainConfiguration(mainConfiguration));

@@ -1,14 +1,13 @@
 import type { JSHandle, Page } from "playwright-core";
 
-/** The remote typist's keystroke number `n` is the character with this code plus `n`: a Hangul syllable. */
+/** The remote typist's keystroke number `n` is the character with this code plus `n % PROBE_CODE_COUNT`: a Hangul syllable. */
 export const FIRST_PROBE_CODE = 0xac00;
-export const MAX_PROBE_KEY_COUNT = 11_000;
+export const PROBE_CODE_COUNT = 11_000;
 
+/** For each keystroke in order, the Unix time in milliseconds at which it was painted. A reader removes what it reads. */
 export interface PaintRecord {
-  /** For each of the remote typist's keystrokes, the Unix time in milliseconds at which it was painted. */
-  remotePaintTimes: number[];
-  /** For each local keystroke, the milliseconds from the key event to its paint. */
-  localLatencies: number[];
+  remote: number[];
+  local: number[];
 }
 
 /**
@@ -17,30 +16,32 @@ export interface PaintRecord {
  */
 export function startPaintRecorder(page: Page): Promise<JSHandle<PaintRecord>> {
   return page.evaluateHandle(
-    ({ firstCode, maxKeyCount }) => {
-      const record: PaintRecord = { remotePaintTimes: [], localLatencies: [] };
+    ({ firstCode, codeCount }) => {
+      const record: PaintRecord = { remote: [], local: [] };
       const root = document.querySelector(".lattice-document")!;
       const probePattern = new RegExp(
-        `[${String.fromCharCode(firstCode)}-${String.fromCharCode(firstCode + maxKeyCount)}]`,
+        `[${String.fromCharCode(firstCode)}-${String.fromCharCode(firstCode + codeCount)}]`,
       );
-      const findDisplayedKeyCount = () => {
+      let displayedIndex = -1;
+      const countNewProbeKeys = () => {
         for (let line = root.firstElementChild; line; line = line.nextElementSibling) {
           const match = probePattern.exec(line.textContent);
-          if (match) return match[0].charCodeAt(0) - firstCode + 1;
+          if (!match) continue;
+          const previousIndex = displayedIndex;
+          displayedIndex = match[0].charCodeAt(0) - firstCode;
+          return (displayedIndex - previousIndex + codeCount) % codeCount;
         }
         return 0;
       };
-      let keyTimes: number[] = [];
-      // The event's time stamp is taken before the event waits for the main thread.
-      root.addEventListener("keydown", (event) => keyTimes.push(event.timeStamp));
+      let keyCount = 0;
+      root.addEventListener("keydown", () => keyCount++);
 
-      let frameKeyTimes: number[] | null = null;
+      let frameKeyCount: number | null = null;
       const recordPaint = () => {
-        if (frameKeyTimes === null) return;
-        const keyCount = findDisplayedKeyCount();
-        while (record.remotePaintTimes.length < keyCount) record.remotePaintTimes.push(Date.now());
-        record.localLatencies.push(...frameKeyTimes.map((keyTime) => performance.now() - keyTime));
-        frameKeyTimes = null;
+        if (frameKeyCount === null) return;
+        for (let count = countNewProbeKeys(); count > 0; count--) record.remote.push(Date.now());
+        for (let count = frameKeyCount; count > 0; count--) record.local.push(Date.now());
+        frameKeyCount = null;
       };
       const { port1: receiver, port2: sender } = new MessageChannel();
       receiver.onmessage = recordPaint;
@@ -48,14 +49,14 @@ export function startPaintRecorder(page: Page): Promise<JSHandle<PaintRecord>> {
       const startFrame = () => {
         // A busy page may start the next frame before it runs any task.
         recordPaint();
-        frameKeyTimes = keyTimes;
-        keyTimes = [];
+        frameKeyCount = keyCount;
+        keyCount = 0;
         sender.postMessage(null);
         requestAnimationFrame(startFrame);
       };
       requestAnimationFrame(startFrame);
       return record;
     },
-    { firstCode: FIRST_PROBE_CODE, maxKeyCount: MAX_PROBE_KEY_COUNT },
+    { firstCode: FIRST_PROBE_CODE, codeCount: PROBE_CODE_COUNT },
   );
 }

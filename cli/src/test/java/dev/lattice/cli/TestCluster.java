@@ -49,7 +49,8 @@ public final class TestCluster implements AutoCloseable {
     public TestCluster(Path dataDirectory, int coordinatorCount, int shardCount, Consumer<LocalCluster> prepareCluster)
             throws IOException, InterruptedException {
         cluster = LocalCluster.create(
-                dataDirectory, new LocalClusterSpec(2, 3, coordinatorCount, ports.getBasePort(), shardCount, 0, 0));
+                dataDirectory,
+                new LocalClusterSpec(2, 3, coordinatorCount, ports.getBasePort(), shardCount, 0, 0, null));
         prepareCluster.accept(cluster);
         cluster.start();
         token = cluster.createTokenIssuer().issueToken("tester", "Tester", "*", Role.ADMIN, true, Duration.ofHours(1));

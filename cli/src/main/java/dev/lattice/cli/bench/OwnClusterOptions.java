@@ -31,6 +31,12 @@ final class OwnClusterOptions {
     private int cellCount;
 
     @Option(
+            names = "--load-balancer",
+            paramLabel = "NAME",
+            description = "Puts the configuration of deploy/ in front of that cluster: ${COMPLETION-CANDIDATES}.")
+    private LoadBalancerProcess.@Nullable Kind balancerKind;
+
+    @Option(
             names = "--base-port",
             paramLabel = "PORT",
             description = "The first port of the benchmark's own cluster. Default: a free range.")
@@ -50,6 +56,10 @@ final class OwnClusterOptions {
     /** The counts apply to an own cluster, whose data and logs are kept after a failure. */
     int runOnCluster(TargetOptions targetOptions, int gatewayCount, int sequencerCount, Benchmark benchmark)
             throws IOException, InterruptedException, ExecutionException {
+        if (balancerKind != null && targetOptions.selectsCluster()) {
+            throw new IllegalArgumentException(
+                    "--load-balancer needs the benchmark's own cluster; give another balancer's URL in --urls");
+        }
         try (var unused = new InterruptOnExit()) {
             Path directory = Files.createTempDirectory(Files.createDirectories(temporaryDirectory), "lattice-bench-");
             boolean keepsLogs = !targetOptions.selectsCluster();
@@ -88,10 +98,21 @@ final class OwnClusterOptions {
                 firstPort,
                 LocalClusterSpec.DEFAULT_SHARD_COUNT,
                 cellCount,
-                ZONE_COUNT);
+                ZONE_COUNT,
+                null);
     }
 
-    private static int runOnOwnCluster(LocalClusterSpec spec, Path directory, Benchmark benchmark)
+    private int runOnOwnCluster(LocalClusterSpec spec, Path directory, Benchmark benchmark)
+            throws IOException, InterruptedException, ExecutionException {
+        if (balancerKind == null) {
+            return startClusterAndRun(spec, directory, benchmark);
+        }
+        try (var balancer = new LoadBalancerProcess(balancerKind, directory, spec.listAddresses("gateway"))) {
+            return startClusterAndRun(spec.withBalancerUrl(balancer.waitForUrl()), directory, benchmark);
+        }
+    }
+
+    private static int startClusterAndRun(LocalClusterSpec spec, Path directory, Benchmark benchmark)
             throws IOException, InterruptedException, ExecutionException {
         if (Files.getFileStore(directory).type().equals("tmpfs")) {
             System.err.println("Warning: " + directory

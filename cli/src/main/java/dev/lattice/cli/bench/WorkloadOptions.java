@@ -1,6 +1,7 @@
 package dev.lattice.cli.bench;
 
 import dev.lattice.loadgen.workload.WorkloadBuilder;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
@@ -40,6 +41,24 @@ final class WorkloadOptions {
     private @Nullable Integer characters;
 
     @Option(
+            names = "--sdk-share",
+            paramLabel = "X",
+            description = "The share of typists and readers that run on the TypeScript SDK.")
+    private @Nullable Double sdkShare;
+
+    @Option(
+            names = "--sdk",
+            paramLabel = "DIR",
+            description = "A checkout whose built SDK they use. Default: this one.")
+    private @Nullable Path sdkDirectory;
+
+    @Option(
+            names = "--reference-sdk",
+            paramLabel = "DIR",
+            description = "A checkout whose built SDK runs as many clients again, to compare the CPU per entry.")
+    private @Nullable Path referenceSdkDirectory;
+
+    @Option(
             names = "--set",
             paramLabel = "PATH=VALUE",
             description = "Replaces a field after scaling, such as groups.0.typists=500. Repeatable.")
@@ -57,14 +76,19 @@ final class WorkloadOptions {
         if (warmup != null) {
             builder.setField("warmupSeconds", Long.toString(warmup.toSeconds()));
         }
-        if (documentId != null) {
-            builder.setField("groups.0.documentId", documentId);
-        }
-        if (characters != null) {
-            builder.setField("groups.0.characters", characters.toString());
-        }
+        setIfGiven(builder, "groups.0.documentId", documentId);
+        setIfGiven(builder, "groups.0.characters", characters);
+        setIfGiven(builder, "sdk.share", sdkShare);
+        setIfGiven(builder, "sdk.directory", sdkDirectory);
+        setIfGiven(builder, "sdk.referenceDirectory", referenceSdkDirectory);
         fields.forEach(builder::setField);
         return builder;
+    }
+
+    private static void setIfGiven(WorkloadBuilder builder, String path, @Nullable Object value) {
+        if (value != null) {
+            builder.setField(path, value.toString());
+        }
     }
 
     static final class BuiltInNames implements Iterable<String> {

@@ -93,7 +93,8 @@ public final class ClusterCommand {
                     Objects.requireNonNullElse(basePort, defaults.basePort()),
                     defaults.shardCount(),
                     cells,
-                    defaults.zoneCount());
+                    defaults.zoneCount(),
+                    null);
         }
     }
 

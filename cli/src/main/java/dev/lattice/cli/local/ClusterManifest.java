@@ -20,9 +20,11 @@ record ClusterManifest(List<String> gateways, String coordinators, List<LocalNod
 
     static ClusterManifest create(Path dataDirectory, LocalClusterSpec spec) {
         return new ClusterManifest(
-                spec.listAddresses("gateway").stream()
-                        .map(address -> "http://" + address)
-                        .toList(),
+                spec.balancerUrl() != null
+                        ? List.of(spec.balancerUrl())
+                        : spec.listAddresses("gateway").stream()
+                                .map(address -> "http://" + address)
+                                .toList(),
                 String.join(",", spec.listAddresses("coordinator")),
                 spec.listNodes().stream()
                         .map(node -> new LocalNode(

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The nodes of a local cluster and their ports, which all lie in {@code [basePort, basePort + 198]}, so they fit a {@link PortRange}.
@@ -13,6 +14,7 @@ import java.util.stream.Stream;
  * @param shardCount used only when the cluster is created
  * @param cellCount 0 for no cells, and no routing of clients. It is then not stored, because release 0.1.0 refuses unknown fields
  * @param zoneCount the zones over which each role is dealt; 0, which is not stored either, for as many as it has nodes
+ * @param balancerUrl the load balancer through which clients reach the gateways, if any
  */
 public record LocalClusterSpec(
         int gatewayCount,
@@ -21,7 +23,8 @@ public record LocalClusterSpec(
         int basePort,
         int shardCount,
         @JsonInclude(JsonInclude.Include.NON_DEFAULT) int cellCount,
-        @JsonInclude(JsonInclude.Include.NON_DEFAULT) int zoneCount) {
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) int zoneCount,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String balancerUrl) {
     public static final int DEFAULT_SHARD_COUNT = 256;
     public static final String HOST = "127.0.0.1";
 
@@ -53,7 +56,16 @@ public record LocalClusterSpec(
     }
 
     public LocalClusterSpec(int gatewayCount, int sequencerCount, int coordinatorCount, int basePort) {
-        this(gatewayCount, sequencerCount, coordinatorCount, basePort, DEFAULT_SHARD_COUNT, 0, 0);
+        this(gatewayCount, sequencerCount, coordinatorCount, basePort, DEFAULT_SHARD_COUNT, 0, 0, null);
+    }
+
+    public LocalClusterSpec withBalancerUrl(String url) {
+        return new LocalClusterSpec(
+                gatewayCount, sequencerCount, coordinatorCount, basePort, shardCount, cellCount, zoneCount, url);
+    }
+
+    String getAdvertisedUrl(NodeSpec gateway) {
+        return balancerUrl == null ? "http://" + gateway.getAddress() : balancerUrl + "/?route=" + gateway.id();
     }
 
     List<NodeSpec> listNodes() {

@@ -60,7 +60,7 @@ final class NodeProcesses {
         if (!spec.cell().isEmpty() && !node.role().equals("coordinator")) {
             arguments.add("--cell=" + spec.cell());
             if (node.role().equals("gateway")) {
-                arguments.add("--advertise-url=http://" + spec.getAddress());
+                arguments.add("--advertise-url=" + manifest.spec().getAdvertisedUrl(spec));
             }
         }
         List<String> command = JavaLauncher.createCommand(arguments);

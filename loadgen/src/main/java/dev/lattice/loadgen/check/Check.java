@@ -9,7 +9,8 @@ public enum Check {
     FAILOVER_TIME("promise 4, a fault delays edits by at most 10 s", true),
     LATENCY("promise 5, p99 under 200 ms in steady state", true),
     TARGETS("the targets of this workload", true),
-    TEXT("typed text is present exactly once", false),
+    WORK("the SDK's work per entry is flat and within its limit", false),
+    TEXT("each entry inserts and deletes what was typed", false),
     CLIENT_ERRORS("every client opens, saves and sees no error", false),
     WORKLOAD("faults and counters behave as the workload states", false);
 

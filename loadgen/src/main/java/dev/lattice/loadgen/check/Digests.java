@@ -22,15 +22,8 @@ public final class Digests {
         return digestBytes(mix(seq), encodedEntry);
     }
 
-    /** Digests the multiset of code points, which is independent of positions and so of transformation. */
-    public static long digestText(String text) {
-        long sum = 0;
-        for (int index = 0; index < text.length(); ) {
-            int codePoint = text.codePointAt(index);
-            sum += mix(codePoint);
-            index += Character.charCount(codePoint);
-        }
-        return sum;
+    static long digestAuthor(long seq, String user) {
+        return mix(mix(seq) + user.hashCode());
     }
 
     /** Digests the characters and attributes of a document, in order. */

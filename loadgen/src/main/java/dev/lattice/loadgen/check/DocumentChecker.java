@@ -4,7 +4,6 @@ import dev.lattice.loadgen.check.DocumentReader.StoredContent;
 import dev.lattice.loadgen.check.DocumentReader.StoredEdit;
 import dev.lattice.loadgen.measure.Counter;
 import dev.lattice.loadgen.measure.Measurements;
-import dev.lattice.protocol.codec.DeltaCodec;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -12,8 +11,8 @@ import java.util.regex.MatchResult;
 import java.util.stream.Collectors;
 
 /**
- * Checks one document's stored log and content against one generator's history of it. It never transforms or applies a
- * delta, so a defect in that code cannot hide itself.
+ * Checks one document's stored log and content against one generator's history of it. It never transforms a delta, and
+ * applies them with code of its own, so a defect in the product's cannot hide itself.
  */
 public final class DocumentChecker {
     private final DocumentHistory history;
@@ -22,7 +21,7 @@ public final class DocumentChecker {
     private final Violations violations;
     private final Measurements measurements;
 
-    private long initialTextDigest;
+    private long runEntryCount;
     private boolean hasForeignEdits;
 
     /** The last entry by a user of this run. Someone else, such as a browser, may type on after the clients close. */
@@ -71,12 +70,10 @@ public final class DocumentChecker {
             long previousHeadSeq = log.getHeadSeq();
             for (StoredEdit edit : page) {
                 log.checkEntry(edit.seq(), edit.entry());
-                if (edit.seq() == 1) {
-                    initialTextDigest = Digests.digestText(
-                            DeltaCodec.decode(edit.entry().delta()).getInsertedText());
-                } else if (edit.entry().user().startsWith(userPrefix)) {
+                if (edit.entry().user().startsWith(userPrefix)) {
                     lastRunSeq = edit.seq();
-                } else {
+                    runEntryCount++;
+                } else if (edit.seq() > 1) {
                     hasForeignEdits = true;
                 }
             }
@@ -123,21 +120,15 @@ public final class DocumentChecker {
 
     private DocumentDigest checkText(StoredContent stored, LogChecker log) {
         String text = stored.content().getInsertedText();
-        boolean textComparable =
-                !hasForeignEdits && history.typists().stream().allMatch(typist -> typist.countUnsavedEdits() == 0);
+        if (stored.seq() == log.getHeadSeq() && !text.equals(log.getText())) {
+            addViolation(Check.TEXT, "the text at seq=" + stored.seq() + " is not what the log produces");
+        }
         measurements.addCount(Counter.DOCUMENTS_WITH_FOREIGN_EDITS, hasForeignEdits ? 1 : 0);
-        if (textComparable) {
+        if (!hasForeignEdits && history.typists().stream().allMatch(typist -> typist.countUnsavedEdits() == 0)) {
             checkMarkers(text);
         }
         return new DocumentDigest(
-                history.documentId(),
-                log.getHeadSeq(),
-                log.getLogDigest(),
-                Digests.digestText(text) - initialTextDigest,
-                history.typists().stream()
-                        .mapToLong(TypingRecord::getNetTextDigest)
-                        .sum(),
-                textComparable);
+                history.documentId(), log.getHeadSeq(), log.getLogDigest(), runEntryCount, log.getTypistEntryCount());
     }
 
     private void checkMarkers(String text) {

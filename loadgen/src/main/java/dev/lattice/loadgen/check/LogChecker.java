@@ -5,6 +5,8 @@ import dev.lattice.protocol.codec.ByteReader;
 import dev.lattice.protocol.codec.DeltaCodec;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** Compares a document's log, entry by entry, with what its clients sent, were acknowledged and applied. */
 final class LogChecker {
@@ -13,21 +15,27 @@ final class LogChecker {
     private final Map<String, TypingRecord> typistsByUser = new HashMap<>();
     private final Map<String, Long> lastClientSeqs = new HashMap<>();
 
-    /** For each seq at which a stream starts or ends, the digest of the log up to there, once it has been read. */
-    private final Map<Long, Long> prefixDigests = new HashMap<>();
+    private final TextChecker text;
+
+    /** For each seq at which a stream starts or ends, the digests of the log up to there, once it has been read. */
+    private final Map<Long, Prefix> prefixes = new HashMap<>();
 
     private long headSeq;
-    private long logDigest;
+    private Prefix prefix = new Prefix(0, 0);
+    private long typistEntryCount;
+
+    private record Prefix(long entryDigest, long authorDigest) {}
 
     LogChecker(DocumentHistory history, long afterSeq, Violations violations) {
         this.history = history;
         this.violations = violations;
         headSeq = afterSeq;
+        text = new TextChecker(history.overlapsDeletes());
         history.typists().forEach(typist -> typistsByUser.put(typist.getUser(), typist));
         for (ClientHistory client : history.clients()) {
             for (StreamRecord stream : client.streams()) {
-                prefixDigests.put(stream.getSnapshotSeq(), 0L);
-                prefixDigests.put(stream.getLastSeq(), 0L);
+                prefixes.put(stream.getSnapshotSeq(), prefix);
+                prefixes.put(stream.getLastSeq(), prefix);
             }
         }
     }
@@ -37,11 +45,16 @@ final class LogChecker {
             addViolation(Check.ORDER, "the log has seq=" + seq + " after seq=" + headSeq);
         }
         headSeq = seq;
-        logDigest += Digests.digestEntry(seq, new ByteReader(entry.toBytes()));
-        prefixDigests.replace(seq, logDigest);
-        TypingRecord typist = typistsByUser.get(entry.user());
-        if (typist != null) {
-            checkTypedEntry(seq, entry, typist);
+        prefix = new Prefix(
+                prefix.entryDigest() + Digests.digestEntry(seq, new ByteReader(entry.toBytes())),
+                prefix.authorDigest() + Digests.digestAuthor(seq, entry.user()));
+        prefixes.replace(seq, prefix);
+        if (!history.typists().isEmpty()) {
+            TypingRecord typist = typistsByUser.get(entry.user());
+            text.checkEntry(
+                            DeltaCodec.decode(entry.delta()),
+                            typist == null ? null : checkTypedEntry(seq, entry, typist))
+                    .ifPresent(defect -> addViolation(Check.TEXT, describeEntry(seq, entry) + " " + defect));
         }
     }
 
@@ -66,29 +79,40 @@ final class LogChecker {
     }
 
     long getLogDigest() {
-        return logDigest;
+        return prefix.entryDigest();
     }
 
-    private void checkTypedEntry(long seq, Entry entry, TypingRecord typist) {
+    long getTypistEntryCount() {
+        return typistEntryCount;
+    }
+
+    /** Returns the text that the log produces, if the document has typists. */
+    String getText() {
+        return text.getText();
+    }
+
+    /** Returns what was typed for {@code entry}, if that is known. */
+    private TypingRecord.@Nullable Edit checkTypedEntry(long seq, Entry entry, TypingRecord typist) {
+        typistEntryCount++;
         long clientSeq = entry.clientSeq();
         long previousClientSeq = lastClientSeqs.getOrDefault(entry.user(), 0L);
         lastClientSeqs.put(entry.user(), Math.max(clientSeq, previousClientSeq));
         if (clientSeq != previousClientSeq + 1) {
             addViolation(Check.ORDER, describeEntry(seq, entry) + " follows clientSeq=" + previousClientSeq);
         }
+        if (typist.isUnknownEdit(clientSeq)) {
+            return null;
+        }
         if (clientSeq < 1 || clientSeq > typist.countEdits()) {
             addViolation(Check.ORDER, describeEntry(seq, entry) + " was never sent");
-            return;
+            return null;
         }
         if (clientSeq <= typist.countAcknowledgements() && typist.getAcknowledgedSeq(clientSeq) != seq) {
             addViolation(
                     Check.DURABILITY,
                     describeEntry(seq, entry) + " was acknowledged as seq=" + typist.getAcknowledgedSeq(clientSeq));
         }
-        String insertedText = DeltaCodec.decode(entry.delta()).getInsertedText();
-        if (Digests.digestText(insertedText) != typist.getEdit(clientSeq).insertDigest()) {
-            addViolation(Check.TEXT, describeEntry(seq, entry) + " inserts other characters than were typed");
-        }
+        return typist.getEdit(clientSeq);
     }
 
     private void checkStream(String user, StreamRecord stream) {
@@ -98,8 +122,11 @@ final class LogChecker {
                     "user=%s applied seq=%d, but the log ends at seq=%d".formatted(user, stream.getLastSeq(), headSeq));
             return;
         }
-        long expectedDigest = prefixDigests.getOrDefault(stream.getLastSeq(), 0L)
-                - prefixDigests.getOrDefault(stream.getSnapshotSeq(), 0L);
+        Prefix start = Objects.requireNonNull(prefixes.get(stream.getSnapshotSeq()));
+        Prefix end = Objects.requireNonNull(prefixes.get(stream.getLastSeq()));
+        long expectedDigest = stream.hasOnlyAuthors()
+                ? end.authorDigest() - start.authorDigest()
+                : end.entryDigest() - start.entryDigest();
         if (stream.getDigest() != expectedDigest) {
             addViolation(
                     Check.ORDER,

@@ -7,6 +7,7 @@ public final class StreamRecord {
     private final long snapshotSeq;
     private long lastSeq;
     private long digest;
+    private boolean hasOnlyAuthors;
 
     public StreamRecord(long snapshotSeq) {
         this.snapshotSeq = snapshotSeq;
@@ -16,6 +17,17 @@ public final class StreamRecord {
     /** Numbers the entry by counting instead of trusting the client, so a gap or a duplicate changes the digest. */
     public void addEntry(ByteReader encodedEntry) {
         digest += Digests.digestEntry(++lastSeq, encodedEntry);
+    }
+
+    /** For the SDK, whose API shows an entry's number and author, but not its logged bytes. A gap or a duplicate changes the digest. */
+    public void addAuthor(long seq, String user) {
+        hasOnlyAuthors = true;
+        lastSeq = Math.max(lastSeq, seq);
+        digest += Digests.digestAuthor(seq, user);
+    }
+
+    boolean hasOnlyAuthors() {
+        return hasOnlyAuthors;
     }
 
     public long getSnapshotSeq() {

@@ -2,28 +2,44 @@ package dev.lattice.loadgen.check;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
 import java.util.regex.Pattern;
+import java.util.stream.LongStream;
 import org.agrona.collections.LongArrayList;
 
 /**
  * What one typist typed, and which edits were acknowledged. An edit holds one or more keystrokes.
  *
- * <p>Only {@link #getScheduledNanos} may be called from other threads while the typist runs.
+ * <p>Only {@link #getScheduledNanos} and {@link #findScheduledNanos} may be called from other threads while the typist runs.
  */
 public final class TypingRecord {
     private static final Pattern MARKER = Pattern.compile("⟦[^⟦⟧]{1,80}⟧");
 
-    /** @param insertDigest of the text that the edit inserts, after any composition */
-    record Edit(long[] scheduledNanos, long insertDigest) {}
+    /**
+     * One or more keystrokes, with all the text that they inserted and deleted in the typist's copy.
+     *
+     * @param seenSeq the last entry in that copy at the first of them
+     */
+    public record Edit(long[] scheduledNanos, String insertedText, String deletedText, long seenSeq) {
+        private Edit append(Edit later) {
+            return new Edit(
+                    LongStream.concat(Arrays.stream(scheduledNanos), Arrays.stream(later.scheduledNanos))
+                            .toArray(),
+                    insertedText + later.insertedText,
+                    deletedText + later.deletedText,
+                    seenSeq);
+        }
+    }
 
     private final String user;
     private final List<Edit> edits = new ArrayList<>();
     private final LongArrayList acknowledgedSeqs = new LongArrayList();
     private final List<String> markers = new ArrayList<>();
-    private long netTextDigest;
+    private boolean hasUnknownEdits;
 
     public TypingRecord(String user) {
         this.user = user;
@@ -45,34 +61,40 @@ public final class TypingRecord {
      * Submits a keystroke and records it, atomically, because a receiver on another thread may look it up at once.
      *
      * @param submit returns the {@code clientSeq} of the edit that carries the keystroke
-     * @param cancelledText the part of {@code deletedText} that the previous keystroke's edit inserts; if this
-     *     keystroke is composed into that edit, it is never sent
-     * @return whether the keystroke was composed into the previous edit
      */
-    public synchronized boolean submitKeystroke(
-            LongSupplier submit, long scheduledNanos, String insertedText, String deletedText, String cancelledText) {
+    public synchronized void submitKeystroke(LongSupplier submit, Edit keystroke) {
         long clientSeq = submit.getAsLong();
-        boolean isComposed = clientSeq == edits.size();
-        long insertedDigest = Digests.digestText(insertedText);
-        netTextDigest += insertedDigest - Digests.digestText(deletedText);
         if (clientSeq == edits.size() + 1) {
-            edits.add(new Edit(new long[] {scheduledNanos}, insertedDigest));
-        } else if (isComposed) {
-            Edit edit = edits.get(edits.size() - 1);
-            long[] times = Arrays.copyOf(edit.scheduledNanos(), edit.scheduledNanos().length + 1);
-            times[times.length - 1] = scheduledNanos;
-            long insertDigest = edit.insertDigest() + insertedDigest - Digests.digestText(cancelledText);
-            edits.set(edits.size() - 1, new Edit(times, insertDigest));
+            edits.add(keystroke);
+        } else if (clientSeq == edits.size()) {
+            edits.set(edits.size() - 1, getEdit(clientSeq).append(keystroke));
         } else {
             throw new IllegalStateException(
                     "clientSeq=%d of user=%s does not follow editCount=%d".formatted(clientSeq, user, edits.size()));
         }
-        return isComposed;
     }
 
     /** Records that the oldest unacknowledged edit was given {@code seq}. */
-    public void addAcknowledgement(long seq) {
+    public synchronized void addAcknowledgement(long seq) {
         acknowledgedSeqs.addLong(seq);
+    }
+
+    /** Records an edit of the SDK, whose keystrokes are known only once it is saved. */
+    public synchronized void addSavedEdit(Edit edit, long seq) {
+        edits.add(edit);
+        addAcknowledgement(seq);
+    }
+
+    /** Records the keystrokes that an SDK client never saved. The log may hold them, in any number of edits. */
+    public synchronized void addUnsavedKeystrokes(long[] scheduledNanos) {
+        edits.add(new Edit(scheduledNanos, "", "", 0));
+        hasUnknownEdits = true;
+    }
+
+    /** Returns the times of the keystrokes that were acknowledged as {@code seq}, unless that is yet to happen. */
+    public synchronized Optional<long[]> findScheduledNanos(long seq) {
+        int index = Collections.binarySearch(acknowledgedSeqs, seq);
+        return -index - 1 == acknowledgedSeqs.size() ? Optional.empty() : Optional.of(getScheduledNanos(index + 1L));
     }
 
     /** Returns the times of the keystrokes in an edit; none if the typist never made it. */
@@ -117,7 +139,7 @@ public final class TypingRecord {
         return markers;
     }
 
-    long getNetTextDigest() {
-        return netTextDigest;
+    boolean isUnknownEdit(long clientSeq) {
+        return hasUnknownEdits && clientSeq > countAcknowledgements();
     }
 }

@@ -10,6 +10,7 @@ import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -17,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 final class ActiveDocument {
     private final DocumentShare share;
     private final Map<String, TypingRecord> typistsByUser = new LinkedHashMap<>();
+    private final Map<String, String> sdkClassNamesByUser = new ConcurrentHashMap<>();
 
     ActiveDocument(DocumentShare share, Supplier<String> createUser) {
         this.share = share;
@@ -39,23 +41,31 @@ final class ActiveDocument {
         return typistsByUser.get(user);
     }
 
+    void setClassName(String user, String className) {
+        sdkClassNamesByUser.put(user, className);
+    }
+
     /**
      * Records an infinite latency for each keystroke that was never saved, and for each that a client lacks although
      * it stayed open. Call it once the clients have closed.
      */
     void recordMissingDeliveries(List<ClientHistory> clients, Measurements measurements) {
-        String groupName = share.group().name();
-        LatencyTimeline saves = measurements.getTimeline(Measurements.buildSaveName(groupName));
-        LatencyTimeline deliveries = measurements.getTimeline(groupName);
         for (TypingRecord typist : getTypists()) {
+            LatencyTimeline saves =
+                    measurements.getTimeline(Measurements.buildSaveName(getClassName(typist.getUser())));
             typist.forEachKeystrokeAfter(
                     Long.MAX_VALUE, nanos -> saves.recordMissing(RunClock.convertToSecond(nanos), 1));
             for (ClientHistory client : clients) {
                 if (client.stayedOpen() && !client.user().equals(typist.getUser())) {
+                    LatencyTimeline deliveries = measurements.getTimeline(getClassName(client.user()));
                     typist.forEachKeystrokeAfter(
                             client.getLastSeq(), nanos -> deliveries.recordMissing(RunClock.convertToSecond(nanos), 1));
                 }
             }
         }
+    }
+
+    private String getClassName(String user) {
+        return sdkClassNamesByUser.getOrDefault(user, share.group().name());
     }
 }

@@ -4,9 +4,15 @@ import dev.lattice.client.ReceivedEntry;
 import dev.lattice.loadgen.check.TypingRecord;
 import dev.lattice.loadgen.measure.LatencyTimeline;
 import dev.lattice.loadgen.measure.RunClock;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.PriorityQueue;
+import java.util.Queue;
 
 /**
- * Times the entries of one document for the clients of one loop. Only keystrokes of typists in this process are timed,
+ * Times the entries of one document for the clients of one loop. Only keystrokes of this generator's typists are timed,
  * so sender and receiver share a clock.
  */
 final class DeliveryTimer {
@@ -22,6 +28,11 @@ final class DeliveryTimer {
     private final long[] cachedSeqs;
     private final long[][] cachedKeystrokes;
 
+    /** Deliveries whose keystrokes are unknown until their typist's acknowledgement has been recorded. */
+    private final Map<TypingRecord, Queue<Delivery>> postponedDeliveries = new HashMap<>();
+
+    private record Delivery(long seq, long elapsedNanos, LatencyTimeline timeline) {}
+
     DeliveryTimer(ActiveDocument document) {
         this.document = document;
         long roundedTypistCount = 2L * Integer.highestOneBit(document.getShare().typists());
@@ -35,10 +46,43 @@ final class DeliveryTimer {
         int index = (int) entry.getSeq() & (cachedSeqs.length - 1);
         if (cachedSeqs[index] != entry.getSeq()) {
             TypingRecord typist = document.findTypist(entry.getUser());
+            long[] keystrokes = typist == null ? NO_KEYSTROKES : typist.getScheduledNanos(entry.getClientSeq());
+            if (typist != null && keystrokes.length == 0) {
+                recordEntry(typist.getUser(), entry.getSeq(), elapsedNanos, timeline);
+                return;
+            }
             cachedSeqs[index] = entry.getSeq();
-            cachedKeystrokes[index] = typist == null ? NO_KEYSTROKES : typist.getScheduledNanos(entry.getClientSeq());
+            cachedKeystrokes[index] = keystrokes;
         }
-        for (long scheduledNanos : cachedKeystrokes[index]) {
+        recordLatencies(cachedKeystrokes[index], elapsedNanos, timeline);
+    }
+
+    /** Times an entry from or to an SDK client, in a later call of {@link #recordPostponedDeliveries}. */
+    void recordEntry(String user, long seq, long elapsedNanos, LatencyTimeline timeline) {
+        TypingRecord typist = document.findTypist(user);
+        if (typist != null) {
+            postponedDeliveries
+                    .computeIfAbsent(typist, unused -> new PriorityQueue<>(Comparator.comparingLong(Delivery::seq)))
+                    .add(new Delivery(seq, elapsedNanos, timeline));
+        }
+    }
+
+    void recordPostponedDeliveries() {
+        postponedDeliveries.forEach((typist, deliveries) -> {
+            while (!deliveries.isEmpty()) {
+                Optional<long[]> keystrokes =
+                        typist.findScheduledNanos(deliveries.element().seq());
+                if (keystrokes.isEmpty()) {
+                    return;
+                }
+                Delivery delivery = deliveries.remove();
+                recordLatencies(keystrokes.get(), delivery.elapsedNanos(), delivery.timeline());
+            }
+        });
+    }
+
+    private static void recordLatencies(long[] keystrokes, long elapsedNanos, LatencyTimeline timeline) {
+        for (long scheduledNanos : keystrokes) {
             timeline.recordLatency(RunClock.convertToSecond(scheduledNanos), elapsedNanos - scheduledNanos);
         }
     }

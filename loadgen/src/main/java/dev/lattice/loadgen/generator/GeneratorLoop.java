@@ -3,7 +3,6 @@ package dev.lattice.loadgen.generator;
 import dev.lattice.client.ClientEnvironment;
 import dev.lattice.client.ClientSettings;
 import dev.lattice.client.ClientTransport;
-import dev.lattice.client.TokenProvider;
 import dev.lattice.client.netty.WebSocketTransport;
 import dev.lattice.loadgen.check.Check;
 import dev.lattice.loadgen.check.ClientHistory;
@@ -51,7 +50,7 @@ final class GeneratorLoop implements AutoCloseable {
     private final NettyEventLoop loop;
     private final ClientTransport transport;
     private final Map<List<Integer>, ClientEnvironment> environments = new HashMap<>();
-    private final Set<SimulatedClient> clients = new LinkedHashSet<>();
+    private final Set<LoadClient> clients = new LinkedHashSet<>();
     private final Map<String, List<ClientHistory>> closedClients = new HashMap<>();
     private final Map<ActiveDocument, DeliveryTimer> deliveryTimers = new HashMap<>();
     private final LatencyTimeline lagTimeline = measurements.getTimeline(Measurements.GENERATOR_LAG);
@@ -128,8 +127,19 @@ final class GeneratorLoop implements AutoCloseable {
         lagTimeline.recordLatency(RunClock.convertToSecond(scheduledNanos), getElapsedNanos() - scheduledNanos);
     }
 
-    void recordLateApply(long elapsedNanos) {
-        lastApplyNanos = elapsedNanos;
+    void countEntry(long elapsedNanos, boolean isOwn, Supplier<String> getAuthor) {
+        if (isMeasured(elapsedNanos)) {
+            measurements.addCount(isOwn ? Counter.SAVED_EDITS : Counter.DELIVERIES, 1);
+        } else if (elapsedNanos >= stopNanos && getAuthor.get().startsWith(plan.buildUserPrefix())) {
+            lastApplyNanos = Math.max(lastApplyNanos, elapsedNanos);
+        }
+    }
+
+    Measurements drainMeasurements() {
+        if (plan.workload().sdk().share() > 0) {
+            deliveryTimers.values().forEach(DeliveryTimer::recordPostponedDeliveries);
+        }
+        return measurements.drain();
     }
 
     /** Returns when a client last applied an edit of this run, if that was after typing stopped. */
@@ -147,36 +157,38 @@ final class GeneratorLoop implements AutoCloseable {
 
     /** @param gatewayIndexes empty for all */
     ClientEnvironment getEnvironment(List<Integer> gatewayIndexes) {
-        return environments.computeIfAbsent(gatewayIndexes, unused -> {
-            List<URI> urls = target.gatewayUrls();
-            return new ClientEnvironment(
-                    loop,
-                    transport,
-                    ClientSettings.forGateways(
-                            gatewayIndexes.isEmpty()
-                                    ? urls
-                                    : gatewayIndexes.stream().map(urls::get).toList()));
-        });
+        return environments.computeIfAbsent(
+                gatewayIndexes,
+                unused -> new ClientEnvironment(
+                        loop, transport, ClientSettings.forGateways(listGatewayUrls(gatewayIndexes))));
     }
 
-    TokenProvider createTokenProvider(String user, String documentId) {
-        return callback -> callback.accept(target.tokens().issueEditorToken(user, documentId));
+    /** Any thread may call it. */
+    List<URI> listGatewayUrls(List<Integer> gatewayIndexes) {
+        List<URI> urls = target.gatewayUrls();
+        return gatewayIndexes.isEmpty()
+                ? urls
+                : gatewayIndexes.stream().map(urls::get).toList();
     }
 
-    void addClient(SimulatedClient client) {
+    String issueToken(String user, String documentId) {
+        return target.tokens().issueEditorToken(user, documentId);
+    }
+
+    void addClient(LoadClient client) {
         clients.add(client);
     }
 
-    int countClients(Predicate<SimulatedClient> condition) {
+    int countClients(Predicate<LoadClient> condition) {
         return (int) clients.stream().filter(condition).count();
     }
 
     /** Closes a client, and keeps its history if there is anything in it to check. */
-    void closeClient(SimulatedClient client, boolean stayedOpen) {
+    void closeClient(LoadClient client, boolean stayedOpen) {
         clients.remove(client);
         client.close(stayedOpen)
                 .ifPresent(history -> closedClients
-                        .computeIfAbsent(client.getDocumentId(), unused -> new ArrayList<>(1))
+                        .computeIfAbsent(client.documentId, unused -> new ArrayList<>(1))
                         .add(history));
     }
 

@@ -20,6 +20,7 @@ import dev.lattice.loadgen.workload.RunPlan.DocumentShare;
 import dev.lattice.loadgen.workload.Workload;
 import io.netty.handler.ssl.SslContext;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -95,7 +96,11 @@ public final class LoadGenerator implements AutoCloseable {
                 Preloader.computeConcurrency(plan.generatorCount()),
                 index -> createDocument(documents.get(index).getShare()),
                 count -> progress.accept("Creating: " + count + " of " + documents.size() + " documents"));
-        population.openClients();
+        try {
+            population.openClients();
+        } catch (IOException exception) {
+            throw new UncheckedIOException(exception);
+        }
         progress.accept("Opening " + population.getClientCount() + " clients");
     }
 
@@ -174,6 +179,7 @@ public final class LoadGenerator implements AutoCloseable {
 
     @Override
     public void close() {
+        population.closeProcesses();
         loops.forEach(GeneratorLoop::close);
     }
 
@@ -208,7 +214,7 @@ public final class LoadGenerator implements AutoCloseable {
     /** Moves the loops' histograms here, so that a long run holds one per second instead of one per second and loop. */
     private void collectMeasurements() {
         for (GeneratorLoop loop : loops) {
-            measurements.addAll(loop.call(loop.measurements::drain));
+            measurements.addAll(loop.call(loop::drainMeasurements));
         }
     }
 
@@ -218,7 +224,7 @@ public final class LoadGenerator implements AutoCloseable {
         // After the last client has reconnected or saved, its edits still have to reach the others.
         double lastActiveSecond = 0;
         while (clock.getElapsedSeconds() < stopSecond + SETTLE_TIMEOUT_SECONDS) {
-            if (countClients(SimulatedClient::isSettling) > 0) {
+            if (countClients(LoadClient::isSettling) > 0) {
                 lastActiveSecond = clock.getElapsedSeconds();
             }
             if (clock.getElapsedSeconds() > Math.max(lastActiveSecond, findLastApplyNanos() / 1e9) + 2) {
@@ -229,6 +235,7 @@ public final class LoadGenerator implements AutoCloseable {
     }
 
     private Map<String, List<ClientHistory>> closeClients() {
+        population.closeProcesses();
         var histories = new HashMap<String, List<ClientHistory>>();
         for (GeneratorLoop loop : loops) {
             loop.call(loop::closeAllClients)
@@ -239,7 +246,7 @@ public final class LoadGenerator implements AutoCloseable {
         return histories;
     }
 
-    private int countClients(Predicate<SimulatedClient> condition) {
+    private int countClients(Predicate<LoadClient> condition) {
         return loops.stream()
                 .mapToInt(loop -> loop.call(() -> loop.countClients(condition)))
                 .sum();

@@ -80,8 +80,13 @@ final class RunVerifier {
     }
 
     private void verifyDocument(String documentId, List<ClientHistory> clients, @Nullable ActiveDocument active) {
-        var history =
-                new DocumentHistory(documentId, clients, active == null ? List.of() : List.copyOf(active.getTypists()));
+        var history = active == null
+                ? new DocumentHistory(documentId, clients, List.of(), false)
+                : new DocumentHistory(
+                        documentId,
+                        clients,
+                        List.copyOf(active.getTypists()),
+                        active.getShare().group().sharedCharacters() > 0);
         var counts = new Measurements();
         new DocumentChecker(history, reader, plan.buildUserPrefix(), violations, counts)
                 .checkDocument()

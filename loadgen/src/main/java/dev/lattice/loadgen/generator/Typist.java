@@ -2,65 +2,45 @@ package dev.lattice.loadgen.generator;
 
 import dev.lattice.client.ReceivedEntry;
 import dev.lattice.loadgen.check.TypingRecord;
-import dev.lattice.loadgen.measure.Counter;
-import dev.lattice.loadgen.typing.KeystrokeSchedule;
+import dev.lattice.loadgen.typing.Keystroke;
+import dev.lattice.loadgen.typing.SharedClauses;
 import dev.lattice.loadgen.typing.TypingModel;
 import dev.lattice.loadgen.workload.DocumentGroup;
 import dev.lattice.ot.Delta;
 import dev.lattice.ot.InvalidDeltaException;
-import java.util.SplittableRandom;
-import java.util.concurrent.TimeUnit;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
-/** A client that types in an open loop: each keystroke has its time, whether or not the server has kept up. */
+/** A Java client that types. */
 final class Typist extends SimulatedClient {
-    /** More often than an editor, which also answers each new participant, so that a newcomer soon lists everyone. */
-    private static final int KEYSTROKES_PER_PRESENCE = 20;
-
     private final DocumentGroup group;
-    private final TypingRecord record;
-    private final TypingModel model;
-    private final KeystrokeSchedule schedule;
-    private final long endNanos;
-    private long keystrokeCount;
+    private final Keyboard keyboard;
+    private @Nullable SharedClauses sharedClauses;
+    private @Nullable TypingModel model;
 
-    Typist(
-            GeneratorLoop loop,
-            ActiveDocument document,
-            TypingRecord record,
-            SplittableRandom random,
-            boolean keepsCopy) {
+    Typist(GeneratorLoop loop, ActiveDocument document, Keyboard keyboard, boolean keepsCopy) {
         super(
                 loop,
-                record.getUser(),
+                keyboard.record.getUser(),
                 document.getShare().documentId(),
                 document.getShare().group().gateways(),
-                keepsCopy);
-        this.record = record;
+                keepsCopy || document.getShare().group().sharedCharacters() > 0);
+        this.keyboard = keyboard;
         group = document.getShare().group();
-        model = new TypingModel(random.split(), group, record, client::submit);
-        long warmupSeconds = loop.plan.workload().warmupSeconds();
-        long startNanos =
-                group.causesOverload() ? TimeUnit.SECONDS.toNanos(warmupSeconds + group.overloadStartSecond()) : 0;
-        endNanos = group.causesOverload()
-                ? Math.min(loop.getStopNanos(), TimeUnit.SECONDS.toNanos(warmupSeconds + group.overloadEndSecond()))
-                : loop.getStopNanos();
-        schedule = new KeystrokeSchedule(random, group.keysPerSecond(), startNanos);
-        if (warmupSeconds > 1 && !group.causesOverload()) {
-            // A document's first edit loads its snapshot, which must not look like the effect of a later fault.
-            schedule.ensureKeystrokeBefore(TimeUnit.SECONDS.toNanos(warmupSeconds - 1));
-        }
     }
 
     /** Call it once the content has arrived and the clock is set. Keystrokes that are already due follow at once. */
     void scheduleKeystroke() {
-        if (schedule.getNextNanos() < endNanos) {
-            loop.scheduleDuringTyping(schedule.getNextNanos(), this::typeDueKeys);
-        }
+        keyboard.findNextNanos().ifPresent(nanos -> loop.scheduleDuringTyping(nanos, this::typeDueKeys));
     }
 
     @Override
     public void onSnapshot(long seq, Delta content) {
-        model.handleSnapshot(content);
+        if (group.sharedCharacters() > 0 && sharedClauses == null) {
+            sharedClauses = new SharedClauses(Objects.requireNonNull(fullCopy)::getDocument, group.sharedCharacters());
+        }
+        model = new TypingModel(loop.random, content, sharedClauses);
+        loop.execute(this::publishCaret);
         super.onSnapshot(seq, content);
     }
 
@@ -68,35 +48,50 @@ final class Typist extends SimulatedClient {
     public void onEntry(ReceivedEntry entry) {
         super.onEntry(entry);
         if (entry.isOwn()) {
-            record.addAcknowledgement(entry.getSeq());
+            keyboard.record.addAcknowledgement(entry.getSeq());
         } else {
-            model.handleRemoteEdit(entry.getChange());
+            getModel().handleRemoteEdit(entry.getChange());
         }
     }
 
     private void typeDueKeys() {
-        schedule.consumeDueKeystrokes(Math.min(loop.getElapsedNanos(), endNanos - 1), this::typeKey);
+        keyboard.consumeDueKeystrokes(loop.getElapsedNanos(), this::typeKey);
         if (!isStopped()) {
             scheduleKeystroke();
         }
     }
 
-    private void typeKey(long scheduledNanos) {
+    private void typeKey(Keystroke keystroke) {
         if (isStopped()) {
             return;
         }
         if (group.latencyBound() != DocumentGroup.LatencyBound.NEVER) {
-            loop.recordLag(scheduledNanos);
+            loop.recordLag(keystroke.scheduledNanos());
         }
-        loop.measurements.addCount(Counter.KEYSTROKES, loop.isMeasured(scheduledNanos) ? 1 : 0);
         try {
-            model.typeKey(scheduledNanos);
-            if (group.sendsPresence() && keystrokeCount++ % KEYSTROKES_PER_PRESENCE == 0) {
-                client.getPresence().setSelection(model.getCaret(), model.getCaret());
-            }
+            TypingModel.TypedEdit edit = getModel().typeKey(keystroke);
+            keyboard.record.submitKeystroke(
+                    () -> client.submit(edit.delta()),
+                    new TypingRecord.Edit(
+                            new long[] {keystroke.scheduledNanos()},
+                            edit.delta().getInsertedText(),
+                            edit.deletedText(),
+                            client.getSeq()));
+            publishCaret();
         } catch (InvalidDeltaException | IllegalStateException exception) {
             addError("could not type: " + exception.getMessage());
             client.close();
         }
+    }
+
+    /** Like the editor, leaves it to the client to send only what others cannot infer. */
+    private void publishCaret() {
+        if (group.sendsPresence()) {
+            client.getPresence().setSelection(getModel().getCaret(), getModel().getCaret());
+        }
+    }
+
+    private TypingModel getModel() {
+        return Objects.requireNonNull(model);
     }
 }

@@ -28,6 +28,6 @@ public enum Counter {
     VERIFIED_STREAMS,
     VERIFIED_COPIES,
     VERIFIED_MARKERS,
-    /** Documents whose final text was not checked, because they have edits from outside the run. */
+    /** Documents whose markers were not checked, because they have edits from outside the run. */
     DOCUMENTS_WITH_FOREIGN_EDITS
 }

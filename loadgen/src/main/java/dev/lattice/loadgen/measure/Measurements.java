@@ -4,8 +4,10 @@ import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import java.util.Arrays;
 import java.util.EnumMap;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 
 /** Named latency timelines and counters, which add up across threads and generators. Not thread-safe. */
 public final class Measurements {
@@ -23,6 +25,17 @@ public final class Measurements {
     /** From a lost connection until the client is current again. */
     public static final String RESUME = "resume";
 
+    public static final String BROWSER = "browser";
+
+    /** From another client's scheduled keystroke until the browser has painted it. */
+    public static final String REMOTE_PAINT = "browser, remote keystroke to paint";
+
+    public static final String LOCAL_PAINT = "browser, local keystroke to paint";
+
+    /** For the browser and each SDK build, one sample at each boundary of the measured period's intervals. */
+    @JsonProperty
+    private final Map<String, List<CostSample>> costs = new TreeMap<>();
+
     @JsonProperty
     private final Map<String, LatencyTimeline> timelines;
 
@@ -35,8 +48,10 @@ public final class Measurements {
     @JsonCreator
     public Measurements(
             @JsonProperty("timelines") Map<String, LatencyTimeline> timelines,
-            @JsonProperty("counts") Map<Counter, Long> counts) {
+            @JsonProperty("counts") Map<Counter, Long> counts,
+            @JsonProperty("costs") Map<String, List<CostSample>> costs) {
         this.timelines = new TreeMap<>(timelines);
+        this.costs.putAll(costs);
         counts.forEach((counter, count) -> this.counts[counter.ordinal()] = count);
     }
 
@@ -47,6 +62,24 @@ public final class Measurements {
 
     public static String buildSlowReaderName(String groupName) {
         return groupName + " slow readers";
+    }
+
+    /** Names the class of a group's clients that run on an SDK build. */
+    public static String buildSdkName(String groupName, String build) {
+        return groupName + " (" + build + ")";
+    }
+
+    public void addCosts(String name, List<CostSample> samples) {
+        costs.merge(
+                name,
+                samples,
+                (first, second) -> IntStream.range(0, Math.min(first.size(), second.size()))
+                        .mapToObj(index -> first.get(index).add(second.get(index)))
+                        .toList());
+    }
+
+    public List<CostSample> getCostSamples(String name) {
+        return costs.getOrDefault(name, List.of());
     }
 
     public LatencyTimeline getTimeline(String name) {
@@ -72,6 +105,7 @@ public final class Measurements {
 
     public void addAll(Measurements other) {
         other.timelines.forEach((name, timeline) -> getTimeline(name).addAll(timeline));
+        other.costs.forEach(this::addCosts);
         Arrays.setAll(counts, index -> counts[index] + other.counts[index]);
     }
 
@@ -79,7 +113,8 @@ public final class Measurements {
     public Measurements drain() {
         var drainedTimelines = new TreeMap<>(timelines);
         drainedTimelines.replaceAll((name, timeline) -> timeline.drain());
-        var drained = new Measurements(drainedTimelines, getCounts());
+        var drained = new Measurements(drainedTimelines, getCounts(), costs);
+        costs.clear();
         Arrays.fill(counts, 0);
         return drained;
     }
@@ -87,6 +122,6 @@ public final class Measurements {
     public Measurements reducePrecision(int bits) {
         var reducedTimelines = new TreeMap<>(timelines);
         reducedTimelines.replaceAll((name, timeline) -> timeline.reducePrecision(bits));
-        return new Measurements(reducedTimelines, getCounts());
+        return new Measurements(reducedTimelines, getCounts(), costs);
     }
 }

@@ -17,6 +17,7 @@ import java.util.function.IntPredicate;
 import java.util.function.ToDoubleFunction;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Splits merged latencies into steady state and what is left out, and checks the bounds of promises 4 and 5. */
 final class LatencyAnalysis {
@@ -29,36 +30,75 @@ final class LatencyAnalysis {
     private final Workload workload;
     private final Measurements measurements;
     private final List<FaultEvent> faults;
+    private final List<LatencyClass> latencyClasses;
+
+    /** The clients of one group that run on the Java client, or on one SDK build. */
+    private record LatencyClass(String name, LatencyBound latencyBound) {}
 
     LatencyAnalysis(Workload workload, Measurements measurements, List<FaultEvent> faults) {
         this.workload = workload;
         this.measurements = measurements;
         this.faults = faults;
+        latencyClasses = workload.groups().stream()
+                .flatMap(group ->
+                        listClassNames(group).stream().map(name -> new LatencyClass(name, group.latencyBound())))
+                .toList();
+    }
+
+    /** Leaves out a kind of client that received nothing in {@code group}, unless none did. */
+    private List<String> listClassNames(DocumentGroup group) {
+        var names = new ArrayList<>(List.of(group.name()));
+        workload.sdk().listBuilds().forEach(build -> names.add(Measurements.buildSdkName(group.name(), build)));
+        names.removeIf(name -> Stream.of(name, Measurements.buildSaveName(name))
+                .allMatch(timelineName -> measurements
+                                .getTimeline(timelineName)
+                                .summarize(this::isTyping)
+                                .count()
+                        == 0));
+        return names.isEmpty() ? List.of(group.name()) : names;
+    }
+
+    /** Returns the groups in which no keystroke was timed to another screen. */
+    List<String> listUntimedGroups() {
+        return workload.groups().stream()
+                .filter(group -> group.latencyBound() != LatencyBound.NEVER)
+                .filter(group -> listClassNames(group).stream()
+                        .allMatch(name -> measurements
+                                        .getTimeline(name)
+                                        .summarize(this::isTyping)
+                                        .count()
+                                == 0))
+                .map(DocumentGroup::name)
+                .toList();
     }
 
     List<Report.Latency> summarizeClasses() {
-        return listBoundedGroups().stream()
-                .map(group -> summarizeTimeline(group.name(), second -> isMeasured(second) && isBounded(group, second)))
+        return listBoundedClasses().stream()
+                .map(latencyClass -> summarizeTimeline(
+                        latencyClass.name(), second -> isMeasured(second) && isBounded(latencyClass, second)))
                 .toList();
     }
 
     /** Returns each class over the whole run, as promise 5 sees it. */
     Map<String, LatencySummary> summarizeClassesWithWarmup() {
         var classes = new LinkedHashMap<String, LatencySummary>();
-        for (DocumentGroup group : listBoundedGroups()) {
+        for (LatencyClass latencyClass : listBoundedClasses()) {
             classes.put(
-                    group.name(), measurements.getTimeline(group.name()).summarize(second -> isBounded(group, second)));
+                    latencyClass.name(),
+                    measurements.getTimeline(latencyClass.name()).summarize(second -> isBounded(latencyClass, second)));
         }
         return classes;
     }
 
     List<Report.Latency> summarizeOperations() {
         var operations = new ArrayList<Report.Latency>();
-        for (DocumentGroup group : listBoundedGroups()) {
+        for (LatencyClass latencyClass : listBoundedClasses()) {
             operations.add(summarizeTimeline(
-                    Measurements.buildSaveName(group.name()),
-                    second -> isMeasured(second) && isBounded(group, second)));
+                    Measurements.buildSaveName(latencyClass.name()),
+                    second -> isMeasured(second) && isBounded(latencyClass, second)));
         }
+        operations.add(summarizeTimeline(Measurements.REMOTE_PAINT, this::isSteady));
+        operations.add(summarizeTimeline(Measurements.LOCAL_PAINT, this::isSteady));
         operations.add(summarizeTimeline(Measurements.OPEN, this::isSteady));
         operations.add(summarizeTimeline(Measurements.COLD_OPEN, this::isSteady));
         operations.add(summarizeTimeline(Measurements.RESUME, this::isMeasured));
@@ -70,17 +110,17 @@ final class LatencyAnalysis {
 
     List<Report.LeftOut> listLeftOut() {
         var leftOut = new ArrayList<Report.LeftOut>();
-        for (DocumentGroup group : workload.groups()) {
-            LatencyTimeline timeline = measurements.getTimeline(group.name());
+        for (LatencyClass latencyClass : latencyClasses) {
+            LatencyTimeline timeline = measurements.getTimeline(latencyClass.name());
             leftOut.add(new Report.LeftOut(
-                    group.name(),
-                    group.latencyBound() == LatencyBound.NEVER ? "abusive or excess load" : "faults or overload",
-                    timeline.summarize(second -> isTyping(second) && !isBounded(group, second))));
+                    latencyClass.name(),
+                    latencyClass.latencyBound() == LatencyBound.NEVER ? "abusive or excess load" : "faults or overload",
+                    timeline.summarize(second -> isTyping(second) && !isBounded(latencyClass, second))));
             leftOut.add(new Report.LeftOut(
-                    group.name(),
+                    latencyClass.name(),
                     "slow readers",
                     measurements
-                            .getTimeline(Measurements.buildSlowReaderName(group.name()))
+                            .getTimeline(Measurements.buildSlowReaderName(latencyClass.name()))
                             .summarize(this::isTyping)));
         }
         leftOut.removeIf(part -> part.latency().count() == 0);
@@ -140,9 +180,9 @@ final class LatencyAnalysis {
             UnaryOperator<String> buildTimelineName,
             IntPredicate isIncluded,
             ToDoubleFunction<LatencySummary> getFigure) {
-        return listBoundedGroups().stream()
-                .map(group -> measurements
-                        .getTimeline(buildTimelineName.apply(group.name()))
+        return listBoundedClasses().stream()
+                .map(latencyClass -> measurements
+                        .getTimeline(buildTimelineName.apply(latencyClass.name()))
                         .summarize(isIncluded))
                 .mapToDouble(getFigure)
                 .max()
@@ -150,16 +190,16 @@ final class LatencyAnalysis {
     }
 
     void checkBounds(Violations violations) {
-        for (DocumentGroup group : listBoundedGroups()) {
-            LatencyTimeline timeline = measurements.getTimeline(group.name());
+        for (LatencyClass latencyClass : listBoundedClasses()) {
+            LatencyTimeline timeline = measurements.getTimeline(latencyClass.name());
             checkP99(
-                    group.name(),
-                    timeline.summarize(second -> isMeasured(second) && isBounded(group, second)),
+                    latencyClass.name(),
+                    timeline.summarize(second -> isMeasured(second) && isBounded(latencyClass, second)),
                     violations);
             for (FaultEvent fault : faults) {
                 // A short disturbance would vanish in the percentile of the whole run.
-                if (fault.kind() == FaultEvent.Kind.PLANNED || group.latencyBound() == LatencyBound.ALWAYS) {
-                    String name = group.name() + " during '" + fault.label() + "'";
+                if (fault.kind() == FaultEvent.Kind.PLANNED || latencyClass.latencyBound() == LatencyBound.ALWAYS) {
+                    String name = latencyClass.name() + " during '" + fault.label() + "'";
                     checkP99(name, findWorstInterval(timeline, fault::affectsSecond), violations);
                 }
             }
@@ -219,8 +259,10 @@ final class LatencyAnalysis {
                         .noneMatch(
                                 other -> other.startSecond() >= fault.startSecond() + 2 && other.affectsSecond(second));
         var classes = new LinkedHashMap<String, LatencySummary>();
-        for (DocumentGroup group : listBoundedGroups()) {
-            classes.put(group.name(), measurements.getTimeline(group.name()).summarize(isAffected));
+        for (LatencyClass latencyClass : listBoundedClasses()) {
+            classes.put(
+                    latencyClass.name(),
+                    measurements.getTimeline(latencyClass.name()).summarize(isAffected));
         }
         double longestPauseMillis = IntStream.range(0, workload.computeStopSecond())
                 .filter(isAffected)
@@ -262,14 +304,14 @@ final class LatencyAnalysis {
         return worst;
     }
 
-    private List<DocumentGroup> listBoundedGroups() {
-        return workload.groups().stream()
-                .filter(group -> group.latencyBound() != LatencyBound.NEVER)
+    private List<LatencyClass> listBoundedClasses() {
+        return latencyClasses.stream()
+                .filter(latencyClass -> latencyClass.latencyBound() != LatencyBound.NEVER)
                 .toList();
     }
 
-    private boolean isBounded(DocumentGroup group, int second) {
-        return switch (group.latencyBound()) {
+    private boolean isBounded(LatencyClass latencyClass, int second) {
+        return switch (latencyClass.latencyBound()) {
             case STEADY_STATE -> isTyping(second) && !isExcludedByFault(second);
             case ALWAYS -> isTyping(second);
             case NEVER -> false;

@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param classesWithWarmup the same from the first keystroke on; promise 5 applies to both
  * @param operations the latency of saves, opens, resumes and the generators' own tasks
  * @param leftOut the deliveries to which promise 5 was not applied
+ * @param clientCosts for the browser and each SDK build, the intervals of the measured period
  * @param convergenceMillis from the end of typing until the last copy was current
  */
 public record Report(
@@ -29,6 +30,7 @@ public record Report(
         List<Latency> operations,
         List<LeftOut> leftOut,
         List<FaultImpact> faults,
+        Map<String, List<ClientCost>> clientCosts,
         List<TargetResult> targets,
         long convergenceMillis,
         Map<Counter, Long> counts,
@@ -59,6 +61,15 @@ public record Report(
 
     /** @param longestPauseMillis the longest time from a keystroke to its acknowledgement or to another screen */
     public record FaultImpact(FaultEvent fault, double longestPauseMillis, Map<String, LatencySummary> classes) {}
+
+    /** @param p99Millis from a keystroke to these clients' screens, in the worst class */
+    public record ClientCost(
+            int startSecond,
+            int clientCount,
+            double cpuMicrosPerEntry,
+            double workPerEntry,
+            double heapKibPerClient,
+            double p99Millis) {}
 
     public record Server(double cores, double cpuMicrosPerDelivery, double cpuMicrosPerKeystroke, ServerUsage usage) {}
 }

@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 /** Renders a report for a terminal. */
 public final class ReportFormatter {
     private static final String LATENCY_ROW = "%-38s %13s %9s %9s %9s %11s %9s";
+    private static final String COST_ROW = "%-38s %13s %11s %16s %9s";
 
     private final Report report;
     private final StringBuilder text = new StringBuilder();
@@ -32,6 +33,7 @@ public final class ReportFormatter {
         formatter.appendLoad();
         formatter.appendLatencies();
         formatter.appendFaults();
+        report.clientCosts().forEach(formatter::appendCosts);
         formatter.appendTargets();
         formatter.appendResources();
         formatter.appendChecks();
@@ -155,6 +157,25 @@ public final class ReportFormatter {
         }
     }
 
+    private void appendCosts(String name, List<Report.ClientCost> intervals) {
+        appendLine(
+                "%n" + COST_ROW,
+                name + ", " + intervals.get(0).clientCount() + " client(s)",
+                "CPU us/entry",
+                "work/entry",
+                "heap KiB/client",
+                "p99 ms");
+        for (Report.ClientCost cost : intervals) {
+            appendLine(
+                    COST_ROW,
+                    "  from " + cost.startSecond() + " s",
+                    formatMillis(cost.cpuMicrosPerEntry()),
+                    cost.workPerEntry() == 0 ? "-" : formatMillis(cost.workPerEntry()),
+                    formatMillis(cost.heapKibPerClient()),
+                    formatMillis(cost.p99Millis()));
+        }
+    }
+
     private void appendTargets() {
         if (!report.targets().isEmpty()) {
             appendLine("%nTargets");
@@ -221,10 +242,15 @@ public final class ReportFormatter {
                 getCount(Counter.VERIFIED_COPIES),
                 getCount(Counter.VERIFIED_MARKERS));
         if (getCount(Counter.DOCUMENTS_WITH_FOREIGN_EDITS) > 0) {
-            appendLine("  Left out: the final text of documents that were also edited from outside the run");
+            appendLine("  Left out: the markers of documents that were also edited from outside the run");
         }
         Map<Check, Violations.Failures> failuresByCheck = report.violations().getFailures();
         for (Check check : Check.values()) {
+            if (check == Check.WORK
+                    ? report.plan().workload().sdk().maxWorkPerEntry() == 0
+                    : check == Check.TARGETS && report.targets().isEmpty()) {
+                continue;
+            }
             Violations.Failures failures = failuresByCheck.get(check);
             if (failures == null) {
                 appendLine("  ok      %s", check.getDescription());

@@ -104,7 +104,10 @@ public final class ResultMerger {
         faults.sort(Comparator.comparingDouble(FaultEvent::startSecond));
         var analysis = new LatencyAnalysis(workload, measurements, faults);
         analysis.checkBounds(violations);
-        List<TargetResult> targets = analysis.listFaultTargets();
+        var costs = new CostAnalysis(workload, measurements);
+        costs.checkWork(violations);
+        var targets = new ArrayList<>(analysis.listFaultTargets());
+        targets.addAll(costs.listTargets());
         targets.stream()
                 .filter(target -> !target.isMet())
                 .forEach(target -> violations.add(Check.TARGETS, target.toString()));
@@ -128,6 +131,7 @@ public final class ResultMerger {
                 analysis.summarizeOperations(),
                 analysis.listLeftOut(),
                 analysis.summarizeFaults(),
+                costs.getCosts(),
                 targets,
                 Math.max(0, lastApplyMillis - workload.computeStopSecond() * 1000L),
                 measurements.getCounts(),
@@ -198,11 +202,8 @@ public final class ResultMerger {
         if (lateClientCount > 0) {
             reasons.add(lateClientCount + " clients were not yet open when typing started");
         }
-        for (Report.Latency latency : analysis.summarizeClasses()) {
-            if (latency.seconds().stream().allMatch(second -> second.count() == 0)) {
-                reasons.add(
-                        "Class " + latency.name() + " has no timed delivery; some of its documents need two clients");
-            }
+        for (String name : analysis.listUntimedGroups()) {
+            reasons.add("Class " + name + " has no timed delivery; some of its documents need two clients");
         }
         return reasons;
     }

@@ -1,35 +1,29 @@
 package dev.lattice.loadgen.typing;
 
-import dev.lattice.loadgen.check.TypingRecord;
-import dev.lattice.loadgen.workload.DocumentGroup;
+import dev.lattice.loadgen.typing.Keystroke.Action;
+import dev.lattice.loadgen.typing.SharedClauses.Word;
 import dev.lattice.ot.Attributes;
 import dev.lattice.ot.Delta;
-import java.util.List;
-import java.util.function.ToLongFunction;
+import java.util.Optional;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Decides what a typist's keystrokes do: letters, new clauses, backspaces, pastes, formatting and moves of the caret.
+ * Turns a typist's keystrokes into edits of the Java client's copy.
  *
- * <p>It needs no copy of the document. Its positions start at spaces of the snapshot, or where someone else inserted,
- * so none is inside a surrogate pair or a marker. It deletes and formats only the run of text that it has just typed.
- * The checker therefore knows which characters the final document must contain, without transforming anything.
+ * <p>Without shared clauses it needs no copy of the document. Its positions start at spaces of the snapshot, or where
+ * someone else inserted, so none is inside a surrogate pair or a marker. It then deletes and formats only the run of
+ * text that it has just typed.
  */
 public final class TypingModel {
-    private static final double BACKSPACE_SHARE = 0.1;
-    private static final double NEWLINE_SHARE = 0.005;
-    private static final double FORMAT_SHARE = 0.01;
-    private static final double MARKER_SHARE = 0.005;
-    private static final double MOVE_SHARE = 0.01;
     private static final int MAX_RUN_LENGTH = 256;
-    private static final List<Attributes> FORMATS =
-            List.of(Attributes.of("bold", true), Attributes.of("italic", true), Attributes.of("underline", true));
+    private static final double FOLLOWING_JUMP_SHARE = 0.25;
     private static final Attributes CLAUSE = Attributes.of("block", "ordered");
 
-    private final RandomGenerator random;
-    private final DocumentGroup group;
-    private final TypingRecord record;
-    private final ToLongFunction<Delta> submit;
+    /** An edit, and the text that the typist sees it delete. */
+    public record TypedEdit(Delta delta, String deletedText) {}
+
+    private final @Nullable SharedClauses sharedClauses;
 
     /** The text between {@code runStart} and {@code caret}. It is all this typist's, on one line, without markers. */
     private final StringBuilder run = new StringBuilder();
@@ -39,25 +33,16 @@ public final class TypingModel {
     private int previousCaret;
     private boolean followsNextRemoteInsert;
 
-    /** How much of the end of {@code run} is inserted by the edit that carries the latest keystroke. */
-    private int openEditLength;
-
-    private String sentence = "";
-    private int sentenceIndex;
-
-    /** @param submit applies and sends an edit, and returns the {@code clientSeq} that carries it */
-    public TypingModel(RandomGenerator random, DocumentGroup group, TypingRecord record, ToLongFunction<Delta> submit) {
-        this.submit = submit;
-        this.random = random;
-        this.group = group;
-        this.record = record;
-    }
-
-    /** Chooses new positions in {@code content}, which replaces the typist's copy. */
-    public void handleSnapshot(Delta content) {
-        String text = content.getInsertedText();
-        previousCaret = drawPosition(text);
-        moveCaret(drawPosition(text));
+    /** Chooses positions in {@code content}, which is the typist's copy. */
+    public TypingModel(RandomGenerator random, Delta content, @Nullable SharedClauses sharedClauses) {
+        this.sharedClauses = sharedClauses;
+        if (sharedClauses == null) {
+            String text = content.getInsertedText();
+            previousCaret = drawPosition(random, text);
+            moveCaret(drawPosition(random, text));
+        } else {
+            jump(random.nextDouble());
+        }
     }
 
     /** @param delta as transformed for this typist's copy */
@@ -80,78 +65,84 @@ public final class TypingModel {
         return caret;
     }
 
-    /** Submits and records the next keystroke. */
-    public void typeKey(long scheduledNanos) {
-        if (random.nextDouble() < MOVE_SHARE) {
-            int nextCaret = previousCaret;
-            previousCaret = caret;
-            moveCaret(nextCaret);
-            followsNextRemoteInsert = random.nextInt(4) == 0;
+    /** Returns the edit, which the caller must submit at once. */
+    public TypedEdit typeKey(Keystroke keystroke) {
+        if (keystroke.jumps()) {
+            jump(keystroke.position());
         }
-        double choice = random.nextDouble();
-        if (!run.isEmpty() && random.nextDouble() < BACKSPACE_SHARE) {
-            deleteLastCodePoint(scheduledNanos);
-        } else if (!run.isEmpty() && random.nextDouble() < FORMAT_SHARE) {
-            Attributes format = FORMATS.get(random.nextInt(FORMATS.size()));
-            submitEdit(
-                    Delta.builder()
-                            .retain(runStart)
-                            .retain(run.length(), format)
-                            .build(),
-                    "",
-                    scheduledNanos);
-        } else if (choice < MARKER_SHARE) {
-            insertText(record.createMarker(), Attributes.NONE, false, scheduledNanos);
-        } else if (choice < MARKER_SHARE + NEWLINE_SHARE) {
-            insertText("\n", CLAUSE, false, scheduledNanos);
-        } else if (choice < MARKER_SHARE + NEWLINE_SHARE + group.pasteShare()) {
-            String passage = ContractText.drawPassage(random, 2 + random.nextInt(group.pasteCharacters()));
-            insertText(passage, Attributes.NONE, true, scheduledNanos);
-        } else {
-            insertText(takeNextCodePoint(), Attributes.NONE, true, scheduledNanos);
-        }
+        TypedEdit edit = changeText(keystroke).orElseGet(() -> insertText(keystroke));
+        previousCaret = edit.delta().transformPosition(previousCaret, true);
+        return edit;
     }
 
-    private void insertText(String text, Attributes attributes, boolean extendsRun, long scheduledNanos) {
-        submitEdit(Delta.insertAt(caret, text, attributes), "", scheduledNanos);
+    private void jump(double position) {
+        if (sharedClauses != null) {
+            sharedClauses.findWord(position).ifPresent(word -> moveCaret(word.startIndex()));
+            return;
+        }
+        int nextCaret = previousCaret;
+        previousCaret = caret;
+        moveCaret(nextCaret);
+        followsNextRemoteInsert = position < FOLLOWING_JUMP_SHARE;
+    }
+
+    /** Returns the deletion or formatting, unless the keystroke inserts. */
+    private Optional<TypedEdit> changeText(Keystroke keystroke) {
+        Action action = keystroke.action();
+        if (action == Action.BACKSPACE && !run.isEmpty()) {
+            return Optional.of(deleteLastCodePoint());
+        } else if (action == Action.FORMAT_RUN && !run.isEmpty()) {
+            return Optional.of(formatText(runStart, run.length(), keystroke.format()));
+        } else if (sharedClauses != null
+                && (action == Action.FORMAT_WORD || (action == Action.DELETE_WORD && sharedClauses.hasGrown()))) {
+            return sharedClauses.findWord(keystroke.position()).map(word -> changeWord(word, keystroke));
+        }
+        return Optional.empty();
+    }
+
+    private TypedEdit changeWord(Word word, Keystroke keystroke) {
+        moveCaret(word.startIndex());
+        return keystroke.action() == Action.DELETE_WORD
+                ? deleteAtCaret(word.text())
+                : formatText(caret, word.text().stripTrailing().length(), keystroke.format());
+    }
+
+    private TypedEdit insertText(Keystroke keystroke) {
+        String text = keystroke.text();
+        boolean isLine = keystroke.action() == Action.LINE;
+        var edit = new TypedEdit(Delta.insertAt(caret, text, isLine ? CLAUSE : Attributes.NONE), "");
         caret += text.length();
-        if (extendsRun && run.length() + text.length() <= MAX_RUN_LENGTH) {
-            run.append(text);
-            openEditLength += text.length();
-        } else {
+        if (isLine || keystroke.action() == Action.MARKER || run.length() + text.length() > MAX_RUN_LENGTH) {
             moveCaret(caret);
+        } else {
+            run.append(text);
         }
+        return edit;
     }
 
-    private void deleteLastCodePoint(long scheduledNanos) {
-        String deletedText = run.substring(run.offsetByCodePoints(run.length(), -1));
+    private TypedEdit deleteLastCodePoint() {
+        // In shared clauses, one entry may have replaced a part of the run by as many other characters.
+        String text = sharedClauses == null ? run.toString() : sharedClauses.readText(runStart, caret);
+        String deletedText = text.substring(text.offsetByCodePoints(text.length(), -1));
         run.setLength(run.length() - deletedText.length());
         caret -= deletedText.length();
-        submitEdit(Delta.deleteAt(caret, deletedText.length()), deletedText, scheduledNanos);
-        openEditLength = Math.max(0, openEditLength - deletedText.length());
+        return deleteAtCaret(deletedText);
     }
 
-    private void submitEdit(Delta edit, String deletedText, long scheduledNanos) {
-        String cancelledText = openEditLength > 0 ? deletedText : "";
-        boolean isComposed = record.submitKeystroke(
-                () -> submit.applyAsLong(edit), scheduledNanos, edit.getInsertedText(), deletedText, cancelledText);
-        if (!isComposed) {
-            openEditLength = 0;
-        }
-        previousCaret = edit.transformPosition(previousCaret, true);
+    private TypedEdit deleteAtCaret(String deletedText) {
+        return new TypedEdit(Delta.deleteAt(caret, deletedText.length()), deletedText);
     }
 
-    private String takeNextCodePoint() {
-        if (sentenceIndex == sentence.length()) {
-            sentence = ContractText.drawPassage(random, 80);
-            sentenceIndex = 0;
-        }
-        int start = sentenceIndex;
-        sentenceIndex = sentence.offsetByCodePoints(start, 1);
-        return sentence.substring(start, sentenceIndex);
+    private static TypedEdit formatText(int startIndex, int length, String format) {
+        return new TypedEdit(
+                Delta.builder()
+                        .retain(startIndex)
+                        .retain(length, Attributes.of(format, true))
+                        .build(),
+                "");
     }
 
-    private int drawPosition(String text) {
+    private static int drawPosition(RandomGenerator random, String text) {
         return text.lastIndexOf(' ', random.nextInt(text.length())) + 1;
     }
 
@@ -159,6 +150,5 @@ public final class TypingModel {
         caret = index;
         runStart = index;
         run.setLength(0);
-        openEditLength = 0;
     }
 }

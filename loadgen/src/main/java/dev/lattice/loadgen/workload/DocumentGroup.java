@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param slowReaders clients per document of which half read 5% of the time, and half not until typing stops
  * @param pasteShare the share of keystrokes that paste
  * @param pasteCharacters the longest paste
+ * @param sharedCharacters if positive, all typing is in clauses of this length, whose words anybody deletes and formats
  * @param sendsPresence whether typists announce their cursors, as editors do
  * @param gateways indexes of the gateways that the clients use, starting with the first; empty for all, at random
  * @param overloadStartSecond with {@code overloadEndSecond}, the only part of the measured period in which this group
@@ -37,6 +38,7 @@ public record DocumentGroup(
         double keysPerSecond,
         double pasteShare,
         int pasteCharacters,
+        int sharedCharacters,
         boolean sendsPresence,
         List<Integer> gateways,
         int overloadStartSecond,
@@ -79,6 +81,7 @@ public record DocumentGroup(
         Ranges.require("keysPerSecond", keysPerSecond, 0.001, 1e5);
         Ranges.require("pasteShare", pasteShare, 0, 0.5);
         Ranges.require("pasteCharacters", pasteCharacters, 1, 2e6);
+        Ranges.require("sharedCharacters", sharedCharacters, 0, characterSigma > 0 ? 0 : characters / 2);
         Ranges.require("overloadStartSecond", overloadStartSecond, 0, overloadEndSecond);
     }
 

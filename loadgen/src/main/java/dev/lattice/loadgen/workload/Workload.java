@@ -13,6 +13,7 @@ import java.util.List;
  * @param gateways the gateway count of a cluster that the benchmark starts itself
  * @param sequencers the sequencer count of such a cluster
  * @param cells the cell count of such a cluster; with 0, its gateways advertise no URL and route no clients
+ * @param browser whether the editor joins the first document, in Chromium
  * @param zeroCounters server counters, by Prometheus name, that must not increase in the measured period
  */
 public record Workload(
@@ -29,6 +30,8 @@ public record Workload(
         List<DocumentGroup> groups,
         StoredDocuments stored,
         IdleLoad idle,
+        SdkLoad sdk,
+        boolean browser,
         List<FaultSpec> faults,
         List<String> zeroCounters) {
     public Workload {
@@ -63,6 +66,11 @@ public record Workload(
     public int countConnections() {
         return idle.connections()
                 + groups.stream().mapToInt(DocumentGroup::countClients).sum();
+    }
+
+    /** Returns the length of the intervals over which the cost of SDK clients and the browser is compared. */
+    public int computeIntervalSeconds() {
+        return Math.max(1, Math.min(60, durationSeconds / 3));
     }
 
     /** Returns the second at which typing stops. */

@@ -23,6 +23,8 @@ import java.util.stream.Collectors;
 public final class WorkloadBuilder {
     public static final List<String> BUILT_IN_NAMES = List.of(
             "hot-room",
+            "closing-call",
+            "closing-call-short",
             "many-documents",
             "peak",
             "faults",
@@ -195,6 +197,7 @@ public final class WorkloadBuilder {
     private void addNestedDefaults() {
         addDefaults(root.get("stored"), "stored");
         addDefaults(root.get("idle"), "idle");
+        addDefaults(root.get("sdk"), "sdk");
         root.get("groups").forEach(group -> addDefaults(group, "group"));
         root.get("faults").forEach(fault -> addDefaults(fault, "fault"));
     }

@@ -10,6 +10,8 @@ import dev.lattice.protocol.codec.DeltaCodec;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.OptionalLong;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 
@@ -37,7 +39,7 @@ class DocumentCheckerTest {
         session.log.remove(session.log.size() - 1);
         session.clients.clear();
 
-        assertThat(session.findFailedChecks()).containsExactly(Check.DURABILITY);
+        assertThat(session.findFailedChecks()).containsExactly(Check.DURABILITY, Check.TEXT);
     }
 
     @Test
@@ -46,14 +48,14 @@ class DocumentCheckerTest {
         session.clients.clear();
         session.addClient(session.log, session.document.toDelta());
 
-        assertThat(session.findFailedChecks()).containsExactly(Check.DURABILITY, Check.ORDER);
+        assertThat(session.findFailedChecks()).containsExactly(Check.DURABILITY, Check.ORDER, Check.TEXT);
     }
 
     @Test
     void failsWhenLogReordersTwoEdits() {
         Collections.swap(session.log, 500, 501);
 
-        assertThat(session.findFailedChecks()).containsExactly(Check.DURABILITY, Check.ORDER);
+        assertThat(session.findFailedChecks()).containsExactly(Check.DURABILITY, Check.ORDER, Check.TEXT);
     }
 
     @Test
@@ -74,6 +76,21 @@ class DocumentCheckerTest {
     @Test
     void failsWhenOneClientNeverReceivesTheLastEdit() {
         assertClientStreamFails(entries -> entries.remove(entries.size() - 1), Check.COPIES);
+    }
+
+    @Test
+    void failsWhenSdkClientMissesAnEdit() {
+        for (int skippedSeq : List.of(0, 500)) {
+            var stream = new StreamRecord(1);
+            for (int seq = 2; seq <= session.log.size(); seq++) {
+                if (seq != skippedSeq) {
+                    stream.addAuthor(seq, session.log.get(seq - 1).user());
+                }
+            }
+            session.clients.add(new ClientHistory("sdk", List.of(stream), true, OptionalLong.empty()));
+
+            assertThat(session.findFailedChecks()).isEqualTo(skippedSeq == 0 ? Set.of() : Set.of(Check.ORDER));
+        }
     }
 
     @Test

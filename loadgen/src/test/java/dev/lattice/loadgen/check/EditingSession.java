@@ -3,7 +3,9 @@ package dev.lattice.loadgen.check;
 import dev.lattice.loadgen.check.DocumentReader.StoredContent;
 import dev.lattice.loadgen.check.DocumentReader.StoredEdit;
 import dev.lattice.loadgen.measure.Measurements;
+import dev.lattice.loadgen.typing.KeystrokeSource;
 import dev.lattice.loadgen.typing.TypingModel;
+import dev.lattice.loadgen.typing.TypingModel.TypedEdit;
 import dev.lattice.loadgen.workload.DocumentGroup;
 import dev.lattice.loadgen.workload.WorkloadBuilder;
 import dev.lattice.ot.Delta;
@@ -38,10 +40,11 @@ final class EditingSession implements DocumentReader {
         log.add(new Entry("admin", "", 0, 0, DeltaCodec.encode(document.toDelta())));
         DocumentGroup group = new WorkloadBuilder("hot-room").build().groups().get(0);
         var models = new ArrayList<TypingModel>();
+        var sources = new ArrayList<KeystrokeSource>();
         for (int index = 0; index < TYPIST_COUNT; index++) {
             typists.add(new TypingRecord(USER_PREFIX + index));
-            models.add(new TypingModel(random, group, typists.get(index), this::composeEdit));
-            models.get(index).handleSnapshot(document.toDelta());
+            sources.add(new KeystrokeSource(random, group, typists.get(index)));
+            models.add(new TypingModel(random, document.toDelta(), null));
         }
         for (int editIndex = 0; editIndex < editCount; editIndex++) {
             TypingModel author = models.get(random.nextInt(TYPIST_COUNT));
@@ -49,7 +52,12 @@ final class EditingSession implements DocumentReader {
             clientSeq = typist.countEdits() + 1L;
             edit = Delta.EMPTY;
             do {
-                author.typeKey(0);
+                TypedEdit typed =
+                        author.typeKey(sources.get(models.indexOf(author)).drawKeystroke(0));
+                typist.submitKeystroke(
+                        () -> composeEdit(typed.delta()),
+                        new TypingRecord.Edit(
+                                new long[1], typed.delta().getInsertedText(), typed.deletedText(), log.size()));
             } while (random.nextInt(3) == 0);
             document.apply(edit);
             log.add(new Entry(typist.getUser(), typist.getUser(), clientSeq, 0, DeltaCodec.encode(edit)));
@@ -76,7 +84,7 @@ final class EditingSession implements DocumentReader {
     }
 
     DocumentDigest checkTypists(List<TypingRecord> localTypists, Violations violations) {
-        var history = new DocumentHistory(DOCUMENT_ID, clients, localTypists);
+        var history = new DocumentHistory(DOCUMENT_ID, clients, localTypists, false);
         return new DocumentChecker(history, this, USER_PREFIX, violations, new Measurements())
                 .checkDocument()
                 .orElseThrow();

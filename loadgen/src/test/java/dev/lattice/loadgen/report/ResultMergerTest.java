@@ -5,11 +5,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.lattice.loadgen.check.Check;
 import dev.lattice.loadgen.check.Violations;
+import dev.lattice.loadgen.measure.CostSample;
 import dev.lattice.loadgen.measure.LatencySummary;
 import dev.lattice.loadgen.measure.LatencyTimeline;
 import dev.lattice.loadgen.measure.Measurements;
 import dev.lattice.loadgen.report.Report.Verdict;
 import dev.lattice.loadgen.workload.RunPlan;
+import dev.lattice.loadgen.workload.SdkLoad;
+import dev.lattice.loadgen.workload.Workload;
 import dev.lattice.loadgen.workload.WorkloadBuilder;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -131,6 +134,31 @@ class ResultMergerTest {
         Report report = buildReport(zone);
         assertThat(report.targets()).hasSize(3).noneMatch(TargetResult::isMet);
         assertThat(report.violations().getFailures()).containsOnlyKeys(Check.TARGETS);
+    }
+
+    @Test
+    void failsGrowingCostAndChecksWorkEvenIfTimingIsIgnored() {
+        Workload workload = new WorkloadBuilder("closing-call-short")
+                .setField("sdk.checksCost", "true")
+                .setField("browser", "false")
+                .build();
+        for (int lastCost : List.of(100, 210)) {
+            var costs = new Measurements();
+            costs.addCosts(
+                    SdkLoad.SDK,
+                    List.of(
+                            new CostSample(1, 0, 0, 0, 0),
+                            new CostSample(1, 100, 1, 100, 0),
+                            new CostSample(1, 100 + lastCost, 2, 100 + lastCost, lastCost * 20_000L)));
+            var analysis = new CostAnalysis(workload, costs);
+            var violations = new Violations();
+            analysis.checkWork(violations);
+
+            assertThat(analysis.listTargets()).hasSize(2).allMatch(target -> target.isMet() == (lastCost == 100));
+            assertThat(violations.getFailures().keySet())
+                    .hasSize(lastCost == 100 ? 0 : 1)
+                    .noneMatch(Check::isTimeBound);
+        }
     }
 
     @Test
