@@ -57,6 +57,17 @@ class CellTest {
         }
     }
 
+    /** Five of 15 gateways are lost, so a client may meet several in a row. */
+    @ParameterizedTest
+    @EnumSource(names = {"ZONE_ISOLATION", "ZONE_PARTITION"})
+    void editorsLeaveLostZoneWithinItsBoundAndReturnToTheirCell(Fault fault) {
+        var deployment = new Deployment(5, true, FeatureLevel.HIGHEST);
+        for (ClusterRun run :
+                createRuns(deployment, settings -> settings.gatewayCount() == 3 && settings.sequencerCount() == 3)) {
+            new SingleFaultSchedule(run, fault).runSchedule(Duration.ofSeconds(12));
+        }
+    }
+
     @Test
     void addedCellReceivesShardsAndEditorsThatKnowItsGateways() {
         int movedDocumentCount = 0;

@@ -27,10 +27,16 @@ public final class GatewayHost extends Host {
     private static final byte[] RESUME_SECRET =
             "the resume secret of simulated gateways".getBytes(StandardCharsets.UTF_8);
 
+    private final String zone;
     private @Nullable GatewayCore core;
 
-    GatewayHost(SimulatedCluster cluster, String name, String cell) {
+    GatewayHost(SimulatedCluster cluster, String name, String cell, String zone) {
         super(cluster, name, cell);
+        this.zone = zone;
+    }
+
+    public String getZone() {
+        return zone;
     }
 
     public URI getUrl() {
@@ -70,7 +76,7 @@ public final class GatewayHost extends Host {
                         new UploadStore(budget)),
                 new GatewaySettings(
                         cluster.usesCells()
-                                ? new GatewayIdentity(getName(), getCell(), getUrl().toString())
+                                ? new GatewayIdentity(getName(), getCell(), getUrl().toString(), zone)
                                 : new GatewayIdentity(getName()),
                         cluster.getSequencers().stream().map(Host::getName).toList(),
                         user -> new Grant(user, user, Grant.ALL_DOCUMENTS, Role.EDITOR, false, Long.MAX_VALUE, 0),

@@ -157,7 +157,8 @@ public final class SimulatedCluster {
             addSequencer(cell);
         }
         for (int index = 0; index < settings.gatewayCount(); index++) {
-            var host = new GatewayHost(this, "gateway-" + gateways.size(), cell);
+            var host = new GatewayHost(
+                    this, "gateway-" + gateways.size(), cell, "zone-" + gateways.size() % REPLICA_COUNT);
             gateways.add(host);
             host.start();
         }

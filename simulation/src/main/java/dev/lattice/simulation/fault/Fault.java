@@ -53,6 +53,9 @@ public enum Fault {
     CORRUPT_STORE(Damage.DATA_LOSS, 3_000, DiskFaults::corruptStore),
     FULL_DISK(Damage.NONE, 3_000, DiskFaults::fillDisk),
 
+    ZONE_ISOLATION(Damage.NONE, 4_000, ZoneFaults::isolateZone),
+    ZONE_PARTITION(Damage.NONE, 4_000, ZoneFaults::partitionZoneFromServers),
+
     PARTITION_FROM_ONE_GATEWAY(Damage.NONE, 10_000, NetworkFaults::partitionSequencerFromOneGateway),
     CLUSTER_SPLIT(Damage.NONE, 10_000, NetworkFaults::splitCluster),
     BLOCKED_SERVER_ROUTE(Damage.NONE, 10_000, NetworkFaults::blockServerRoute),
