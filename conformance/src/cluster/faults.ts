@@ -5,14 +5,7 @@ import { getNowMillis, sleep } from "../time.js";
 import type { ClusterNode } from "./cluster-node.js";
 import type { Cluster } from "./cluster.js";
 import { clearSharedMemory, CLIENT_ADDRESS, dropPacketsFrom } from "./hosts.js";
-import {
-  delayPackets,
-  delaySyncs,
-  losePackets,
-  type Slowdown,
-  stallNode,
-  starveNode,
-} from "./slowdowns.js";
+import { delayPackets, delaySyncs, losePackets, type Slowdown, stallNode, starveNode } from "./slowdowns.js";
 
 export interface FaultContext {
   cluster: Cluster;
@@ -47,21 +40,14 @@ const OVERLAP_MILLIS = 20_000;
 const LONG_FAULT_MILLIS = 13_000;
 
 /** Kills the nodes at once. In namespaces, half of the kills also lose shared memory, like a reboot. */
-async function killNodes(
-  { cluster, random }: FaultContext,
-  nodes: ClusterNode[],
-): Promise<void> {
+async function killNodes({ cluster, random }: FaultContext, nodes: ClusterNode[]): Promise<void> {
   await Promise.all(nodes.map((node) => node.stop()));
   if (cluster.options.hasNamespaces && random.nextBoolean()) {
     await Promise.all(nodes.map((node) => clearSharedMemory(node.host)));
   }
 }
 
-async function crashNodes(
-  context: FaultContext,
-  nodes: ClusterNode[],
-  downMillis = context.random.nextInteger(3000),
-) {
+async function crashNodes(context: FaultContext, nodes: ClusterNode[], downMillis = context.random.nextInteger(3000)) {
   await killNodes(context, nodes);
   await sleep(downMillis);
   nodes.forEach((node) => node.start());
@@ -72,10 +58,7 @@ async function restartNode(node: ClusterNode): Promise<void> {
   node.start();
 }
 
-async function pauseNodes(
-  nodes: ClusterNode[],
-  waitDuringPause = () => sleep(PAUSE_MILLIS),
-): Promise<void> {
+async function pauseNodes(nodes: ClusterNode[], waitDuringPause = () => sleep(PAUSE_MILLIS)): Promise<void> {
   nodes.forEach((node) => node.sendSignal("SIGSTOP"));
   await waitDuringPause();
   nodes.forEach((node) => node.sendSignal("SIGCONT"));
@@ -96,78 +79,43 @@ async function damageDisk(
   await (disk === "old" ? damagedNode.restoreDisk() : damagedNode.eraseDisk());
 }
 
-async function replaceDisk(
-  context: FaultContext,
-  disk: "old" | "empty",
-  node: ClusterNode,
-): Promise<void> {
+async function replaceDisk(context: FaultContext, disk: "old" | "empty", node: ClusterNode): Promise<void> {
   await damageDisk(context, disk, node);
   node.start();
 }
 
 /** Drops the packets from `peers` to `node`, and unless `isOneWay` also those back. */
-async function cutLinks(
-  node: ClusterNode,
-  peers: ClusterNode[],
-  isOneWay = false,
-  otherAddresses: string[] = [],
-) {
+async function cutLinks(node: ClusterNode, peers: ClusterNode[], isOneWay = false, otherAddresses: string[] = []) {
   const deafPeers = isOneWay ? [] : peers;
   await Promise.all([
-    dropPacketsFrom(node.host, [
-      ...peers.map(({ host }) => host.address),
-      ...otherAddresses,
-    ]),
+    dropPacketsFrom(node.host, [...peers.map(({ host }) => host.address), ...otherAddresses]),
     ...deafPeers.map(({ host }) => dropPacketsFrom(host, [node.host.address])),
   ]);
   await sleep(LONG_FAULT_MILLIS);
-  await Promise.all(
-    [node, ...deafPeers].map(({ host }) => dropPacketsFrom(host, [])),
-  );
+  await Promise.all([node, ...deafPeers].map(({ host }) => dropPacketsFrom(host, [])));
 }
 
 /** A third of each role, at worst: the owner, a sequencer of the other cell, the leading coordinator and a gateway. */
-async function listZoneNodes({
-  cluster,
-  random,
-  owner,
-}: FaultContext): Promise<ClusterNode[]> {
+async function listZoneNodes({ cluster, random, owner }: FaultContext): Promise<ClusterNode[]> {
   const { hasCells } = cluster.options;
   const otherCell = hasCells
-    ? cluster.sequencers.filter(
-        (node) => cluster.getCell(node) !== cluster.getCell(owner),
-      )
+    ? cluster.sequencers.filter((node) => cluster.getCell(node) !== cluster.getCell(owner))
     : [];
-  const gateway = random.pickElement(
-    hasCells ? cluster.listCellGateways(owner) : cluster.gateways,
-  );
-  return [
-    owner,
-    ...otherCell.slice(0, 1),
-    await cluster.findCoordinatorLeader(),
-    gateway,
-  ];
+  const gateway = random.pickElement(hasCells ? cluster.listCellGateways(owner) : cluster.gateways);
+  return [owner, ...otherCell.slice(0, 1), await cluster.findCoordinatorLeader(), gateway];
 }
 
 /** The zone's nodes keep running and reach each other, but no other node and none of `otherAddresses`. */
-async function cutZone(
-  context: FaultContext,
-  otherAddresses: string[],
-): Promise<void> {
+async function cutZone(context: FaultContext, otherAddresses: string[]): Promise<void> {
   const zone = await listZoneNodes(context);
   const others = context.cluster.nodes.filter((node) => !zone.includes(node));
-  const listAddresses = (nodes: ClusterNode[]) =>
-    nodes.map(({ host }) => host.address);
+  const listAddresses = (nodes: ClusterNode[]) => nodes.map(({ host }) => host.address);
   await Promise.all([
-    ...zone.map(({ host }) =>
-      dropPacketsFrom(host, [...listAddresses(others), ...otherAddresses]),
-    ),
+    ...zone.map(({ host }) => dropPacketsFrom(host, [...listAddresses(others), ...otherAddresses])),
     ...others.map(({ host }) => dropPacketsFrom(host, listAddresses(zone))),
   ]);
   await sleep(LONG_FAULT_MILLIS);
-  await Promise.all(
-    context.cluster.nodes.map(({ host }) => dropPacketsFrom(host, [])),
-  );
+  await Promise.all(context.cluster.nodes.map(({ host }) => dropPacketsFrom(host, [])));
 }
 
 function getOtherNodes(cluster: Cluster, node: ClusterNode): ClusterNode[] {
@@ -178,10 +126,7 @@ function getOtherNodes(cluster: Cluster, node: ClusterNode): ClusterNode[] {
  * Commits edits on the owner and one follower only, then leaves the lagging follower alone with the other one's old or
  * empty disk. These two are a majority, and would lose the edits if they served before the owner is back.
  */
-async function formStaleMajority(
-  context: FaultContext,
-  disk: "old" | "empty",
-): Promise<void> {
+async function formStaleMajority(context: FaultContext, disk: "old" | "empty"): Promise<void> {
   const {
     owner,
     followers: [lagging, damaged],
@@ -196,10 +141,7 @@ async function formStaleMajority(
 }
 
 /** Each node is killed, stopped or paused on a schedule of its own, so that faults hit recoveries in progress. */
-async function overlapFaults(
-  context: FaultContext,
-  nodes: ClusterNode[],
-): Promise<void> {
+async function overlapFaults(context: FaultContext, nodes: ClusterNode[]): Promise<void> {
   const deadline = getNowMillis() + OVERLAP_MILLIS;
   await Promise.all(
     nodes.map(async (node) => {
@@ -219,10 +161,7 @@ async function overlapFaults(
   );
 }
 
-function createSlowdownFault(
-  slowDown: Slowdown,
-  target: "owner" | "follower" | "gateway" | "coordinator",
-): Fault {
+function createSlowdownFault(slowDown: Slowdown, target: "owner" | "follower" | "gateway" | "coordinator"): Fault {
   const evictionMillis = slowDown === stallNode ? 15_000 : 5000;
   return {
     evictionMillis,
@@ -232,11 +171,7 @@ function createSlowdownFault(
         owner: () => owner,
         follower: () => followers[0],
         gateway: () =>
-          random.pickElement(
-            cluster.options.hasCells
-              ? cluster.listCellGateways(owner)
-              : cluster.gateways,
-          ),
+          random.pickElement(cluster.options.hasCells ? cluster.listCellGateways(owner) : cluster.gateways),
         coordinator: () => cluster.findCoordinatorLeader(),
       }[target];
       const node = await findTarget();
@@ -250,66 +185,34 @@ function createSlowdownFault(
 
 export const FAULTS: Record<string, Fault> = {
   "kill-owner": { inject: (context) => crashNodes(context, [context.owner]) },
-  "lose-owner": {
-    inject: (context) =>
-      crashNodes(context, [context.owner], LONG_FAULT_MILLIS),
-  },
-  "kill-follower": {
-    inject: (context) => crashNodes(context, [context.followers[0]]),
-  },
-  "kill-gateway": {
-    inject: (context) =>
-      crashNodes(context, [
-        context.random.pickElement(context.cluster.gateways),
-      ]),
-  },
+  "lose-owner": { inject: (context) => crashNodes(context, [context.owner], LONG_FAULT_MILLIS) },
+  "kill-follower": { inject: (context) => crashNodes(context, [context.followers[0]]) },
+  "kill-gateway": { inject: (context) => crashNodes(context, [context.random.pickElement(context.cluster.gateways)]) },
   "kill-owner-and-coordinator": {
     inject: async (context) =>
-      crashNodes(
-        context,
-        [context.owner, await context.cluster.findCoordinatorLeader()],
-        LONG_FAULT_MILLIS,
-      ),
+      crashNodes(context, [context.owner, await context.cluster.findCoordinatorLeader()], LONG_FAULT_MILLIS),
   },
   // Editing continues without coordinators, so this is not an outage.
-  "kill-coordinators": {
-    inject: (context) =>
-      crashNodes(context, context.cluster.coordinators, PAUSE_MILLIS),
-  },
-  "kill-everything": {
-    isOutage: true,
-    inject: (context) => crashNodes(context, context.cluster.nodes),
-  },
+  "kill-coordinators": { inject: (context) => crashNodes(context, context.cluster.coordinators, PAUSE_MILLIS) },
+  "kill-everything": { isOutage: true, inject: (context) => crashNodes(context, context.cluster.nodes) },
   "kill-everything-and-damage-disks": {
     isOutage: true,
     async inject(context) {
       const { cluster, random } = context;
       const coordinator = random.pickElement(cluster.coordinators);
       await coordinator.copyDisk();
-      await damageDisk(
-        context,
-        random.pickElement(["old", "empty"] as const),
-        context.owner,
-        cluster.nodes,
-      );
+      await damageDisk(context, random.pickElement(["old", "empty"] as const), context.owner, cluster.nodes);
       await coordinator.restoreDisk();
       cluster.nodes.forEach((node) => node.start());
     },
   },
 
   "restart-owner": { inject: ({ owner }) => restartNode(owner) },
-  "restart-gateway": {
-    inject: ({ cluster, random }) =>
-      restartNode(random.pickElement(cluster.gateways)),
-  },
-  "restart-coordinator": {
-    inject: async ({ cluster }) =>
-      restartNode(await cluster.findCoordinatorLeader()),
-  },
+  "restart-gateway": { inject: ({ cluster, random }) => restartNode(random.pickElement(cluster.gateways)) },
+  "restart-coordinator": { inject: async ({ cluster }) => restartNode(await cluster.findCoordinatorLeader()) },
 
   "pause-owner": {
-    inject: ({ owner, expectNewOwner }) =>
-      pauseNodes([owner], () => sleep(PAUSE_MILLIS).then(expectNewOwner)),
+    inject: ({ owner, expectNewOwner }) => pauseNodes([owner], () => sleep(PAUSE_MILLIS).then(expectNewOwner)),
   },
   "pause-owner-around-lease": {
     async inject({ owner, random }) {
@@ -321,21 +224,13 @@ export const FAULTS: Record<string, Fault> = {
   },
   "pause-follower": { inject: ({ followers }) => pauseNodes([followers[0]]) },
   "pause-gateway": {
-    inject: ({ cluster, random }) =>
-      pauseNodes([random.pickElement(cluster.gateways)], () =>
-        sleep(LONG_FAULT_MILLIS),
-      ),
+    inject: ({ cluster, random }) => pauseNodes([random.pickElement(cluster.gateways)], () => sleep(LONG_FAULT_MILLIS)),
   },
   "pause-owner-and-coordinator": {
     inject: async ({ cluster, owner }) =>
-      pauseNodes([owner, await cluster.findCoordinatorLeader()], () =>
-        sleep(LONG_FAULT_MILLIS),
-      ),
+      pauseNodes([owner, await cluster.findCoordinatorLeader()], () => sleep(LONG_FAULT_MILLIS)),
   },
-  "pause-zone": {
-    inject: async (context) =>
-      pauseNodes(await listZoneNodes(context), () => sleep(LONG_FAULT_MILLIS)),
-  },
+  "pause-zone": { inject: async (context) => pauseNodes(await listZoneNodes(context), () => sleep(LONG_FAULT_MILLIS)) },
 
   "starve-owner": createSlowdownFault(starveNode, "owner"),
   "starve-follower": createSlowdownFault(starveNode, "follower"),
@@ -349,49 +244,22 @@ export const FAULTS: Record<string, Fault> = {
   "lossy-gateway": createSlowdownFault(losePackets, "gateway"),
   "slow-owner-disk": createSlowdownFault(delaySyncs, "owner"),
 
-  "empty-owner-disk": {
-    inject: (context) => replaceDisk(context, "empty", context.owner),
-  },
-  "old-owner-disk": {
-    inject: (context) => replaceDisk(context, "old", context.owner),
-  },
+  "empty-owner-disk": { inject: (context) => replaceDisk(context, "empty", context.owner) },
+  "old-owner-disk": { inject: (context) => replaceDisk(context, "old", context.owner) },
   "empty-coordinator-disk": {
-    inject: async (context) =>
-      replaceDisk(
-        context,
-        "empty",
-        await context.cluster.findCoordinatorLeader(),
-      ),
+    inject: async (context) => replaceDisk(context, "empty", await context.cluster.findCoordinatorLeader()),
   },
   "old-coordinator-disk": {
-    inject: async (context) =>
-      replaceDisk(
-        context,
-        "old",
-        await context.cluster.findCoordinatorLeader(),
-      ),
+    inject: async (context) => replaceDisk(context, "old", await context.cluster.findCoordinatorLeader()),
   },
-  "stale-majority-with-old-disk": {
-    isOutage: true,
-    inject: (context) => formStaleMajority(context, "old"),
-  },
-  "stale-majority-with-empty-disk": {
-    isOutage: true,
-    inject: (context) => formStaleMajority(context, "empty"),
-  },
+  "stale-majority-with-old-disk": { isOutage: true, inject: (context) => formStaleMajority(context, "old") },
+  "stale-majority-with-empty-disk": { isOutage: true, inject: (context) => formStaleMajority(context, "empty") },
 
-  "overlap-faults": {
-    isOutage: true,
-    inject: (context) => overlapFaults(context, context.cluster.nodes),
-  },
+  "overlap-faults": { isOutage: true, inject: (context) => overlapFaults(context, context.cluster.nodes) },
   "overlap-faults-during-repair": {
     isOutage: true,
     async inject(context) {
-      await replaceDisk(
-        context,
-        context.random.pickElement(["old", "empty"] as const),
-        context.owner,
-      );
+      await replaceDisk(context, context.random.pickElement(["old", "empty"] as const), context.owner);
       await overlapFaults(context, context.cluster.sequencers);
     },
   },
@@ -404,55 +272,38 @@ export const FAULTS: Record<string, Fault> = {
       await Promise.race([drain, once(drain.child.stdout!, "data")]);
       await Promise.all([
         drain,
-        sleep(random.nextInteger(2000)).then(() =>
-          crashNodes(context, [context.followers[0]]),
-        ),
+        sleep(random.nextInteger(2000)).then(() => crashNodes(context, [context.followers[0]])),
       ]);
       await cluster.runAdminCommand("activate", owner.id);
     },
   },
 
-  "convert-to-cells": {
-    isCellSetup: true,
-    inject: ({ cluster }) => cluster.convertToCells(),
-  },
+  "convert-to-cells": { isCellSetup: true, inject: ({ cluster }) => cluster.convertToCells() },
   "add-cell": { isCellSetup: true, inject: ({ cluster }) => cluster.addCell() },
   "kill-cell-gateways": {
     needsCells: true,
-    inject: (context) =>
-      crashNodes(
-        context,
-        context.cluster.listCellGateways(context.owner),
-        LONG_FAULT_MILLIS,
-      ),
+    inject: (context) => crashNodes(context, context.cluster.listCellGateways(context.owner), LONG_FAULT_MILLIS),
   },
   "pause-cell-gateways": {
     needsCells: true,
-    inject: ({ cluster, owner }) =>
-      pauseNodes(cluster.listCellGateways(owner), () =>
-        sleep(LONG_FAULT_MILLIS),
-      ),
+    inject: ({ cluster, owner }) => pauseNodes(cluster.listCellGateways(owner), () => sleep(LONG_FAULT_MILLIS)),
   },
 
   "isolate-owner": {
     needsNamespaces: true,
-    inject: ({ cluster, owner }) =>
-      cutLinks(owner, getOtherNodes(cluster, owner)),
+    inject: ({ cluster, owner }) => cutLinks(owner, getOtherNodes(cluster, owner)),
   },
   "cut-owner-from-followers": {
     needsNamespaces: true,
-    inject: ({ owner, followers, random }) =>
-      cutLinks(owner, followers, random.nextBoolean()),
+    inject: ({ owner, followers, random }) => cutLinks(owner, followers, random.nextBoolean()),
   },
   "cut-owner-from-one-follower": {
     needsNamespaces: true,
-    inject: ({ owner, followers, random }) =>
-      cutLinks(followers[0], [owner], random.nextBoolean()),
+    inject: ({ owner, followers, random }) => cutLinks(followers[0], [owner], random.nextBoolean()),
   },
   "cut-owner-from-gateways": {
     needsNamespaces: true,
-    inject: ({ cluster, owner, random }) =>
-      cutLinks(owner, cluster.gateways, random.nextBoolean()),
+    inject: ({ cluster, owner, random }) => cutLinks(owner, cluster.gateways, random.nextBoolean()),
   },
   "cut-owner-from-coordinators": {
     needsNamespaces: true,
@@ -461,32 +312,18 @@ export const FAULTS: Record<string, Fault> = {
   "cut-gateway-from-owner": {
     needsNamespaces: true,
     inject: ({ cluster, owner, random }) =>
-      cutLinks(
-        random.pickElement(cluster.gateways),
-        [owner],
-        random.nextBoolean(),
-      ),
+      cutLinks(random.pickElement(cluster.gateways), [owner], random.nextBoolean()),
   },
   "cut-gateway-from-sequencers": {
     needsNamespaces: true,
-    inject: ({ cluster, random }) =>
-      cutLinks(random.pickElement(cluster.gateways), cluster.sequencers),
+    inject: ({ cluster, random }) => cutLinks(random.pickElement(cluster.gateways), cluster.sequencers),
   },
   "cut-gateway-from-clients": {
     needsNamespaces: true,
-    inject: ({ cluster, random }) =>
-      cutLinks(random.pickElement(cluster.gateways), [], true, [
-        CLIENT_ADDRESS,
-      ]),
+    inject: ({ cluster, random }) => cutLinks(random.pickElement(cluster.gateways), [], true, [CLIENT_ADDRESS]),
   },
-  "isolate-zone": {
-    needsNamespaces: true,
-    inject: (context) => cutZone(context, [CLIENT_ADDRESS]),
-  },
-  "cut-zone-from-servers": {
-    needsNamespaces: true,
-    inject: (context) => cutZone(context, []),
-  },
+  "isolate-zone": { needsNamespaces: true, inject: (context) => cutZone(context, [CLIENT_ADDRESS]) },
+  "cut-zone-from-servers": { needsNamespaces: true, inject: (context) => cutZone(context, []) },
   "isolate-coordinator": {
     needsNamespaces: true,
     async inject({ cluster }) {
