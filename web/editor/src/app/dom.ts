@@ -1,4 +1,5 @@
 import { createElement as createIconElement, type IconNode } from "lucide";
+import { SOFT_BREAK } from "../binding/schema.js";
 
 /** Creates an element. String children become text nodes, so users' text is never parsed as HTML. */
 export function createElement<Tag extends keyof HTMLElementTagNameMap>(
@@ -7,8 +8,14 @@ export function createElement<Tag extends keyof HTMLElementTagNameMap>(
   ...children: (Node | string)[]
 ): HTMLElementTagNameMap[Tag] {
   const element = Object.assign(document.createElement(tag), properties);
-  element.append(...children);
+  element.append(...children.flatMap((child) => (typeof child === "string" ? renderText(child) : child)));
   return element;
+}
+
+function renderText(text: string): (Node | string)[] {
+  return text
+    .split(SOFT_BREAK)
+    .flatMap((segment, index) => (index > 0 ? [document.createElement("br"), segment] : segment));
 }
 
 export function createIcon(icon: IconNode): SVGElement {

@@ -13,7 +13,7 @@ function applyAddress(view: EditorView, address: string, hadTarget: boolean): vo
     );
   }
   if (hadTarget && !hasTarget(view.state)) throw new Error("Someone else has deleted the text to link.");
-  setLink(url)(view.state, view.dispatch);
+  setLink(url, address)(view.state, view.dispatch);
 }
 
 function hasTarget(state: EditorState): boolean {

@@ -1,3 +1,4 @@
+import { SOFT_BREAK } from "../binding/schema.js";
 import { createButton, createElement } from "./dom.js";
 
 export interface Notice {
@@ -21,7 +22,8 @@ export class NoticeList {
   show(key: string, { title, message, unsavedText, action, isDismissible = true, onDismiss }: Notice): void {
     const content = createElement("div", {}, createElement("strong", {}, title), " ", message);
     if (unsavedText) {
-      content.append(createElement("textarea", { readOnly: true, value: unsavedText, ariaLabel: "Unsaved text" }));
+      const value = unsavedText.replaceAll(SOFT_BREAK, "\n");
+      content.append(createElement("textarea", { readOnly: true, value, ariaLabel: "Unsaved text" }));
     }
     const dismissButton = createButton("Dismiss", () => {
       notice.remove();

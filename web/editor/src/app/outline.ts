@@ -1,6 +1,6 @@
 import type { Node } from "prosemirror-model";
 import { TextSelection } from "prosemirror-state";
-import { findHeadingType, getLineFormat } from "../binding/schema.js";
+import { findHeadingType, getLineFormat, SOFT_BREAK } from "../binding/schema.js";
 import { getTextDirection } from "../binding/text-direction.js";
 import { computeClauseNumbers } from "../editing/clause-numbers.js";
 import type { EditorContext } from "./context.js";
@@ -24,7 +24,7 @@ function collectEntries(doc: Node): OutlineEntry[] {
     const { block, indent } = getLineFormat(line);
     const isListed = findHeadingType(block) !== null || (block === "ordered" && indent === null);
     if (!isListed || line.content.size === 0 || entries.length === MAX_ENTRIES) return;
-    const title = line.textContent.slice(0, MAX_TITLE_LENGTH);
+    const title = line.textContent.slice(0, MAX_TITLE_LENGTH).replaceAll(SOFT_BREAK, " ");
     entries.push({ position: offset + 1, clauseNumber: clauseNumbers[lineIndex] ?? "", title });
   });
   return entries;

@@ -1,7 +1,7 @@
 import { type Attributes, Delta, isLineAttribute, type Op } from "@lattice-docs/client";
 import { Mark, type Node } from "prosemirror-model";
 import { convertIndexToPosition } from "./line-search.js";
-import { DEFAULT_LINE_FORMAT, type LineFormat, schema } from "./schema.js";
+import { DEFAULT_LINE_FORMAT, type LineFormat, schema, SOFT_BREAK } from "./schema.js";
 
 export { convertIndexToPosition };
 
@@ -15,6 +15,16 @@ export function getLineAttributes(line: Node): Attributes {
 
 function getInlineAttributes(text: Node): Attributes {
   return Object.fromEntries(text.marks.map((mark) => [mark.type.name, mark.attrs.value ?? true]));
+}
+
+/** Converts `text`, which has no newline, to the content of a line. */
+export function createInlineNodes(text: string, marks: readonly Mark[]): Node[] {
+  return text
+    .split(SOFT_BREAK)
+    .flatMap((segment, index) => [
+      ...(index > 0 ? [schema.nodes.softBreak.create(null, null, marks)] : []),
+      ...(segment === "" ? [] : [schema.text(segment, marks)]),
+    ]);
 }
 
 /**
@@ -38,7 +48,7 @@ export function parseLines(inserts: readonly Op[], lastLineFormat: LineFormat): 
         lines.push(schema.nodes.line.create(attributes, content));
         content = [];
       }
-      if (text !== "") content.push(schema.text(text, marks));
+      for (const node of createInlineNodes(text, marks)) content.push(node);
     });
   }
   lines.push(schema.nodes.line.create(lastLineFormat, content));

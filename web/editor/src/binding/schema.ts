@@ -6,6 +6,8 @@ export const HEADING_TYPES = ["h1", "h2", "h3", "h4", "h5", "h6"] as const;
 export const BLOCK_TYPES = [...HEADING_TYPES, "quote", "ordered", "bullet"] as const;
 export const ALIGNMENTS = ["center", "right", "justify"] as const;
 const MAX_INDENT = 8;
+/** A line break within a paragraph. */
+export const SOFT_BREAK = "\u2028";
 
 export type BlockType = (typeof BLOCK_TYPES)[number];
 export type Alignment = (typeof ALIGNMENTS)[number];
@@ -64,7 +66,7 @@ export const schema = new Schema({
   nodes: {
     doc: { content: "line+" },
     line: {
-      content: "text*",
+      content: "(text | softBreak)*",
       attrs: { block: { default: null }, indent: { default: null }, align: { default: null } },
       defining: true,
       selectable: false,
@@ -77,6 +79,14 @@ export const schema = new Schema({
       },
     },
     text: {},
+    // Browsers do not break a line at the character itself. Like the character, this node occupies one position.
+    softBreak: {
+      inline: true,
+      selectable: false,
+      leafText: () => SOFT_BREAK,
+      parseDOM: [{ tag: "br[data-soft-break]" }],
+      toDOM: () => ["br", { "data-soft-break": "" }],
+    },
   },
   marks: {
     link: {

@@ -1,13 +1,14 @@
-import { normalizeText } from "@lattice-docs/client";
+import { type Delta, normalizeText } from "@lattice-docs/client";
 import { DOMSerializer, Fragment, type Node, type ResolvedPos, Slice } from "prosemirror-model";
 import { Plugin, TextSelection, type Transaction } from "prosemirror-state";
 import type { EditorView } from "prosemirror-view";
 import { parseLines } from "../binding/conversion.js";
-import { DEFAULT_LINE_FORMAT, schema } from "../binding/schema.js";
+import { DEFAULT_LINE_FORMAT, schema, SOFT_BREAK } from "../binding/schema.js";
 import { computeClauseNumbers } from "../editing/clause-numbers.js";
-import { createTypedLines, dropLines, replaceWithLines, replaceWithText } from "../editing/replace-lines.js";
-import { NumberingSerializer, serializeText } from "./copy.js";
-import { draggedRangeField, draggedRangeKey, recordDraggedRange } from "./dragged-range.js";
+import { createTypedLines, dropLines, replaceWithText } from "../editing/replace-lines.js";
+import { dropWholeLines, pasteLines } from "../editing/whole-lines.js";
+import { closeWholeLines, cutWholeLines, NumberingSerializer, serializeText } from "./copy.js";
+import { draggedRangeField, draggedRangeKey, getDraggedRange, recordDraggedRange } from "./dragged-range.js";
 import { type ConvertedHtml, convertHtmlToDelta } from "./html-to-delta.js";
 import { describeRenumbering, DROPPED_FILES } from "./paste-conversions.js";
 
@@ -16,11 +17,22 @@ export interface ClipboardOptions {
   onPaste?: (messages: readonly string[]) => void;
 }
 
+function parseWholeLines({ ops }: Delta): Node[] {
+  return parseLines(ops, DEFAULT_LINE_FORMAT).slice(0, -1);
+}
+
+/** Word and Google Docs write a soft break in plain text as a vertical tab. */
+function normalizePlainText(text: string): string {
+  return normalizeText(text.replaceAll("\v", SOFT_BREAK).replaceAll("\u2029", "\n"));
+}
+
 /** Serializes converted HTML as the schema's own, which ProseMirror then parses without loss. */
 function serializeHtml({ contents }: ConvertedHtml): string {
-  const lines = parseLines(contents.ops, DEFAULT_LINE_FORMAT).slice(0, -1);
   const container = document.createElement("div");
-  DOMSerializer.fromSchema(schema).serializeFragment(Fragment.from(lines), {}, container);
+  DOMSerializer.fromSchema(schema).serializeFragment(Fragment.from(parseWholeLines(contents)), {}, container);
+  // ProseMirror ignores the last <br> of a line.
+  for (const line of container.children)
+    if (line.lastChild instanceof HTMLBRElement) line.append(document.createElement("br"));
   // This attribute makes ProseMirror keep white space.
   container.firstElementChild?.setAttribute("data-pm-slice", "1 1 []");
   return container.innerHTML;
@@ -29,7 +41,7 @@ function serializeHtml({ contents }: ConvertedHtml): string {
 /** Plain text takes the formats that typing would. */
 function parseText(text: string, { pos }: ResolvedPos, _isPlain: boolean, { state }: EditorView): Slice {
   const range = pos === state.selection.from ? state.selection : { from: pos, to: pos };
-  return new Slice(Fragment.from(createTypedLines(state, range, normalizeText(text))), 1, 1);
+  return new Slice(Fragment.from(createTypedLines(state, range, normalizePlainText(text))), 1, 1);
 }
 
 function getLines({ content }: Slice): readonly Node[] {
@@ -66,14 +78,12 @@ class PasteHandler {
 
   handlePaste(view: EditorView, event: ClipboardEvent, slice: Slice): void {
     const { selection, tr } = view.state;
-    this.#insertSlice(view, slice, event.clipboardData, selection.from, (lines, source) => {
-      // A source that includes the number of its only line was copied as a whole clause.
-      const options = source?.clauseNumbers.has(0) && lines.length === 1 ? { formatsLastLine: true } : {};
-      return replaceWithLines(tr, selection, lines, options)
+    this.#insertLines(view, getLines(slice), event.clipboardData, (lines, hasWholeLines) =>
+      pasteLines(tr, selection, lines, hasWholeLines)
         .scrollIntoView()
         .setMeta("paste", true)
-        .setMeta("uiEvent", "paste");
-    });
+        .setMeta("uiEvent", "paste"),
+    );
   }
 
   handleDrop(view: EditorView, event: DragEvent, slice: Slice, isMove: boolean): void {
@@ -81,38 +91,44 @@ class PasteHandler {
     // ProseMirror has found this position before it calls a handler.
     const { pos } = view.posAtCoords({ left: event.clientX, top: event.clientY })!;
     const position = TextSelection.near(doc.resolve(pos)).from;
-    const range = view.dragging ? draggedRangeKey.getState(view.state) : null;
+    const range = view.dragging ? getDraggedRange(view.state) : null;
     if (range && isMove && position >= range.from && position <= range.to) return;
     // `slice` is the selection as it was when the drag started, without the remote edits since then.
     const currentSlice = range ? doc.slice(range.from, range.to, true) : slice;
     view.focus();
-    this.#insertSlice(view, currentSlice, event.dataTransfer, position, (lines) =>
-      dropLines(tr, position, lines, range && isMove ? range : undefined).setMeta("uiEvent", "drop"),
-    );
+    this.#insertLines(view, getLines(currentSlice), event.dataTransfer, (lines, hasWholeLines) => {
+      const removedRange = range && isMove ? range : undefined;
+      const dropContent = (range?.hasWholeLines ?? hasWholeLines) ? dropWholeLines : dropLines;
+      return dropContent(tr, position, lines, removedRange).setMeta("uiEvent", "drop");
+    });
   }
 
-  #insertSlice(
+  #insertLines(
     view: EditorView,
-    slice: Slice,
+    lines: readonly Node[],
     data: DataTransfer | null,
-    position: number,
-    createTransaction: (lines: readonly Node[], source: ConvertedHtml | null) => Transaction,
+    createTransaction: (lines: readonly Node[], hasWholeLines: boolean) => Transaction,
   ): void {
     const source = this.#source;
     this.#source = null;
-    const lines = getLines(slice);
+    const hasWholeLines = source?.hasWholeLines ?? false;
     const hasText = lines.some((line) => line.content.size > 0);
     const conversions = new Set(source?.conversions);
     // Word adds a picture of the copied text to the clipboard, so a file counts only by itself.
     if (!hasText && data?.files.length) conversions.add(DROPPED_FILES);
     const messages = [...conversions].map(({ message }) => message);
-    if (hasText || (lines.length > 1 && conversions.size === 0)) {
-      const firstLineIndex = view.state.doc.resolve(position).index(0);
+    if (hasText || ((lines.length > 1 || hasWholeLines) && conversions.size === 0)) {
       const oldDoc = view.state.doc;
-      view.dispatch(createTransaction(lines, source));
+      const transaction = createTransaction(lines, hasWholeLines);
+      // The selection ends in the last inserted line, or at the start of the next one.
+      const { $to } = transaction.selection;
+      const endsBeforeLine = hasWholeLines && $to.parentOffset === 0 && $to.parent.content.size > 0;
+      const nextLineIndex = $to.index(0) + (endsBeforeLine ? 0 : 1);
+      if (source) transaction.insert(endsBeforeLine ? $to.before() : $to.after(), parseWholeLines(source.notes));
+      view.dispatch(transaction);
       if (view.state.doc === oldDoc) return;
       if (source?.isForeign) {
-        const actualNumbers = computeClauseNumbers(view.state.doc).slice(firstLineIndex);
+        const actualNumbers = computeClauseNumbers(view.state.doc).slice(nextLineIndex - lines.length);
         const renumbering = describeRenumbering(source.clauseNumbers, actualNumbers);
         if (renumbering !== null) messages.push(renumbering);
       }
@@ -137,14 +153,15 @@ export function createClipboardPlugin(options: ClipboardOptions = {}): Plugin {
       clipboardTextParser: parseText,
       handlePaste: (view, event, slice) => (pasteHandler.handlePaste(view, event, slice), true),
       handleDrop: (view, event, slice, isMove) => (pasteHandler.handleDrop(view, event, slice, Boolean(isMove)), true),
-      handleDOMEvents: { dragstart: recordDraggedRange, paste: pasteAfterComposition },
+      handleDOMEvents: { dragstart: recordDraggedRange, cut: cutWholeLines, paste: pasteAfterComposition },
+      transformCopied: closeWholeLines,
       clipboardSerializer,
       clipboardTextSerializer: serializeText,
       handleTextInput(view, from, to, text) {
         // Input methods and text expanders may deliver line breaks and control characters as typed text.
-        const validText = normalizeText(text);
+        const validText = normalizePlainText(text);
         const isWithinLine = from > 0 && view.state.doc.resolve(from).end() >= to;
-        if (isWithinLine && validText === text && !text.includes("\n")) return false;
+        if (isWithinLine && validText === text && !text.includes("\n") && !text.includes(SOFT_BREAK)) return false;
         view.dispatch(replaceWithText(view.state, { from, to }, validText).setMeta("uiEvent", "input"));
         return true;
       },

@@ -7,9 +7,8 @@ import {
   normalizeLink,
   readLineFormat,
 } from "../binding/schema.js";
-import { formatLetters, formatRoman } from "../editing/clause-numbers.js";
-
-export type Style = ReadonlyMap<string, string>;
+import type { Style } from "./html-styles.js";
+import type { ListLabel } from "./list-labels.js";
 
 const TAG_ATTRIBUTES = new Map<string, Attributes>([
   ["b", { bold: true }],
@@ -22,9 +21,8 @@ const TAG_ATTRIBUTES = new Map<string, Attributes>([
   ["sub", { script: "sub" }],
   ["sup", { script: "super" }],
 ]);
-/** Browsers display a larger Roman number in decimal. */
-const MAX_ALPHABETIC_NUMBER = 3999;
 const MIN_BOLD_WEIGHT = 600;
+const MIN_SCRIPT_RAISE_POINTS = 2;
 const POINTS_PER_INDENT = 36;
 const POINTS_PER_UNIT = new Map([
   ["pt", 1],
@@ -32,19 +30,6 @@ const POINTS_PER_UNIT = new Map([
   ["in", 72],
   ["cm", 72 / 2.54],
 ]);
-/** Word's markers for bullets are symbols or the letter "o"; any other letter or digit is a number. */
-const NUMBERED_MARKER = /^(?!o$).*[a-z0-9]/i;
-
-/**
- * Parses the `style` attribute. `element.style` would omit Word's `mso-` properties, and is empty
- * under a Content-Security-Policy that forbids inline styles.
- */
-export function parseStyle(element: Element): Style {
-  const declarations = (element.getAttribute("style") ?? "").toLowerCase();
-  return new Map(
-    [...declarations.matchAll(/(?:^|;)\s*([\w-]+)\s*:([^;]*)/g)].map(([, name, value]) => [name!, value!.trim()]),
-  );
-}
 
 /** Returns the inline attributes of the text inside `element`. A style overrides the tag. */
 export function readInlineAttributes(element: Element, style: Style, inherited: Attributes): Attributes {
@@ -60,73 +45,31 @@ export function readInlineAttributes(element: Element, style: Style, inherited: 
   if (decoration.includes("line-through")) attributes.strike = true;
   const verticalAlign = style.get("vertical-align");
   if (verticalAlign === "sub" || verticalAlign === "super") attributes.script = verticalAlign;
+  // Word's raised and lowered text, with which people also write exponents.
+  const raise = Number.parseFloat(style.get("mso-text-raise") ?? "");
+  if (Math.abs(raise) >= MIN_SCRIPT_RAISE_POINTS) attributes.script = raise > 0 ? "super" : "sub";
   if (element.localName === "a") attributes.link = normalizeLink(element.getAttribute("href") ?? "");
   return Object.fromEntries(Object.entries(attributes).filter(([, value]) => value));
 }
 
 /** Returns the format of the lines inside the block `element`. */
-export function readBlockFormat(element: HTMLElement, style: Style, inherited: LineFormat): LineFormat {
+export function readBlockFormat(
+  element: HTMLElement,
+  style: Style,
+  inherited: LineFormat,
+  label: ListLabel | null,
+): LineFormat {
   const textAlign = style.get("text-align") ?? element.getAttribute("align")?.toLowerCase();
   const ownFormat = readLineFormat(element);
   const align = textAlign
     ? (ALIGNMENTS.find((alignment) => alignment === textAlign) ?? null)
     : (ownFormat.align ?? inherited.align);
-  const listFormat = readHtmlListItem(element) ?? readWordListItem(element, style);
-  if (listFormat) return { ...listFormat, align };
+  if (label) return { block: label.block ?? readBlockType(element), indent: label.indent, align };
   return {
     block: ownFormat.block ?? inherited.block ?? readBlockType(element),
-    indent: ownFormat.indent ?? (inherited.block ? inherited.indent : readMarginIndent(style)),
+    indent: ownFormat.indent ?? (inherited.block ? inherited.indent : (readMarginIndent(style) ?? inherited.indent)),
     align,
   };
-}
-
-type ListFormat = Pick<LineFormat, "block" | "indent">;
-
-function readHtmlListItem(element: Element): ListFormat | null {
-  if (element.localName !== "li") return null;
-  const findList = (child: Element) => child.parentElement?.closest("ol, ul");
-  let depth = 0;
-  for (let list = findList(element); list; list = findList(list)) depth++;
-  // Google Docs and Word for the web state the level, as they may copy a sublist by itself.
-  const statedLevel = element.getAttribute("aria-level") ?? element.getAttribute("data-aria-level");
-  return {
-    block: findList(element)?.localName === "ol" ? "ordered" : "bullet",
-    indent: clampIndent(Number(statedLevel ?? depth) - 1),
-  };
-}
-
-/** Word writes a list item as a paragraph with `mso-list: l0 level2` and its marker as text. */
-function readWordListItem(element: Element, style: Style): ListFormat | null {
-  const level = /level(\d+)/.exec(style.get("mso-list") ?? "")?.[1];
-  if (level === undefined) return null;
-  return {
-    block: NUMBERED_MARKER.test(readListMarker(element) ?? "") ? "ordered" : "bullet",
-    indent: clampIndent(Number(level) - 1),
-  };
-}
-
-/** Whether `element` holds a list item's number or bullet as text, as Word and Lattice write it. */
-export function isListMarker(element: Element, style: Style): boolean {
-  return style.get("mso-list") === "ignore" || element.hasAttribute("data-clause-number");
-}
-
-function readListMarker(item: Element): string | null {
-  const marker = [...item.querySelectorAll("span")].find((span) => isListMarker(span, parseStyle(span)));
-  return marker?.textContent.trim() ?? null;
-}
-
-/** Returns the number that the source displays for the numbered list item `element`, if it states one. */
-export function readClauseNumber(element: Element, style: Style): string | null {
-  const list = element.parentElement;
-  if (!(element instanceof HTMLLIElement && list instanceof HTMLOListElement)) return readListMarker(element);
-  let count = list.start;
-  for (let item = element.previousElementSibling; item; item = item.previousElementSibling) {
-    if (item.localName === "li") count++;
-  }
-  const type = style.get("list-style-type") ?? parseStyle(list).get("list-style-type") ?? list.type;
-  if (count < 1 || count > MAX_ALPHABETIC_NUMBER) return String(count);
-  const formatCount = /^a$|alpha|latin/i.test(type) ? formatLetters : /^i$|roman/i.test(type) ? formatRoman : String;
-  return /^(upper|A|I)/.test(type) ? formatCount(count).toUpperCase() : formatCount(count);
 }
 
 function readBlockType({ localName, classList }: Element): LineFormat["block"] {

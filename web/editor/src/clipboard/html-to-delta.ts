@@ -1,182 +1,290 @@
-import { type Attributes, Delta, normalizeText } from "@lattice-docs/client";
-import { DEFAULT_LINE_FORMAT, HEADING_TYPES, type LineFormat } from "../binding/schema.js";
+import { type Attributes, type Delta, normalizeText } from "@lattice-docs/client";
+import { clampIndent, DEFAULT_LINE_FORMAT, HEADING_TYPES, type LineFormat, SOFT_BREAK } from "../binding/schema.js";
+import { readBlockFormat, readInlineAttributes } from "./html-formats.js";
+import { createStyleReader, type Style, type StyleReader } from "./html-styles.js";
+import { LineBuilder } from "./line-builder.js";
+import { formatCheckBox, isListMarker, type ListLabel, readListLabel } from "./list-labels.js";
 import {
-  isListMarker,
-  parseStyle,
-  readBlockFormat,
-  readClauseNumber,
-  readInlineAttributes,
-  type Style,
-} from "./html-formats.js";
-import { findConversion, type PasteConversion } from "./paste-conversions.js";
+  APPROXIMATE_LABELS,
+  findConversion,
+  LITERAL_LABELS,
+  NOTES,
+  type PasteConversion,
+  UNKNOWN_SYMBOLS,
+} from "./paste-conversions.js";
+import { decodeSymbols, readFontName } from "./symbol-fonts.js";
+import { computeColumnIndexes } from "./table-columns.js";
 
+const PARAGRAPH_SELECTOR = [...HEADING_TYPES, "p, li, [data-block]"].join(", ");
 const BLOCK_SELECTOR = [
-  ...HEADING_TYPES,
-  "p, div, li, ol, ul, dl, dt, dd, blockquote, pre, tr, caption, figure, figcaption, address",
-  "section, article, header, footer, aside, nav, main, hr",
+  PARAGRAPH_SELECTOR,
+  "div, ol, ul, dl, dt, dd, blockquote, pre, table, tr, caption, figure, figcaption, address",
+  "section, article, header, footer, aside, nav, main, hr, center, details, summary, fieldset, legend",
 ].join(", ");
-const IGNORED_SELECTOR = "script, style, title, template, noscript, select, [hidden], br.Apple-interchange-newline";
+const IGNORED_SELECTOR = [
+  "script, style, title, template, noscript, rp, annotation, [hidden], input[type=hidden], input[type=password]",
+  "br.Apple-interchange-newline",
+].join(", ");
+/** The text that a browser or a layout puts around an element's own. */
+const AFFIXES_BY_SELECTOR = [
+  ["q", "“", "”"],
+  ["rt", "(", ")"],
+  ["a.sdfootnotesym, a.sdendnotesym", "", " "],
+] as const;
 const COLLAPSIBLE_WHITESPACE = /[ \t\r\n\f]+/g;
 
 export interface ConvertedHtml {
   /** Whole lines. */
   readonly contents: Delta;
+  /** The lines of footnotes and endnotes, which must not be joined to the text at the paste. */
+  readonly notes: Delta;
   readonly conversions: ReadonlySet<PasteConversion>;
   /** False for a copy from an editor like this one. */
   readonly isForeign: boolean;
+  /** False if the first and last lines may be parts of paragraphs. */
+  readonly hasWholeLines: boolean;
   /** The numbers that the source displays, by line index. */
   readonly clauseNumbers: ReadonlyMap<number, string>;
 }
 
 interface Context {
+  readonly builder: LineBuilder;
   readonly attributes: Attributes;
   readonly lineFormat: LineFormat;
+  readonly fontName: string;
+  readonly isUppercase: boolean;
   readonly preservesWhitespace: boolean;
+  readonly isInsideParagraph: boolean;
   readonly isInsideCell: boolean;
-}
-
-/** Accumulates lines, collapsing white space as a browser does. */
-class LineBuilder {
-  readonly delta = new Delta();
-  readonly conversions = new Set<PasteConversion>();
-  readonly clauseNumbers = new Map<number, string>();
-  lineCount = 0;
-  droppedElementCount = 0;
-  #lineHasText = false;
-  #acceptsSpace = false;
-  #pendingSpace: Attributes | null = null;
-
-  appendCollapsible(text: string, context: Context): void {
-    const collapsed = text.replace(COLLAPSIBLE_WHITESPACE, " ");
-    if (collapsed.startsWith(" ")) this.#pendingSpace ??= context.attributes;
-    const words = collapsed.replace(/^ | $/g, "");
-    if (words === "") return;
-    this.appendPreserved(words, context);
-    if (collapsed.endsWith(" ")) this.#pendingSpace = context.attributes;
-  }
-
-  appendPreserved(text: string, context: Context): void {
-    normalizeText(text)
-      .split("\n")
-      .forEach((segment, index) => {
-        if (index > 0) this.endLine(context);
-        if (segment === "") return;
-        if (this.#pendingSpace && this.#acceptsSpace) this.delta.insert(" ", this.#pendingSpace);
-        this.delta.insert(segment, context.attributes);
-        this.#pendingSpace = null;
-        this.#lineHasText = this.#acceptsSpace = true;
-      });
-  }
-
-  separateCells(): void {
-    this.delta.insert("\t");
-    this.#lineHasText = true;
-    this.#acceptsSpace = false;
-  }
-
-  endLine({ lineFormat }: Context): void {
-    const attributes = Object.entries(lineFormat).filter(([, value]) => value !== null);
-    this.delta.insert("\n", Object.fromEntries(attributes));
-    this.lineCount++;
-    this.#lineHasText = this.#acceptsSpace = false;
-  }
-
-  endNonEmptyLine(context: Context): void {
-    if (this.#lineHasText) this.endLine(context);
-  }
+  /** Those of the innermost table. */
+  readonly columnIndexes?: ReadonlyMap<Element, number>;
+  /** The index of the innermost list item's first line, which is the only one with its label. */
+  readonly itemLineIndex?: number;
 }
 
 /**
  * Converts HTML to whole lines with the formats of the schema. A table row becomes one line with
- * tabs between its cells. `DOMParser` runs no script and loads no resource.
+ * tabs between its columns. `DOMParser` runs no script and loads no resource.
  */
 export function convertHtmlToDelta(html: string): ConvertedHtml {
-  const { body } = new DOMParser().parseFromString(html, "text/html");
-  const builder = new LineBuilder();
-  const isForeign = body.querySelector("[data-pm-slice]") === null;
-  const context: Context = {
-    attributes: {},
-    lineFormat: DEFAULT_LINE_FORMAT,
-    preservesWhitespace: !isForeign,
-    isInsideCell: false,
-  };
-  visitChildren(body, context, builder);
-  builder.endNonEmptyLine(context);
-  // Applications wrap even a single copied word in its list item.
-  if (builder.lineCount === 1 && body.querySelector("li")) builder.clauseNumbers.clear();
-  const { delta: contents, conversions, clauseNumbers } = builder;
-  return { contents, conversions, isForeign, clauseNumbers };
+  // Outside a table, the parser would drop these tags and join the cells.
+  const startsInTable = /^(\s|<meta[^>]*>|<!--[^>]*>)*<(t[rdh]|tbody|thead|col|colgroup)\b/i.test(html);
+  const source = new DOMParser().parseFromString(startsInTable ? `<table>${html}` : html, "text/html");
+  return new HtmlConverter(source).convertBody(source.body);
 }
 
-function visitChildren(parent: Element, context: Context, builder: LineBuilder): void {
-  for (const child of parent.childNodes) {
-    if (child instanceof Element) visitElement(child as HTMLElement, context, builder);
-    else if (!(child instanceof Text)) continue;
-    else if (context.preservesWhitespace) builder.appendPreserved(child.data, context);
-    else builder.appendCollapsible(child.data, context);
+class HtmlConverter {
+  readonly #readStyle: StyleReader;
+  readonly #conversions = new Set<PasteConversion>();
+  readonly #notes = new LineBuilder();
+  #droppedElementCount = 0;
+
+  constructor(source: Document) {
+    this.#readStyle = createStyleReader(source);
+  }
+
+  convertBody(body: HTMLElement): ConvertedHtml {
+    const sliceDepths = body.querySelector<HTMLElement>("[data-pm-slice]")?.dataset.pmSlice;
+    const isForeign = sliceDepths === undefined;
+    const context: Context = {
+      builder: new LineBuilder(),
+      attributes: {},
+      lineFormat: DEFAULT_LINE_FORMAT,
+      fontName: "",
+      isUppercase: false,
+      preservesWhitespace: !isForeign,
+      isInsideParagraph: false,
+      isInsideCell: false,
+    };
+    this.#visitChildren(body, context);
+    endParagraph(context);
+    const [main, notes] =
+      context.builder.lineCount > 0 ? [context.builder, this.#notes] : [this.#notes, context.builder];
+    const { lineCount, structuredLineIndexes, clauseNumbers } = main;
+    // Applications wrap even a single copied word in its list item or heading, but include no marker then.
+    const isPhrase = lineCount === 1 && ![...body.querySelectorAll("span")].some((span) => this.#isMarker(span));
+    if (isPhrase) clauseNumbers.clear();
+    const hasWholeLines = isForeign
+      ? !isPhrase && (structuredLineIndexes.has(0) || structuredLineIndexes.has(lineCount - 1))
+      : sliceDepths.startsWith("0 0");
+    const conversions = this.#conversions;
+    return { contents: main.delta, notes: notes.delta, conversions, isForeign, hasWholeLines, clauseNumbers };
+  }
+
+  #isMarker(element: Element): boolean {
+    return isListMarker(element, this.#readStyle(element));
+  }
+
+  #visitChildren(parent: Element, context: Context, separatesChildren = false): void {
+    for (const child of parent.childNodes) {
+      if (child instanceof Element) this.#visitElement(child as HTMLElement, context);
+      else if (child instanceof Text) this.#visitText(child.data, context);
+      if (separatesChildren) context.builder.appendSpace(context.attributes);
+    }
+  }
+
+  #visitText(data: string, context: Context): void {
+    const { builder, attributes } = context;
+    const decoded = decodeSymbols(data, context.fontName);
+    if (/\p{Private_Use}/u.test(decoded)) this.#conversions.add(UNKNOWN_SYMBOLS);
+    const text = context.isUppercase ? decoded.toUpperCase() : decoded;
+    if (context.preservesWhitespace) {
+      appendPreserved(text, context);
+      return;
+    }
+    const collapsed = text.replace(COLLAPSIBLE_WHITESPACE, " ");
+    if (collapsed.startsWith(" ")) builder.appendSpace(attributes);
+    appendPreserved(collapsed.replace(/^ | $/g, ""), context);
+    if (collapsed.endsWith(" ")) builder.appendSpace(attributes);
+  }
+
+  #visitElement(element: HTMLElement, outer: Context): void {
+    const style = this.#readStyle(element);
+    const conversion = findConversion(element, style);
+    if (conversion) this.#conversions.add(conversion);
+    if (conversion?.dropsContent) this.#droppedElementCount++;
+    if (conversion?.dropsContent || isIgnored(element, style)) return;
+    const context = createInnerContext(element, style, outer);
+    const { builder, attributes } = context;
+    const replacementText = readReplacementText(element, style);
+    if (conversion === NOTES && builder !== this.#notes) {
+      const position = { lineFormat: DEFAULT_LINE_FORMAT, isInsideCell: false, itemLineIndex: undefined };
+      const noteContext = { ...context, ...position, builder: this.#notes };
+      this.#visitBlock(element, style, noteContext, noteContext);
+    } else if (replacementText !== null) {
+      appendPreserved(replacementText, context);
+    } else if (element.localName === "br") {
+      visitBreak(element, style, context);
+    } else if (element instanceof HTMLTableCellElement) {
+      this.#visitCell(element, context);
+    } else if (
+      element.matches(BLOCK_SELECTOR) ||
+      /^(block|flex|grid|list-item|table-row)$/.test(style.get("display") ?? "")
+    ) {
+      this.#visitBlock(element, style, outer, context);
+    } else {
+      const [, prefix = "", suffix = ""] = AFFIXES_BY_SELECTOR.find(([selector]) => element.matches(selector)) ?? [];
+      builder.appendText(prefix, attributes);
+      this.#visitChildren(element, context);
+      this.#visitText(suffix, context);
+    }
+  }
+
+  #visitCell(cell: HTMLTableCellElement, context: Context): void {
+    const { builder, columnIndexes, isInsideCell } = context;
+    const getColumnIndex = (element: Element | null) => (element && columnIndexes?.get(element)) ?? 0;
+    const tabCount = Math.max(0, getColumnIndex(cell) - getColumnIndex(cell.previousElementSibling));
+    // A row of one cell is only a frame around paragraphs.
+    const isFrame = tabCount === 0 && cell.parentElement!.childElementCount === 1;
+    // Tabs in a nested table would shift the outer table's columns.
+    if (isInsideCell && tabCount > 0) builder.startCell(" |".repeat(tabCount) + " ");
+    else if (!isInsideCell && !isFrame) builder.startCell("\t".repeat(tabCount));
+    this.#visitChildren(cell, { ...context, isInsideCell: isInsideCell || !isFrame });
+  }
+
+  #visitBlock(element: HTMLElement, style: Style, outer: Context, inner: Context): void {
+    const { builder } = inner;
+    endParagraph(outer);
+    const { lineCount: lineIndex } = builder;
+    const droppedElementCount = this.#droppedElementCount;
+    const label = this.#readLabel(element, inner);
+    const context: Context = {
+      ...inner,
+      lineFormat: readBlockFormat(element, style, outer.lineFormat, label),
+      isInsideParagraph: element.matches(PARAGRAPH_SELECTOR),
+      ...(label && { itemLineIndex: lineIndex }),
+      ...(element instanceof HTMLTableElement && { columnIndexes: computeColumnIndexes(element) }),
+    };
+    const hasLiteralLabel = label?.block === null && label.text !== "";
+    if (hasLiteralLabel) builder.startLabel(label.text + (context.isInsideCell ? " " : "\t"));
+    this.#visitChildren(
+      element,
+      context,
+      /flex|grid|table-row/.test(style.get("display") ?? "") && !element.matches("tr"),
+    );
+    // A paragraph whose whole content was dropped, such as a deleted clause, leaves no empty line.
+    const isIntact = this.#droppedElementCount === droppedElementCount;
+    if (hasLiteralLabel) builder.endLabel(isIntact);
+    const isEmptyParagraph = builder.lineCount === lineIndex && isIntact && element.matches("p, [data-block]");
+    if (isEmptyParagraph && !context.isInsideCell) endLine(context);
+    else endParagraph(context);
+    if (label?.block === "ordered" && label.text !== "" && builder.lineCount > lineIndex) {
+      builder.clauseNumbers.set(lineIndex, label.text);
+    }
+  }
+
+  #readLabel(element: HTMLElement, { builder, isInsideCell }: Context): ListLabel | null {
+    const label = readListLabel(element, this.#readStyle);
+    if (label === null) return null;
+    if (label.isApproximate) this.#conversions.add(APPROXIMATE_LABELS);
+    // A row is one line, and a note is not a clause, so neither has computed labels.
+    const block = isInsideCell || builder === this.#notes ? null : label.block;
+    if (block === null && label.text !== "") this.#conversions.add(LITERAL_LABELS);
+    return { ...label, block };
   }
 }
 
-function visitElement(element: HTMLElement, outer: Context, builder: LineBuilder): void {
-  const style = parseStyle(element);
-  const conversion = findConversion(element, style);
-  if (conversion) builder.conversions.add(conversion);
-  if (conversion?.dropsContent) builder.droppedElementCount++;
-  if (conversion?.dropsContent || isIgnored(element, style)) return;
-  const context: Context = {
+function createInnerContext(element: Element, style: Style, outer: Context): Context {
+  const textTransform = style.get("text-transform");
+  return {
     ...outer,
     attributes: readInlineAttributes(element, style, outer.attributes),
+    fontName: readFontName(style) ?? outer.fontName,
+    isUppercase: textTransform ? textTransform === "uppercase" : outer.isUppercase,
     preservesWhitespace:
       outer.preservesWhitespace ||
       element.localName === "pre" ||
       /^(pre|break-spaces)/.test(style.get("white-space") ?? style.get("white-space-collapse") ?? ""),
   };
-  const wordWhitespace = readWordWhitespace(element, style);
-  if (wordWhitespace !== null) {
-    builder.appendPreserved(wordWhitespace, context);
-  } else if (element.matches("td, th")) {
-    if (element.previousElementSibling) builder.separateCells();
-    visitChildren(element, { ...context, isInsideCell: true }, builder);
-  } else if (element.localName === "br") {
-    if (context.isInsideCell) builder.appendCollapsible(" ", context);
-    else builder.endLine(context);
-  } else if (!element.matches(BLOCK_SELECTOR)) {
-    visitChildren(element, context, builder);
-  } else if (context.isInsideCell) {
-    visitChildren(element, context, builder);
-    builder.appendCollapsible(" ", context);
-  } else {
-    builder.endNonEmptyLine(outer);
-    const lineFormat = readBlockFormat(element, style, outer.lineFormat);
-    const clauseNumber = lineFormat.block === "ordered" ? readClauseNumber(element, style) : null;
-    const lineIndex = builder.lineCount;
-    visitBlock(element, { ...context, lineFormat }, builder);
-    if (clauseNumber !== null && builder.lineCount > lineIndex) builder.clauseNumbers.set(lineIndex, clauseNumber);
-  }
 }
 
-function visitBlock(element: Element, context: Context, builder: LineBuilder): void {
-  const { lineCount, droppedElementCount } = builder;
-  visitChildren(element, context, builder);
-  // A paragraph whose whole content was dropped, such as a deleted clause, leaves no empty line.
-  const isEmptyParagraph =
-    builder.lineCount === lineCount &&
-    builder.droppedElementCount === droppedElementCount &&
-    element.matches("p, [data-block]");
-  if (isEmptyParagraph) builder.endLine(context);
-  else builder.endNonEmptyLine(context);
+function appendPreserved(text: string, context: Context): void {
+  const { builder, attributes, isInsideCell } = context;
+  normalizeText(text)
+    .split("\n")
+    .forEach((segment, index) => {
+      if (index > 0 && (context.isInsideParagraph || isInsideCell)) builder.appendBreak(attributes);
+      else if (index > 0) endLine(context);
+      builder.appendText(isInsideCell ? segment.replaceAll("\t", " ") : segment, attributes);
+    });
+}
+
+function visitBreak(element: Element, style: Style, context: Context): void {
+  const { builder } = context;
+  const isLayoutBreak = element.hasAttribute("clear") || style.has("page-break-before");
+  if (builder.lineHasContent) builder.appendBreak(context.attributes);
+  else if (isLayoutBreak) return;
+  else if (context.isInsideParagraph || context.isInsideCell) builder.appendBreak(context.attributes);
+  // Google Docs writes an empty paragraph as a <br> between paragraphs.
+  else endLine(context);
+}
+
+function endParagraph(context: Context): void {
+  if (context.isInsideCell) context.builder.separateParagraphs();
+  else if (context.builder.lineHasContent) endLine(context);
+}
+
+function endLine({ builder, lineFormat, itemLineIndex = Infinity }: Context): void {
+  const continuesItem = builder.lineCount > itemLineIndex && lineFormat.block !== null;
+  const indent = clampIndent((lineFormat.indent ?? 0) + 1);
+  builder.endLine(continuesItem ? { ...lineFormat, block: null, indent } : lineFormat);
 }
 
 function isIgnored(element: Element, style: Style): boolean {
   // Word fills an empty paragraph with <o:p>&nbsp;</o:p>.
   const isWordFiller = element.localName === "o:p" && element.textContent.trim() === "";
-  return (
-    isWordFiller || isListMarker(element, style) || style.get("display") === "none" || element.matches(IGNORED_SELECTOR)
-  );
+  const isHidden = style.get("display") === "none" || style.get("visibility") === "hidden";
+  return isWordFiller || isHidden || isListMarker(element, style) || element.matches(IGNORED_SELECTOR);
 }
 
-/** Word writes tabs and runs of ordinary spaces as no-break spaces in a marked span. */
-function readWordWhitespace(element: Element, style: Style): string | null {
+/** Returns the text that `element` displays, if that is not its content. */
+function readReplacementText(element: Element, style: Style): string | null {
+  if (element.hasAttribute("data-soft-break")) return SOFT_BREAK;
+  if (element instanceof HTMLSelectElement) return [...element.selectedOptions].map(({ text }) => text).join(", ");
+  if (element instanceof HTMLInputElement) {
+    return ["checkbox", "radio"].includes(element.type) ? formatCheckBox(element.checked) : element.value;
+  }
+  // Word writes tabs and runs of ordinary spaces as no-break spaces in a marked span.
   const tabCount = /^\d\d?$/.exec(style.get("mso-tab-count") ?? "")?.[0];
   if (tabCount !== undefined) return "\t".repeat(Number(tabCount));
   if (!style.has("mso-spacerun")) return null;

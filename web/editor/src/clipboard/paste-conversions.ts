@@ -1,5 +1,5 @@
 import { normalizeLink } from "../binding/schema.js";
-import type { Style } from "./html-formats.js";
+import type { Style } from "./html-styles.js";
 
 /** Content that the schema cannot hold as the source has it. */
 export interface PasteConversion {
@@ -7,7 +7,8 @@ export interface PasteConversion {
   readonly message: string;
   /** Whether the element's content is omitted, rather than pasted as ordinary text. */
   readonly dropsContent: boolean;
-  readonly matches: (element: Element, style: Style) => boolean;
+  /** Absent if the converter itself detects the conversion. */
+  readonly matches?: (element: Element, style: Style) => boolean;
 }
 
 /** Word's comments, then those of LibreOffice and of pages that Google Docs exports. */
@@ -20,6 +21,33 @@ export const DROPPED_FILES: PasteConversion = {
   message: "Images and embedded files were left out.",
   dropsContent: true,
   matches: (element) => element.matches("img, svg, video, audio, canvas, iframe, object, embed"),
+};
+
+/** LibreOffice's notes, those of pages that Google Docs exports, and those of web pages. Word's have a style. */
+const NOTE_SELECTOR = [
+  "div[id^=sdfootnote], div[id^=sdendnote], div:has(> p > a[href^='#ftnt_ref'])",
+  "[role=doc-footnote], [role=doc-endnotes], :is(section, div, aside).footnotes",
+].join(", ");
+
+export const NOTES: PasteConversion = {
+  message: "Footnotes and endnotes became paragraphs at the end.",
+  dropsContent: false,
+  matches: (element, style) => /^(foot|end)note/.test(style.get("mso-element") ?? "") || element.matches(NOTE_SELECTOR),
+};
+
+export const LITERAL_LABELS: PasteConversion = {
+  message: "Some numbers and labels became ordinary text, which is not renumbered.",
+  dropsContent: false,
+};
+
+export const APPROXIMATE_LABELS: PasteConversion = {
+  message: "Some list labels were not in the clipboard and were replaced by numbers, so check them.",
+  dropsContent: false,
+};
+
+export const UNKNOWN_SYMBOLS: PasteConversion = {
+  message: "Some symbols depend on their font, so check them.",
+  dropsContent: false,
 };
 
 const CONVERSIONS: readonly PasteConversion[] = [
@@ -47,16 +75,16 @@ const CONVERSIONS: readonly PasteConversion[] = [
     matches: (element, style) => style.get("mso-hide") === "all" && element.textContent.trim() !== "",
   },
   DROPPED_FILES,
+  NOTES,
   {
-    message: "Footnotes and endnotes became paragraphs at the end.",
+    message: "Formulas became plain text, so check them.",
     dropsContent: false,
-    matches: (element, style) =>
-      /^(foot|end)note/.test(style.get("mso-element") ?? "") || element.matches("div[id^=sdfootnote]"),
+    matches: (element) => element.localName === "math",
   },
   {
     message: "Table rows became lines with tabs.",
     dropsContent: false,
-    matches: (element) => element.matches("td + td, th + th, th + td"),
+    matches: (element) => element.matches(":is(td, th) + :is(td, th)"),
   },
   {
     message: "Links other than to web and email addresses became ordinary text.",
@@ -67,7 +95,7 @@ const CONVERSIONS: readonly PasteConversion[] = [
 ];
 
 export function findConversion(element: Element, style: Style): PasteConversion | undefined {
-  return CONVERSIONS.find(({ matches }) => matches(element, style));
+  return CONVERSIONS.find(({ matches }) => matches?.(element, style));
 }
 
 const MAX_LISTED_NUMBERS = 5;

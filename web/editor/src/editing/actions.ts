@@ -8,6 +8,7 @@ import {
   getSelectedFormat,
   getSelectedMarks,
   insertNoBreakSpace,
+  insertSoftBreak,
   setBlock,
   toggleBlock,
   toggleInlineFormat,
@@ -73,6 +74,7 @@ export const ACTIONS = {
   alignCenter: defineAlignAction("Center", "Mod-Shift-e", "center"),
   alignRight: defineAlignAction("Align right", "Mod-Shift-r", "right"),
   justify: defineAlignAction("Justify", "Mod-Shift-j", "justify"),
+  softBreak: { label: "Line break within a paragraph", shortcut: "Shift-Enter", command: insertSoftBreak },
   noBreakSpace: { label: "No-break space", shortcut: "Mod-Shift-Space", command: insertNoBreakSpace },
 } satisfies Record<string, Action>;
 

@@ -10,6 +10,7 @@ import {
   isListItem,
   type LineFormat,
   schema,
+  SOFT_BREAK,
 } from "../binding/schema.js";
 import { clampToText, replaceWithLines, replaceWithText } from "./replace-lines.js";
 
@@ -111,5 +112,7 @@ export const removeLinePrefix: Command = (state, dispatch) => {
   if (isListItem(format)) return setBlock(null)(state, dispatch);
   return format.indent !== null && changeIndent(-1)(state, dispatch);
 };
+
+export const insertSoftBreak = typeText(SOFT_BREAK);
 
 export const insertNoBreakSpace = typeText("\u00a0");

@@ -10,8 +10,6 @@ export function createKeymapPlugins(): Plugin[] {
     keymap({
       ...Object.fromEntries(listShortcuts().map(({ shortcut, command }) => [shortcut, command])),
       Enter: splitLine,
-      // The schema has no line break within a paragraph.
-      "Shift-Enter": splitLine,
       Backspace: removeLinePrefix,
       // Neither key moves the focus, since the next words would then go to another control.
       Tab: indentOrTypeTab,

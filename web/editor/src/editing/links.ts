@@ -1,6 +1,6 @@
-import type { ResolvedPos } from "prosemirror-model";
+import type { Node, ResolvedPos } from "prosemirror-model";
 import type { Command, EditorState } from "prosemirror-state";
-import { createMark } from "../binding/conversion.js";
+import { createInlineNodes, createMark } from "../binding/conversion.js";
 import { normalizeLink, schema } from "../binding/schema.js";
 import { clampToText, type TextRange } from "./replace-lines.js";
 
@@ -52,17 +52,46 @@ function extendToLinks({ doc, selection }: EditorState): TextRange {
   return { from: findSplitLink(from)?.from ?? from, to: findSplitLink(to)?.to ?? to };
 }
 
+/** Returns the links within `range` whose text is their own address. */
+function listSelfDescribingLinks(doc: Node, { from, to }: TextRange): Link[] {
+  const links: Link[] = [];
+  doc.nodesBetween(from, to, (_line, position) => {
+    links.push(...listLinks(doc.resolve(position + 1)));
+    return false;
+  });
+  return links.filter(
+    (link) => from <= link.from && link.to <= to && isSameAddress(doc.textBetween(link.from, link.to), link.url),
+  );
+}
+
+/** A displayed address often omits the protocol, "www." or the final slash. */
+function isSameAddress(text: string, url: string): boolean {
+  const shortenUrl = (fullUrl: string) => fullUrl.replace(/^https?:\/\/(www\.)?|\/$/g, "").toLowerCase();
+  const displayedUrl = parseAddress(text.trim());
+  return displayedUrl !== null && shortenUrl(displayedUrl) === shortenUrl(url);
+}
+
 /**
- * Links the selection to `url`, or unlinks it if `url` is null. An existing link changes as a
- * whole. At a caret outside any link, inserts `url` as linked text.
+ * Links the selection to `url`, or unlinks it if `url` is null. An existing link changes as a whole, and if its text
+ * is its address, that becomes `address`. At a caret outside any link, inserts `url` as linked text.
  */
-export function setLink(url: string | null): Command {
+export function setLink(url: string | null, address = url ?? ""): Command {
   return (state, dispatch) => {
-    const { from, to } = findLink(state) ?? extendToLinks(state);
+    const range = findLink(state) ?? extendToLinks(state);
+    const { from, to } = range;
     const transaction = state.tr;
     if (url === null) transaction.removeMark(from, to, schema.marks.link);
     else if (from === to) transaction.insert(from, schema.text(url, [createMark("link", url)]));
-    else transaction.addMark(from, to, createMark("link", url));
+    else {
+      transaction.addMark(from, to, createMark("link", url));
+      for (const link of listSelfDescribingLinks(state.doc, range).reverse()) {
+        if (link.url === url) continue;
+        const { marks } = transaction.doc.nodeAt(link.from)!;
+        // Spaces that the link includes separate it from its neighbors.
+        const text = state.doc.textBetween(link.from, link.to).replace(/\S(.*\S)?/, () => address);
+        transaction.replaceWith(link.from, link.to, createInlineNodes(text, marks));
+      }
+    }
     dispatch?.(transaction);
     return true;
   };

@@ -1,6 +1,7 @@
 import { Fragment, type Mark, type Node, Slice } from "prosemirror-model";
 import { type EditorState, TextSelection, type Transaction } from "prosemirror-state";
 import { ReplaceStep } from "prosemirror-transform";
+import { createInlineNodes } from "../binding/conversion.js";
 import { schema } from "../binding/schema.js";
 
 export interface TextRange {
@@ -61,7 +62,7 @@ export function replaceWithLines(
 export function createTypedLines(state: EditorState, range: TextRange, text: string): Node[] {
   const { attrs } = state.doc.resolve(clampToText(state.doc, range).from).parent;
   const marks = getTypingMarks(state, range);
-  return text.split("\n").map((line) => schema.nodes.line.create(attrs, line === "" ? null : schema.text(line, marks)));
+  return text.split("\n").map((line) => schema.nodes.line.create(attrs, createInlineNodes(line, marks)));
 }
 
 export function replaceWithText(state: EditorState, range: TextRange, text: string): Transaction {

@@ -114,6 +114,9 @@ function renderSegment({ type, user, description }: DescribedPassage, segment: E
   const content = serializer.serializeFragment(segment.content);
   // The row marks a change of its line's format.
   if (type === "unchanged" || (type === "formatted" && segment.childCount === 0)) return [...content.childNodes];
+  // A changed line break would otherwise be invisible.
+  for (const lineBreak of content.querySelectorAll("br"))
+    lineBreak.before(createElement("span", { className: "soft-break" }));
   const element = createChange(type, user, description, content);
   if (endsLine && type !== "formatted") element.append(createPilcrow());
   return [element];
@@ -128,7 +131,7 @@ function renderRow(line: EditorNode, content: Node[], earlier?: VersionLine, lat
     describeLineChange(getLineFormat(earlier.node), getLineFormat(later.node), later.passage.formatUsers);
   if (description)
     row.append(createChange("formatted", later.passage.user ?? earlier.passage.user, description, createPilcrow()));
-  if (!row.hasChildNodes()) row.append(createElement("br"));
+  if (!row.hasChildNodes() || line.lastChild?.type === schema.nodes.softBreak) row.append(createElement("br"));
   const [earlierNumber, laterNumber] = [earlier?.clauseNumber ?? null, later?.clauseNumber ?? null];
   if (earlierNumber !== laterNumber) {
     const marker = createElement("span", { className: "changed-number" });

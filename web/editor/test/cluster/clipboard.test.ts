@@ -120,7 +120,7 @@ test("plain text keeps blank lines, tabs and no-break spaces, and loses control 
 
   await editor.paste({ "text/plain": "a\r\n\r\nUSD\u00a0100\tb  c\rd\ve\u0007\u001f😀" });
 
-  await scenario.expectConvergence(editor, "[a\n\nUSD\u00a0100\tb  c\nd\ne😀]\n");
+  await scenario.expectConvergence(editor, "[a\n\nUSD\u00a0100\tb  c\nd\u2028e😀]\n");
 });
 
 test("typed control characters are dropped", async ({ scenario }) => {

@@ -10,6 +10,7 @@ const CONTRACT = createLines(["First  clause\twith white space", CLAUSE])
     createLines(
       ["A bullet", { block: "bullet", indent: 2 }],
       ["", CLAUSE],
+      ["\u2028Notices:\u2028\u2028 1 Main Street\u2028", CLAUSE],
       [""],
       ["  Indented body text ", { indent: 3, align: "justify" }],
       ["A quotation", { block: "quote", indent: 1 }],

@@ -2,7 +2,7 @@ import { Delta } from "@lattice-docs/client";
 import fc from "fast-check";
 import { expect } from "vitest";
 import { convertNodeToDelta } from "../../src/binding/index.js";
-import { replaceWithLines } from "../../src/editing/replace-lines.js";
+import { findWholeLines, pasteLines } from "../../src/editing/whole-lines.js";
 import { contents, PROPERTY_OPTIONS } from "../support/arbitraries.js";
 import { startBusyDocument } from "../support/busy-document.js";
 import { createState } from "../support/editor-state.js";
@@ -78,9 +78,11 @@ test("random copies pass through the system clipboard without a change", async (
     await editor.press("Mod+c");
     const target = await selectRange(replaced.start, replaced.length - 1);
     await editor.press("Mod+v");
-    expected = convertNodeToDelta(
-      replaceWithLines(target.tr, target.selection, source.selection.content().content.content).doc,
-    );
+    const wholeLines = findWholeLines(source.doc, source.selection);
+    const { from, to } = wholeLines ?? source.selection;
+    const lines = source.doc.slice(from, to, true).content.content;
+    const pastedLines = from < to ? lines : [source.doc.resolve(from).parent];
+    expected = convertNodeToDelta(pasteLines(target.tr, target.selection, pastedLines, wholeLines !== null).doc);
   }
 
   await expectContents(expected);

@@ -15,7 +15,7 @@ const inlineAttributes = fc.constantFrom(
 );
 const lineAttributes = fc.constantFrom({}, { block: "h1" }, { block: "ordered", indent: 2 }, { align: "center" });
 const newline = lineAttributes.map((attributes) => ({ insert: "\n", attributes }));
-const text = fc.record({ insert: fc.constantFrom("a", "b", "ab", " ", "é"), attributes: inlineAttributes });
+const text = fc.record({ insert: fc.constantFrom("a", "b", "ab", " ", "é", "\u2028"), attributes: inlineAttributes });
 const inserts = fc
   .array(fc.oneof(text, text, newline), { maxLength: 8 })
   .map((operations) =>

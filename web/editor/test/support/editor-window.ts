@@ -41,7 +41,15 @@ export class EditorWindow {
   }
 
   getText(): Promise<string> {
-    return this.textbox.evaluate((root) => [...root.children].map((line) => `${line.textContent}\n`).join(""));
+    return this.textbox.evaluate((root) => {
+      const readText = (node: Node): string => {
+        if (!(node instanceof Element) || node.childElementCount === 0) {
+          return node instanceof HTMLBRElement && "softBreak" in node.dataset ? "\u2028" : node.textContent!;
+        }
+        return [...node.childNodes].map(readText).join("");
+      };
+      return [...root.children].map((line) => `${readText(line)}\n`).join("");
+    });
   }
 
   getMarkup(): Promise<string> {
@@ -67,12 +75,16 @@ export class EditorWindow {
         const findPoint = (index: number): [Node, number] => {
           let offset = index;
           for (const line of root.children) {
-            const walker = document.createTreeWalker(line, NodeFilter.SHOW_TEXT);
-            for (let text = walker.nextNode() as Text | null; text; text = walker.nextNode() as Text | null) {
-              if (offset <= text.length) return [text, offset];
-              offset -= text.length;
+            const walker = document.createTreeWalker(line);
+            for (let node = walker.nextNode(); node; node = walker.nextNode()) {
+              if (node instanceof Text) {
+                if (offset <= node.length) return [node, offset];
+                offset -= node.length;
+              } else if ((node as Element).hasAttribute("data-soft-break") && offset-- === 0) {
+                return [node.parentNode!, [...node.parentNode!.childNodes].indexOf(node as Element)];
+              }
             }
-            if (offset-- === 0) return [line, 0];
+            if (offset-- === 0) return [line, line.childNodes.length - 1];
           }
           throw new RangeError(`index=${index} is past the end of the document`);
         };

@@ -7,6 +7,32 @@ export async function moveMouseToText(editor: EditorWindow, text: string, offset
   await editor.page.mouse.move(x, y, { steps: 5 });
 }
 
+export async function clickText(editor: EditorWindow, text: string, offset = 0): Promise<void> {
+  const { x, y } = await findTextPoint(editor, text, offset);
+  await editor.page.mouse.click(x, y);
+}
+
+export async function tripleClickText(editor: EditorWindow, text: string): Promise<void> {
+  const point = await findTextPoint(editor, text, 1);
+  await editor.page.mouse.click(point.x, point.y, { clickCount: 3 });
+  // WebDriver BiDi reports each of them as a first click.
+  if (getBrowserName() === "firefox") {
+    await editor.page.evaluate(({ x, y }) => {
+      const options = { clientX: x, clientY: y, detail: 3, bubbles: true, cancelable: true };
+      const target = document.elementFromPoint(x, y)!;
+      for (const type of ["mousedown", "mouseup"]) target.dispatchEvent(new MouseEvent(type, options));
+    }, point);
+  }
+}
+
+/** Starts to drag the selection at `text`. It moves pixel by pixel, since ProseMirror takes a jump for a new selection. */
+export async function startDrag(editor: EditorWindow, text: string): Promise<void> {
+  const { x, y } = await findTextPoint(editor, text, 1);
+  await editor.page.mouse.move(x, y);
+  await editor.page.mouse.down();
+  await editor.page.mouse.move(x + 12, y, { steps: 12 });
+}
+
 /** Ends a drag of text `offset` code units into `text`. */
 export async function dropOnText(editor: EditorWindow, text: string, offset = 0): Promise<void> {
   await moveMouseToText(editor, text, offset);

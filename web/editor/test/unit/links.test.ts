@@ -34,6 +34,22 @@ const OLD_LINK = { link: "https://example.com/old" };
 const NEW_LINK = { link: "https://example.com/new" };
 
 test.for([
+  ["https://example.com/old", "example.com/new"],
+  ["www.example.com/old/ ", "example.com/new "],
+  ["example.com", "example.com"],
+  ["the terms", "the terms"],
+])("editing a link that displays %s leaves it displaying %s", ([text, expectedText]) => {
+  const createSentence = (label: string, link: object) =>
+    new Delta()
+      .insert("see ")
+      .insert(label, { ...link, bold: true })
+      .insert("now\n");
+  const state = createState(createSentence(text!, OLD_LINK), 6);
+  const { doc } = runCommand(state, setLink(NEW_LINK.link, "example.com/new"));
+  expect(convertNodeToDelta(doc)).toEqual(createSentence(expectedText!, NEW_LINK));
+});
+
+test.for([
   {
     from: 5,
     to: 7,

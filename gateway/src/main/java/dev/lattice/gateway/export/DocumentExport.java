@@ -32,10 +32,10 @@ final class DocumentExport {
     static void writeText(ChunkedDelta content, OutputStream output) {
         var text = new ExportWriter(output, MAX_EXPORT_LENGTH);
         Line.visitLines(content, line -> {
-            text.append(TEXT_INDENT.repeat(line.indent()));
-            if (!line.marker().isEmpty()) {
-                text.append(line.marker()).append(' ');
-            }
+            String prefix = TEXT_INDENT.repeat(line.indent()) + (line.marker().isEmpty() ? "" : line.marker() + " ");
+            text.append(prefix);
+            // The text after a soft break is aligned with the text before it.
+            text.setSoftBreak("\n" + " ".repeat(prefix.length()));
             TextNotation.appendRuns(text, line.runs());
             text.append('\n');
         });
@@ -44,6 +44,7 @@ final class DocumentExport {
 
     static void writeHtml(String title, ChunkedDelta content, OutputStream output) {
         ExportWriter html = new ExportWriter(output, MAX_EXPORT_LENGTH).append(PAGE_HEAD.formatted(escapeHtml(title)));
+        html.setSoftBreak("<br data-soft-break>");
         Line.visitLines(content, line -> appendHtmlLine(html, line));
         html.append("</body>\n</html>\n").flush();
     }
@@ -83,7 +84,9 @@ final class DocumentExport {
             previous = piece;
         }
         html.append(endTags);
-        html.append(line.runs().isEmpty() ? "<br></" : "</").append(tag).append('>');
+        // A browser displays no empty last row without a further break.
+        boolean endsInEmptyRow = previous == null || previous.text().endsWith(ExportWriter.SOFT_BREAK);
+        html.append(endsInEmptyRow ? "<br></" : "</").append(tag).append('>');
         html.append('\n');
     }
 

@@ -12,13 +12,22 @@ import java.nio.charset.StandardCharsets;
 
 /** Writes the text of an export as UTF-8, and refuses one that is too long. */
 final class ExportWriter {
+    /** A line break within a paragraph. */
+    static final String SOFT_BREAK = "\u2028";
+
     private final Writer writer;
     private final long maxLength;
     private long length;
+    private String softBreakReplacement = SOFT_BREAK;
 
     ExportWriter(OutputStream output, long maxLength) {
         this.writer = new BufferedWriter(new OutputStreamWriter(output, StandardCharsets.UTF_8));
         this.maxLength = maxLength;
+    }
+
+    /** Sets what {@link #append} writes for each soft break. */
+    void setSoftBreak(String replacement) {
+        softBreakReplacement = replacement;
     }
 
     ExportWriter append(char unit) {
@@ -26,6 +35,17 @@ final class ExportWriter {
     }
 
     ExportWriter append(String text) {
+        int start = 0;
+        for (int index = text.indexOf(SOFT_BREAK); index >= 0; index = text.indexOf(SOFT_BREAK, start)) {
+            writeText(text.substring(start, index));
+            writeText(softBreakReplacement);
+            start = index + 1;
+        }
+        writeText(text.substring(start));
+        return this;
+    }
+
+    private void writeText(String text) {
         length += text.length();
         if (length > maxLength) {
             throw new RefusalException(ErrorCode.DOCUMENT_TOO_LARGE, "The export exceeds " + maxLength + " characters");
@@ -35,7 +55,6 @@ final class ExportWriter {
         } catch (IOException exception) {
             throw new UncheckedIOException(exception);
         }
-        return this;
     }
 
     void flush() {

@@ -74,6 +74,18 @@ class DocumentExportTest {
     }
 
     @Test
+    void softBreakStaysWithinItsClause() {
+        Delta content = Delta.builder()
+                .insert("Acme\u2028Paris\u2028")
+                .insert("\n", Attributes.of("block", "ordered"))
+                .build();
+
+        assertThat(renderFile(ExportFormat.TEXT, content)).isEqualTo("1 Acme\n  Paris\n  \n");
+        assertThat(renderFile(ExportFormat.HTML, content))
+                .contains("1 </span>Acme<br data-soft-break>Paris<br data-soft-break><br></p>");
+    }
+
+    @Test
     void textKeepsMeaningOfStrikethroughAndScripts() {
         Attributes struck = Attributes.of("strike", true);
         Attributes superscript = Attributes.of("script", "super");

@@ -1,0 +1,88 @@
+import { type Attributes, Delta } from "@lattice-docs/client";
+import { type LineFormat, SOFT_BREAK } from "../binding/schema.js";
+
+/** Accumulates lines, and collapses white space and trailing line breaks as a browser does. */
+export class LineBuilder {
+  readonly delta = new Delta();
+  /** The numbers that the source displays, by line index. */
+  readonly clauseNumbers = new Map<number, string>();
+  /** The indexes of lines that begin with a label or hold a table row. */
+  readonly structuredLineIndexes = new Set<number>();
+  lineCount = 0;
+  lineHasContent = false;
+  #cellHasText = false;
+  #acceptsSpace = false;
+  #pendingSpace: Attributes | null = null;
+  #pendingBreak: Attributes | null = null;
+  #pendingLabel = "";
+
+  /** `text` has no newline. */
+  appendText(text: string, attributes: Attributes): void {
+    if (text === "") return;
+    this.#flushBreak();
+    this.delta.insert(this.#pendingLabel);
+    const acceptsSpace = this.#acceptsSpace && this.#pendingLabel === "";
+    if (this.#pendingSpace && acceptsSpace) this.delta.insert(" ", this.#pendingSpace);
+    this.delta.insert(text, attributes);
+    this.#pendingSpace = null;
+    this.#pendingLabel = "";
+    this.lineHasContent = this.#cellHasText = this.#acceptsSpace = true;
+  }
+
+  /** Appends a space, if text is on both sides of it. */
+  appendSpace(attributes: Attributes): void {
+    this.#pendingSpace ??= attributes;
+  }
+
+  /** Appends a soft break, unless it ends its line or cell. */
+  appendBreak(attributes: Attributes): void {
+    this.#flushBreak();
+    this.#pendingBreak = attributes;
+    this.lineHasContent = true;
+  }
+
+  /** Appends a soft break, if text of this cell is on both sides of it. */
+  separateParagraphs(): void {
+    if (this.#cellHasText) this.#pendingBreak ??= {};
+  }
+
+  /** Puts `label` before the next text, which may be in a nested paragraph. */
+  startLabel(label: string): void {
+    this.#pendingLabel += label;
+    this.structuredLineIndexes.add(this.lineCount);
+  }
+
+  /** Appends the label of an item that has no text, unless `isKept` is false. */
+  endLabel(isKept: boolean): void {
+    const label = this.#pendingLabel.trimEnd();
+    this.#pendingLabel = "";
+    if (isKept) this.appendText(label, {});
+  }
+
+  startCell(separator: string): void {
+    this.delta.insert(separator);
+    this.structuredLineIndexes.add(this.lineCount);
+    this.lineHasContent ||= separator !== "";
+    this.#startSegment();
+  }
+
+  endLine(format: LineFormat): void {
+    this.delta.insert("\n", Object.fromEntries(Object.entries(format).filter(([, value]) => value !== null)));
+    if (format.block !== null) this.structuredLineIndexes.add(this.lineCount);
+    this.lineCount++;
+    this.lineHasContent = false;
+    this.#startSegment();
+  }
+
+  #startSegment(): void {
+    this.#pendingBreak = null;
+    this.#cellHasText = this.#acceptsSpace = false;
+  }
+
+  #flushBreak(): void {
+    if (this.#pendingBreak === null) return;
+    this.delta.insert(SOFT_BREAK, this.#pendingBreak);
+    this.#pendingBreak = null;
+    this.#acceptsSpace = false;
+  }
+}

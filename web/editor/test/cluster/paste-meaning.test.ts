@@ -1,0 +1,177 @@
+import { Delta } from "@lattice-docs/client";
+import { expect } from "vitest";
+import { POLL_OPTIONS } from "../support/editor-window.js";
+import { CLAUSE, createLines, SUBCLAUSE } from "../support/lines.js";
+import { test } from "../support/scenario.js";
+
+const BULLET = { block: "bullet" };
+const LITERAL_NOTICE = "became ordinary text, which is not renumbered";
+
+function createWordItem(label: string, text: string, labelFont = "Arial"): string {
+  const marker = `<span style='mso-list:Ignore'>${label}<span style='font:7.0pt "Times"'>&nbsp; </span></span>`;
+  return `<p style='mso-list:l0 level1 lfo1'><![if !supportLists]><span style='font-family:${labelFont}'>${marker}</span><![endif]>${text}<o:p></o:p></p>`;
+}
+
+/** Each imitates the markup of an application, and is pasted into an empty document. */
+const PASTES: { name: string; html: string; expected: Delta; notice?: string }[] = [
+  {
+    name: "Word's soft break",
+    html: createWordItem("1.", "Acme<br>\r\nParis") + createWordItem("2.", "Law"),
+    expected: createLines(["Acme\u2028Paris", CLAUSE], ["Law", CLAUSE]),
+  },
+  {
+    name: "Google Docs' soft breaks and empty paragraphs",
+    html: '<b style="font-weight:normal"><p><span>a</span><span><br></span><span>b</span></p><br><br><p>c<br></p></b>',
+    expected: createLines(["a\u2028b"], [""], [""], ["c"]),
+  },
+  {
+    name: "further paragraphs of a list item",
+    html: "<ol><li><p>Fees</p><p>are due</p><ol type=a><li>now</li></ol>or later</li><li>Law</li></ol>",
+    expected: createLines(
+      ["Fees", CLAUSE],
+      ["are due", { indent: 1 }],
+      ["now", SUBCLAUSE],
+      ["or later", { indent: 1 }],
+      ["Law", CLAUSE],
+    ),
+    notice: "a is now 1.1",
+  },
+  {
+    name: "labels in other scripts, with words, or with check boxes",
+    html: ["第一条", "א.", "第2条", "Schedule 1:", "☒"].map((label) => createWordItem(label, "x")).join(""),
+    expected: createLines(["第一条\tx"], ["א.\tx"], ["第2条\tx"], ["Schedule 1:\tx"], ["☒\tx"]),
+    notice: LITERAL_NOTICE,
+  },
+  {
+    name: "bullets that are letters of a symbol font",
+    html: createWordItem("v", "a", "Wingdings") + createWordItem("·", "b", "Symbol") + createWordItem("o", "c"),
+    expected: createLines(["a", BULLET], ["b", BULLET], ["c", BULLET]),
+  },
+  {
+    name: "numbering, capitals, strikethrough and hidden text from named styles",
+    html:
+      "<style><!-- /* Styles */ @media print {p {display:none}} p.Level2, li.Level2 {mso-list:l0 level2 lfo1}" +
+      ".Caps {text-transform:uppercase} span.Old {text-decoration:line-through} .Off {display:none} --></style>" +
+      "<p class=Level2><span style='mso-list:Ignore'>1.1 </span><span class=Caps>as is</span>" +
+      "<span class=Old>not</span><span class=Off>draft</span></p>",
+    expected: new Delta().insert("AS IS").insert("not", { strike: true }).insert("\n", SUBCLAUSE),
+  },
+  {
+    name: "ordinals that an item or a reversed list states",
+    html: "<ol reversed><li>a</li><li value=9>b</li><li>c</li></ol>",
+    expected: createLines(["a", CLAUSE], ["b", CLAUSE], ["c", CLAUSE]),
+    notice: "3 is now 1, 9 is now 2, 8 is now 3",
+  },
+  {
+    name: "labels that the browser generates",
+    html: '<ol style="list-style-type:hebrew"><li>a</li><li>b</li></ol>',
+    expected: createLines(["a", CLAUSE], ["b", CLAUSE]),
+    notice: "were not in the clipboard",
+  },
+  {
+    name: "a list with typed labels",
+    html: '<ol style="list-style:none"><li>(c) a</li><li>(d) b</li></ol>',
+    expected: createLines(["(c) a"], ["(d) b"]),
+  },
+  {
+    name: "numbers and paragraphs in cells",
+    html: `<table><tr><td>${createWordItem("4.2", "Fee")}<p>5</p></td><td><ol start=3><li><p>100<br>200</p></li></ol></td></tr></table>`,
+    expected: createLines(["4.2 Fee\u20285\t3. 100\u2028200"]),
+    notice: LITERAL_NOTICE,
+  },
+  {
+    name: "merged cells",
+    html:
+      "<table><tr><td rowspan=2>A</td><td colspan=2>B</td><td>D</td></tr><tr><td>b</td><td></td><td>d</td></tr>" +
+      "<tr><td colspan=4>Total</td></tr></table>",
+    expected: createLines(["A\tB\t\tD"], ["\tb\t\td"], ["Total"]),
+    notice: "Table rows",
+  },
+  {
+    name: "tabs and tables in a cell, and rows without their table",
+    html: "<tr><td>a<span style='mso-tab-count:1'> </span>b</td><td><table><tr><td>1<td>2<tr><td>3<td>4</table></td><td>c</td></tr>",
+    expected: createLines(["a b\t1 | 2\u20283 | 4\tc"]),
+    notice: "Table rows",
+  },
+  {
+    name: "symbol fonts",
+    html: `<p><span style='font-family:Symbol'>£</span> 5 <font face="Symbol, serif">\uf06d<span style="font-family:Arial">m</span></font>, £5</p>`,
+    expected: createLines(["≤ 5 μm, £5"]),
+  },
+  {
+    name: "a symbol of an unknown font",
+    html: "<p>\uf0a3 5</p>",
+    expected: createLines(["\uf0a3 5"]),
+    notice: "depend on their font",
+  },
+  {
+    name: "form fields, quotations and columns of a layout",
+    html:
+      "<p><input type=checkbox checked> <q>Term</q> <input value=30> <select><option>days<option selected>weeks</select></p>" +
+      '<div style="display:flex"><span>5</span><span>100</span></div>',
+    expected: createLines(["☒ “Term” 30 weeks"], ["5 100"]),
+  },
+  {
+    name: "a formula",
+    html: "<math><mfrac><mn>1</mn><mn>2</mn></mfrac></math>",
+    expected: createLines(["12"]),
+    notice: "Formulas",
+  },
+];
+
+test("a paste keeps the meaning of its source, or says what it changed", async ({ scenario }) => {
+  const { editor } = await scenario.start("\n");
+
+  for (const { name, html, expected, notice } of PASTES) {
+    await editor.paste({ "text/html": html });
+
+    await editor.waitForStatus("Saved");
+    await expect.poll(() => scenario.readContents(), { ...POLL_OPTIONS, message: name }).toEqual(expected);
+    const notices = await editor.page.getByRole("alert").allTextContents();
+    expect(notices, name).toEqual(notice ? [expect.stringContaining(notice)] : []);
+    if (notice) await editor.clickButton("Dismiss");
+    await editor.press("Mod+z");
+    await scenario.expectConvergence(editor, createLines([""]));
+  }
+});
+
+test.for([
+  {
+    name: "Word",
+    html:
+      "<p>in cash<a href='#_ftn1' style='mso-footnote-id:ftn1'>[1]</a></p><div style='mso-element:footnote-list'>" +
+      "<br clear=all><hr><div style='mso-element:footnote' id=ftn1><p><a href='#_ftnref1'>[1]</a> 30 days</p></div></div>",
+    expectedNote: "[1] 30 days",
+  },
+  {
+    name: "LibreOffice",
+    html:
+      '<p>in cash<a class="sdfootnoteanc" href="#sdfootnote1sym">[1]</a></p>' +
+      '<div id="sdfootnote1"><p><a class="sdfootnotesym" href="#sdfootnote1anc">1</a>30 days</p></div>',
+    expectedNote: "1 30 days",
+  },
+  {
+    name: "a web page",
+    html: '<p>in cash<a href="#fn1">[1]</a></p><section class="footnotes"><hr><ol><li><p>30 days</p></li></ol></section>',
+    expectedNote: "1.\t30 days",
+  },
+])("a footnote from $name follows the clause in which it is pasted", async ({ html, expectedNote }, { scenario }) => {
+  const { editor } = await scenario.start(createLines(["Pay  today.", CLAUSE]));
+  await editor.select(4);
+
+  await editor.paste({ "text/html": html });
+  await editor.type("!");
+
+  await scenario.expectConvergence(editor, createLines(["Pay in cash[1]! today.", CLAUSE], [expectedNote]));
+});
+
+test("clauses from Word are not joined to the clause at the caret", async ({ scenario }) => {
+  const { editor } = await scenario.start(createLines(["Fees", CLAUSE], ["Law", SUBCLAUSE]));
+  await editor.select(5);
+
+  await editor.paste({ "text/html": createWordItem("2.", "Term") + createWordItem("3.", "Notices") });
+
+  const expected = createLines(["Fees", CLAUSE], ["Term", CLAUSE], ["Notices", CLAUSE], ["Law", SUBCLAUSE]);
+  await scenario.expectConvergence(editor, expected);
+  expect(await editor.page.getByRole("alert").count()).toBe(0);
+});
