@@ -23,6 +23,8 @@ time of writing; [docs/](../README.md#documentation) has the current ones.
 | [coordinator-client](coordinator-client.md) | A new ZooKeeper session after each failure, instead of reconnection; the cost of many reconnections under TLS |
 | [coordinator-disks](coordinator-disks.md) | Preventing a coordinator with an old or empty disk from losing a write |
 | [placement](placement.md) | Balancing replicas, ownership and load, with hysteresis |
+| [drain](drain.md) | Which replicas move when a sequencer of a cell is drained or removed |
+| [editor-assets](editor-assets.md) | Loading the editor during a rolling upgrade, and while its gateway is down |
 | [replica-ring](replica-ring.md) | How many peers a sequencer replicates with: commit latency against the spread of a failover |
 | [backup](backup.md) | Online backup, restore, replica verification and generations |
 | [feature-levels](feature-levels.md) | Changing stored formats and protocols during a rolling upgrade |
