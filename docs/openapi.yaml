@@ -57,6 +57,9 @@ paths:
             Lattice-Generation:
               description: Changes when the document's numbers may have been reused.
               schema: { type: integer, format: int64 }
+            Lattice-Resume-Token:
+              description: Shows that the caller has read this version.
+              schema: { type: string }
           content:
             application/json:
               schema:
@@ -103,6 +106,9 @@ paths:
                 clientSeq: { $ref: "#/components/schemas/Seq" }
                 baseSeq: { $ref: "#/components/schemas/Seq" }
                 delta: { $ref: "#/components/schemas/Delta" }
+                resumeToken:
+                  type: string
+                  description: The Lattice-Resume-Token of baseSeq or an earlier version. With the generation parameter, it lets the authors of a conflict read its wordings.
       responses:
         "200":
           description: The edit is saved.
@@ -206,16 +212,16 @@ paths:
       - $ref: "#/components/parameters/Generation"
     get:
       operationId: listConflicts
-      summary: Lists the open conflicts that have a wording by the caller.
+      summary: Lists the open conflicts, after up to 5 s of waiting for the checks of saved edits.
       x-required-role: viewer
       parameters:
         - name: all
           in: query
-          description: Lists every user's conflicts. Requires the history permission.
+          description: Fails without the history permission, which shows every wording.
           schema: { type: boolean, default: false }
       responses:
         "200":
-          description: At most 200 conflicts and about 1 MiB, with their passages in version `seq`.
+          description: The open conflicts in document order, with their passages in version `seq`.
           content:
             application/json:
               schema:
@@ -227,11 +233,12 @@ paths:
                     type: array
                     items:
                       type: object
-                      required: [id, start, end, wordings]
+                      required: [id, start, end, users, wordings]
                       properties:
                         id: { type: string }
                         start: { type: integer }
                         end: { type: integer }
+                        users: { type: array, items: { type: string } }
                         wordings: { $ref: "#/components/schemas/Wordings" }
         default: { $ref: "#/components/responses/Problem" }
   /v1/documents/{id}/conflicts/{conflictId}:
@@ -241,7 +248,7 @@ paths:
       - { name: conflictId, in: path, required: true, schema: { type: string, pattern: "^[1-9][0-9]{0,17}$" } }
     put:
       operationId: storeConflict
-      summary: Creates or replaces a conflict, unless it was resolved. One wording must be the caller's.
+      summary: Marks a passage, without wordings. Safe to repeat. A mark that overlaps an open conflict joins that one.
       x-required-role: editor
       requestBody:
         required: true
@@ -249,19 +256,19 @@ paths:
           application/json:
             schema:
               type: object
-              required: [seq, start, end, wordings]
+              required: [seq, start, end]
               additionalProperties: false
               properties:
                 seq: { $ref: "#/components/schemas/Seq" }
                 start: { type: integer, minimum: 0 }
                 end: { type: integer, minimum: 0 }
-                wordings: { $ref: "#/components/schemas/Wordings" }
+                users: { type: array, maxItems: 15, items: { type: string }, description: The other users involved. }
       responses:
-        "200": { description: "The report is saved. The body is `{id}`." }
+        "200": { description: "The mark is saved. The body is `{id}`." }
         default: { $ref: "#/components/responses/Problem" }
     delete:
       operationId: resolveConflict
-      summary: Resolves a conflict permanently. The text does not change.
+      summary: Dismisses a conflict permanently. The text does not change.
       x-required-role: editor
       responses:
         "200": { description: "The conflict is resolved. The body is `{id}`." }
@@ -355,12 +362,12 @@ paths:
           application/json:
             schema:
               type: object
-              minProperties: 1
-              maxProperties: 1
+              oneOf: [{ required: [seq] }, { required: [latest] }]
               additionalProperties: false
               properties:
                 seq: { $ref: "#/components/schemas/Seq" }
                 latest: { const: true, description: Freezes whichever version is current. }
+                ignoreConflicts: { type: boolean, default: false, description: "Without it, an open conflict fails the request with open_conflicts." }
       responses:
         "200":
           $ref: "#/components/responses/Freeze"
@@ -522,8 +529,7 @@ components:
   schemas:
     Wordings:
       type: array
-      minItems: 2
-      maxItems: 64
+      description: Empty if the conflict has none, or the caller may not read them.
       items:
         type: object
         required: [user, content]

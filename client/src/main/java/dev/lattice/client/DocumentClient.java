@@ -32,7 +32,7 @@ public final class DocumentClient {
     private final ClientEnvironment environment;
     private final DocumentCopy copy;
     private final DocumentListener listener;
-    private final PendingEdits pendingEdits = new PendingEdits();
+    private final PendingEdits pendingEdits;
     private final EditSender sender;
     private final StreamApplier stream;
     private final PartAssembler parts;
@@ -63,6 +63,7 @@ public final class DocumentClient {
         this.environment = environment;
         this.copy = copy;
         this.listener = listener;
+        this.pendingEdits = new PendingEdits(environment.loop()::getNanoTime, listener::onEmptyEdit);
         this.sender = new EditSender(environment.loop(), environment.settings().windowSize(), pendingEdits);
         this.stream = new StreamApplier(copy, pendingEdits, sender);
         this.parts = new PartAssembler(listener);
@@ -203,6 +204,7 @@ public final class DocumentClient {
         user = opened.user();
         role = opened.role();
         featureLevel = opened.featureLevel();
+        pendingEdits.handleOpened(Feature.CONFLICT_CHECKS.isEnabledAt(featureLevel));
         stream.setAuthor(user, clientId);
         sender.stop();
         catchUpSeq = NOT_CATCHING_UP;

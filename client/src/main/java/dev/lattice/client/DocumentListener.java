@@ -28,4 +28,7 @@ public interface DocumentListener {
 
     /** A participant joined, left or moved its selection other than by editing. */
     default void onPresenceChange() {}
+
+    /** The client has queued an empty edit, which only reports late edits for their conflict check. Do not call the client from here. */
+    default void onEmptyEdit(long clientSeq) {}
 }

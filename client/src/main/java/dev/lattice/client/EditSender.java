@@ -3,7 +3,6 @@ package dev.lattice.client;
 import dev.lattice.protocol.Limits;
 import dev.lattice.protocol.client.ClientMessage;
 import dev.lattice.protocol.client.ServerMessage;
-import dev.lattice.protocol.codec.DeltaCodec;
 import dev.lattice.runtime.EventLoop;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -205,8 +204,7 @@ final class EditSender {
             if (sentCount > 0 && !canPipelineEdit(edit, nowNanos)) {
                 return;
             }
-            var submit = new ClientMessage.Submit(
-                    edit.clientSeq, seq, attempt, DeltaCodec.encode(edit.delta), edit.continuation);
+            ClientMessage.Submit submit = pendingEdits.createSubmit(edit, seq, attempt);
             if (submit.delta().length <= Limits.PART_BYTES) {
                 recordTransmission(edit, nowNanos);
                 target.send(submit);

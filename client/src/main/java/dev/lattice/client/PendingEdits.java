@@ -4,9 +4,14 @@ import dev.lattice.ot.Delta;
 import dev.lattice.ot.InvalidDeltaException;
 import dev.lattice.ot.Schema;
 import dev.lattice.protocol.Limits;
+import dev.lattice.protocol.Originals;
+import dev.lattice.protocol.client.ClientMessage;
+import dev.lattice.protocol.codec.ByteWriter;
 import dev.lattice.protocol.codec.DeltaCodec;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongConsumer;
+import java.util.function.LongSupplier;
 
 /** The unacknowledged edits of one client ID, oldest first. The sent ones are a prefix. */
 final class PendingEdits {
@@ -23,11 +28,19 @@ final class PendingEdits {
         /** Never changes once the edit was sent. */
         boolean continuation;
 
+        /** Whether an original has it. Nothing is composed into it then, or the owner could not verify that original. */
+        boolean isCovered;
+
+        /** The encoded originals that travel with it. */
+        byte[] originals = Originals.NONE.encoded();
+
+        final long madeNanos;
         long firstSentNanos;
         long lastSentNanos;
         int sendCount;
 
-        Edit(long clientSeq, Delta delta, boolean continuation) {
+        Edit(long clientSeq, Delta delta, boolean continuation, long madeNanos) {
+            this.madeNanos = madeNanos;
             this.clientSeq = clientSeq;
             this.delta = delta;
             this.continuation = continuation;
@@ -36,7 +49,28 @@ final class PendingEdits {
 
     private final List<Edit> edits = new ArrayList<>(0);
     private final TypingRun typingRun = new TypingRun();
+    private final LongSupplier clock;
+    private final LongConsumer onEmptyEdit;
+    private final OriginalKeeper originals;
     private long lastClientSeq;
+
+    /** {@code onEmptyEdit} gets the {@code clientSeq} of each edit that is added only to carry an original. */
+    PendingEdits(LongSupplier clock, LongConsumer onEmptyEdit) {
+        this.clock = clock;
+        this.onEmptyEdit = onEmptyEdit;
+        this.originals = new OriginalKeeper(clock);
+    }
+
+    void handleOpened(boolean checksConflicts) {
+        originals.handleOpened(checksConflicts);
+    }
+
+    ClientMessage.Submit createSubmit(Edit edit, long baseSeq, long attempt) {
+        byte[] delta = DeltaCodec.encode(edit.delta);
+        int originalsBytes = originals.isEnabled() ? edit.originals.length : 0;
+        byte[] payload = originalsBytes == 0 ? delta : joinBytes(delta, edit.originals);
+        return new ClientMessage.Submit(edit.clientSeq, baseSeq, attempt, payload, edit.continuation, originalsBytes);
+    }
 
     boolean isEmpty() {
         return edits.isEmpty();
@@ -63,7 +97,10 @@ final class PendingEdits {
     }
 
     List<Delta> getDeltas() {
-        return edits.stream().map(edit -> edit.delta).toList();
+        return edits.stream()
+                .filter(edit -> edit.originals.length == 0 || !edit.delta.isEmpty())
+                .map(edit -> edit.delta)
+                .toList();
     }
 
     /** Throws if {@link #add} must not be called with {@code delta}. */
@@ -90,7 +127,7 @@ final class PendingEdits {
     long add(Delta delta, boolean mayContinue) {
         boolean continuation = typingRun.recordEdit(delta) && mayContinue;
         Edit last = edits.isEmpty() ? null : edits.get(edits.size() - 1);
-        if (last != null && last.sendCount == 0) {
+        if (last != null && last.sendCount == 0 && !last.isCovered) {
             boolean hasInsert = last.delta.getInsertedLength() > 0;
             boolean startsRun = !continuation && delta.getInsertedLength() > 0;
             Delta composed = last.delta.compose(delta);
@@ -100,12 +137,15 @@ final class PendingEdits {
                 return last.clientSeq;
             }
         }
-        edits.add(new Edit(++lastClientSeq, delta, continuation));
+        edits.add(new Edit(++lastClientSeq, delta, continuation, clock.getAsLong()));
         return lastClientSeq;
     }
 
-    /** Transforms another client's entry and each pending edit against each other, and returns the entry's result. */
-    Delta transformEntry(Delta entry) {
+    /** Transforms another client's entry, which follows {@code seq}, and each pending edit against each other, and returns the entry's result. */
+    Delta transformEntry(long seq, Delta entry) {
+        reportLateOriginal();
+        originals.keepEdits(seq, edits);
+        reportLateOriginal();
         Delta change = entry;
         for (int index = 0; index < edits.size(); index++) {
             Edit edit = edits.get(index);
@@ -118,14 +158,44 @@ final class PendingEdits {
     }
 
     Edit removeOldest() {
+        reportLateOriginal();
+        originals.handleAcknowledgement(edits.get(0).clientSeq);
         return edits.remove(0);
     }
 
     /** Removes all edits, and starts the numbering of a new client ID. */
     void reset() {
         edits.clear();
+        originals.clear();
         typingRun.clear();
         lastClientSeq = 0;
+    }
+
+    private void reportLateOriginal() {
+        byte[] original = originals.takeLateOriginal();
+        if (original == null) {
+            return;
+        }
+        Edit carrier = edits.get(edits.size() - 1);
+        // The owner may already have a sent edit, and would drop the original with the duplicate.
+        boolean isSent = carrier.sendCount > 0;
+        if (original.length + (isSent ? 0 : carrier.originals.length) > Limits.MAX_ORIGINALS_BYTES) {
+            return;
+        }
+        if (isSent) {
+            carrier = new Edit(++lastClientSeq, Delta.EMPTY, false, clock.getAsLong());
+            carrier.isCovered = true;
+            edits.add(carrier);
+            onEmptyEdit.accept(carrier.clientSeq);
+        }
+        carrier.originals = joinBytes(carrier.originals, original);
+    }
+
+    private static byte[] joinBytes(byte[] first, byte[] second) {
+        return new ByteWriter(first.length + second.length)
+                .writeRaw(first)
+                .writeRaw(second)
+                .toByteArray();
     }
 
     /** Leaves half of each limit, because transformation can split components. */

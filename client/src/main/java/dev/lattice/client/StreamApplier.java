@@ -54,7 +54,7 @@ final class StreamApplier {
             if (entry.isOwn()) {
                 acknowledgeOldestEdit(entry);
             } else {
-                entry.setChange(pendingEdits.transformEntry(entry.getDelta()));
+                entry.setChange(pendingEdits.transformEntry(seq, entry.getDelta()));
             }
             copy.applyEntry(entry.getDelta(), entry.getChange(), !pendingEdits.isEmpty());
         } catch (InvalidDeltaException exception) {

@@ -97,6 +97,7 @@ final class Upload {
     }
 
     private ClientMessage.Submit createSubmit(long attempt, byte[] delta) {
-        return new ClientMessage.Submit(edit.clientSeq(), edit.baseSeq(), attempt, delta, edit.continuation());
+        return new ClientMessage.Submit(
+                edit.clientSeq(), edit.baseSeq(), attempt, delta, edit.continuation(), edit.originalsBytes());
     }
 }

@@ -15,6 +15,7 @@ import dev.lattice.ot.Schema;
 import dev.lattice.protocol.Entry;
 import dev.lattice.protocol.client.ClientMessage;
 import dev.lattice.protocol.client.ServerMessage;
+import dev.lattice.protocol.codec.ByteReader;
 import dev.lattice.protocol.codec.DeltaCodec;
 import java.util.Collections;
 import java.util.List;
@@ -147,7 +148,7 @@ class ClientEditingTest {
 
     private static List<Delta> getSentDeltas(FakeSocket socket) {
         return socket.getMessages(ClientMessage.Submit.class).stream()
-                .map(submit -> DeltaCodec.decode(submit.delta()))
+                .map(submit -> DeltaCodec.readDelta(new ByteReader(submit.delta())))
                 .toList();
     }
 }

@@ -32,6 +32,7 @@ public final class GatewayCore {
     private final RevocationList revocations = new RevocationList();
     private final UploadStore uploads;
     private final ClusterLevel clusterLevel;
+    private final ResumeTokens resumeTokens;
     private final StreamHub hub;
     private final GatewayHealth health;
 
@@ -46,6 +47,7 @@ public final class GatewayCore {
         uploads = environment.uploads();
         clusterLevel = environment.network().getClusterLevel();
         health = new GatewayHealth(loop, router, clusterLevel, identity, this::setDegraded);
+        resumeTokens = new ResumeTokens(settings.resumeSecret());
         hub = new StreamHub(new StreamContext(
                 loop,
                 wheel,
@@ -54,7 +56,7 @@ public final class GatewayCore {
                 authenticator,
                 revocations,
                 quotas,
-                new ResumeTokens(settings.resumeSecret()),
+                resumeTokens,
                 environment.metrics(),
                 clusterLevel,
                 new ClientRoutes(router, health, identity, loop::getRandom),
@@ -118,6 +120,10 @@ public final class GatewayCore {
 
     public RequestClient getRequests() {
         return requests;
+    }
+
+    public ResumeTokens getResumeTokens() {
+        return resumeTokens;
     }
 
     public Authenticator getAuthenticator() {

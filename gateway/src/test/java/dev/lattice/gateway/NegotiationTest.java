@@ -3,6 +3,7 @@ package dev.lattice.gateway;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lattice.ot.Delta;
+import dev.lattice.protocol.FeatureLevel;
 import dev.lattice.protocol.client.ClientMessage;
 import dev.lattice.protocol.client.ServerMessage;
 import dev.lattice.protocol.codec.ByteChunks;
@@ -30,7 +31,7 @@ class NegotiationTest {
                 .isEqualTo(2);
         assertThat(openClient(99, 99).received.getLast(ServerMessage.Opened.class))
                 .extracting(ServerMessage.Opened::featureLevel, ServerMessage.Opened::schemaVersion)
-                .containsExactly(2, 1);
+                .containsExactly(FeatureLevel.HIGHEST, 1);
     }
 
     @Test

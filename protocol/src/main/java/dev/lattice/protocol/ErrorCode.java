@@ -28,6 +28,7 @@ public enum ErrorCode {
     GENERATION_MISMATCH(409, false),
     DOCUMENT_FROZEN(409, false),
     SEQ_MISMATCH(409, false),
+    OPEN_CONFLICTS(409, false),
     DOCUMENT_DELETED(410, false),
     EDIT_TOO_LARGE(413, false),
     DOCUMENT_TOO_LARGE(413, false),

@@ -7,6 +7,9 @@ public final class Limits {
     /** The largest encoded delta of an edit. */
     public static final int MAX_EDIT_BYTES = 16 << 20;
 
+    /** The most that one edit may carry of {@link Originals}. */
+    public static final int MAX_ORIGINALS_BYTES = 4 << 20;
+
     /** The largest encoded content of a new document. */
     public static final int MAX_CONTENT_BYTES = 56 << 20;
 

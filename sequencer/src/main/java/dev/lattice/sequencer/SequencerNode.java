@@ -7,6 +7,7 @@ import dev.lattice.log.ReplicatedLog;
 import dev.lattice.protocol.cluster.ClusterConfig;
 import dev.lattice.runtime.Network;
 import dev.lattice.sequencer.admin.AdminSession;
+import dev.lattice.sequencer.conflict.ConflictWorkers;
 import dev.lattice.sequencer.document.ActiveDocuments;
 import dev.lattice.sequencer.link.LiveService;
 import dev.lattice.sequencer.link.RequestSession;
@@ -76,6 +77,7 @@ public final class SequencerNode {
                     settings,
                     shards,
                     activeDocuments,
+                    new ConflictWorkers(environment.loop(), environment.getClusterLevel(), metrics),
                     directory,
                     new RevocationRelay(environment.loop(), environment.metadata()),
                     metrics);

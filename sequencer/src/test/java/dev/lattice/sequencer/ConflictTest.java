@@ -1,15 +1,24 @@
 package dev.lattice.sequencer;
 
-import static dev.lattice.sequencer.FakeGateway.createEdit;
+import static dev.lattice.sequencer.FakeGateway.getErrorCode;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lattice.ot.Delta;
 import dev.lattice.protocol.Conflict;
+import dev.lattice.protocol.ErrorCode;
+import dev.lattice.protocol.FeatureLevel;
+import dev.lattice.protocol.MarkChanges;
+import dev.lattice.protocol.Originals;
 import dev.lattice.protocol.codec.DeltaCodec;
 import dev.lattice.protocol.link.DocumentRequest;
 import dev.lattice.protocol.link.DocumentResponse;
 import dev.lattice.protocol.link.OwnerMessage;
+import dev.lattice.sequencer.store.LogRecord;
+import dev.lattice.sequencer.store.StoredMark;
 import java.util.List;
+import java.util.Objects;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -19,37 +28,155 @@ class ConflictTest {
     private final SequencerFixture fixture = new SequencerFixture();
     private final FakeGateway gateway = fixture.gateway;
 
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void keepsReportsAndResolutionsAcrossFailover(boolean appliesLaterRecords) {
-        gateway.createDocument(DOCUMENT_ID, "Pay 300500 now\n");
-        storeConflict(1, 7);
-        storeConflict(2, 10);
-        fixture.runForMillis(2000);
-        fixture.log.appliesEntries = appliesLaterRecords;
-        storeConflict(1, 10);
-        gateway.call(DOCUMENT_ID, new DocumentRequest.ResolveConflict(2));
-        storeConflict(2, 10);
-        gateway.call(DOCUMENT_ID, createEdit("a", 1, 1, Delta.insertAt(4, "$")));
-        fixture.runForMillis(2000);
-        fixture.log.failOver(0);
-
-        assertThat(listConflicts("bob"))
-                .extracting(conflict -> List.of((int) conflict.id(), conflict.start(), conflict.end()))
-                .containsExactly(List.of(1, 5, 11));
-        assertThat(listConflicts("carol")).isEmpty();
-        assertThat(listConflicts("")).extracting(Conflict::id).containsExactly(1L);
-        gateway.requestSubscription(DOCUMENT_ID);
-        gateway.takeMessage(OwnerMessage.Subscribed.class);
-        assertThat(gateway.takeMessage(OwnerMessage.ConflictsChanged.class).users())
-                .isEmpty();
+    @BeforeEach
+    void createDocument() {
+        fixture.clusterLevel.raiseTo(FeatureLevel.HIGHEST);
+        gateway.createDocument(DOCUMENT_ID, "Pay 250 now\n");
     }
 
-    private void storeConflict(long conflictId, int end) {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void checksAnEditWhoseOwnerFailedFirst(boolean appliesEntries) {
+        fixture.log.appliesEntries = appliesEntries;
+        mergePrices(1);
+        fixture.log.failOver(0);
+
+        assertThat(getErrorCode(gateway.call(DOCUMENT_ID, new DocumentRequest.Freeze("admin", 3))))
+                .isEqualTo(ErrorCode.OPEN_CONFLICTS);
+        fixture.runForMillis(2000);
+        fixture.log.failOver(0);
+        assertThat(listConflicts("bob")).singleElement().satisfies(conflict -> {
+            assertThat(List.of(conflict.start(), conflict.end())).containsExactly(4, 10);
+            assertThat(conflict.wordings())
+                    .extracting(wording -> DeltaCodec.decode(wording.content()).getInsertedText())
+                    .containsExactly("300", "500");
+        });
+    }
+
+    @Test
+    void freezesOnlyAfterAResolutionOrOnRequest() {
+        mergePrices(1);
+        assertThat(getErrorCode(gateway.call(DOCUMENT_ID, new DocumentRequest.Freeze("admin", 0))))
+                .isEqualTo(ErrorCode.OPEN_CONFLICTS);
+        replaceText("carol", 3, 6, "500", 1);
+        replaceText("dave", 4, 3, "300500", 1);
+        assertThat(getErrorCode(gateway.call(DOCUMENT_ID, new DocumentRequest.Freeze("admin", 5))))
+                .isEqualTo(ErrorCode.OPEN_CONFLICTS);
+
+        assertThat(gateway.call(DOCUMENT_ID, new DocumentRequest.Freeze("admin", 5, false)))
+                .isInstanceOf(DocumentResponse.Frozen.class);
+        assertThat(getErrorCode(storeMark(7))).isEqualTo(ErrorCode.DOCUMENT_FROZEN);
+    }
+
+    @Test
+    void announcesEachChangeWithItsRange() {
+        gateway.subscribe(DOCUMENT_ID);
+        mergePrices(1);
+        MarkChanges opened = takeChanges();
+        String id = opened.marks().get(0).id();
+        assertThat(opened)
+                .isEqualTo(new MarkChanges(
+                        3, List.of(new MarkChanges.Mark(id, 4, 10, List.of("bob", "alice"), true)), List.of()));
+
+        // The worker has stopped by then, and the next entry starts another.
+        fixture.runForMillis(15_000);
+        replaceText("carol", 3, 6, "500", 1);
+        assertThat(takeChanges()).isEqualTo(new MarkChanges(4, List.of(), List.of(id)));
+        replaceText("dave", 4, 3, "300500", 1);
+        assertThat(takeChanges().marks()).isEqualTo(opened.marks());
+
+        gateway.call(DOCUMENT_ID, new DocumentRequest.ResolveConflict(Long.parseLong(id)));
+        assertThat(takeChanges().removedIds()).containsExactly(id);
+        assertThat(gateway.call(DOCUMENT_ID, new DocumentRequest.Freeze("admin", 5)))
+                .isInstanceOf(DocumentResponse.Frozen.class);
+    }
+
+    @Test
+    void showsWordingsOnlyToAuthorsAndTheHistoryPermission() {
+        mergePrices(1);
+
+        assertThat(List.of("alice", "bob", "", "carol"))
+                .map(user -> listConflicts(user).get(0).wordings().size())
+                .containsExactly(2, 2, 2, 0);
+    }
+
+    @Test
+    void hidesWordingsIfTheReporterMayNotReadItsBase() {
+        mergePrices(2);
+
+        assertThat(List.of("alice", "bob", ""))
+                .map(user -> listConflicts(user).get(0).wordings().size())
+                .containsExactly(0, 0, 2);
+    }
+
+    @Test
+    void keepsADismissedMarkDismissed() {
+        storeMark(7);
+        assertThat(listConflicts("carol"))
+                .containsExactly(new Conflict(7, 1, 4, 7, List.of("alice", "bob"), List.of()));
+        gateway.call(DOCUMENT_ID, new DocumentRequest.ResolveConflict(7));
+        fixture.log.failOver(0);
+
+        storeMark(7);
+
+        assertThat(listConflicts("")).isEmpty();
+    }
+
+    @Test
+    void refusesWordingsFromClients() {
+        assertThat(getErrorCode(
+                        gateway.call(DOCUMENT_ID, new DocumentRequest.StoreConflict(createReleasedConflict(1, "5")))))
+                .isEqualTo(ErrorCode.FORBIDDEN);
+    }
+
+    @Test
+    void opensTheConflictsOfAnEarlierReleaseInBoundedParts() {
+        fixture.log.stopServing();
+        for (int id = 1; id <= 6; id++) {
+            var mark = StoredMark.withoutText(createReleasedConflict(id, "5".repeat(500_000)));
+            fixture.log.replicateRecord(new LogRecord.ConflictReport(DOCUMENT_ID, mark));
+        }
+        fixture.log.startServing();
+        fixture.runForMillis(2000);
+
+        assertThat(listConflicts("bob")).extracting(Conflict::id).containsExactly(1L, 2L, 3L, 4L, 5L);
+        gateway.call(DOCUMENT_ID, new DocumentRequest.ResolveConflict(1));
+        assertThat(listConflicts("bob")).extracting(Conflict::id).containsExactly(2L, 3L, 4L, 5L, 6L);
+        replaceText("carol", 1, 3, "300", 1);
+        assertThat(listConflicts("bob")).isEmpty();
+    }
+
+    private static Conflict createReleasedConflict(long id, String bobText) {
         var wordings = List.of(
-                new Conflict.Wording("alice", DeltaCodec.encode(Delta.insertAt(0, "500"))),
-                new Conflict.Wording("bob", DeltaCodec.encode(Delta.insertAt(0, "300"))));
-        gateway.call(DOCUMENT_ID, new DocumentRequest.StoreConflict(new Conflict(conflictId, 1, 4, end, wordings)));
+                new Conflict.Wording("alice", DeltaCodec.encode(Delta.insertAt(0, "300"))),
+                new Conflict.Wording("bob", DeltaCodec.encode(Delta.insertAt(0, bobText))));
+        return new Conflict(id, 1, 4, 7, List.of("alice", "bob"), wordings);
+    }
+
+    private void mergePrices(long firstReadableSeq) {
+        replaceText("alice", 1, 3, "300", 1);
+        replaceText("bob", 1, 3, "500", firstReadableSeq);
+    }
+
+    private void replaceText(String user, long baseSeq, int length, String text, long firstReadableSeq) {
+        Delta edit = Delta.builder().retain(4).insert(text).delete(length).build();
+        var originals = new Originals(Originals.encodeEdit(1, baseSeq, edit), firstReadableSeq);
+        assertThat(gateway.call(
+                        DOCUMENT_ID,
+                        new DocumentRequest.SubmitEdit(user, "c", 1, baseSeq, DeltaCodec.encode(edit), originals)))
+                .isInstanceOf(DocumentResponse.Committed.class);
+    }
+
+    private DocumentResponse storeMark(long conflictId) {
+        return gateway.call(
+                DOCUMENT_ID,
+                new DocumentRequest.StoreConflict(
+                        new Conflict(conflictId, 1, 5, 6, List.of("alice", "bob"), List.of())));
+    }
+
+    private MarkChanges takeChanges() {
+        return Objects.requireNonNull(
+                gateway.takeMessage(OwnerMessage.ConflictsChanged.class).changes());
     }
 
     private List<Conflict> listConflicts(String user) {

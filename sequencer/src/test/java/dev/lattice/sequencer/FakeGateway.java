@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.lattice.ot.Delta;
 import dev.lattice.protocol.Entry;
 import dev.lattice.protocol.ErrorCode;
+import dev.lattice.protocol.Originals;
 import dev.lattice.protocol.codec.ByteReader;
 import dev.lattice.protocol.codec.DeltaCodec;
 import dev.lattice.protocol.codec.Encodable;
@@ -109,7 +110,7 @@ final class FakeGateway {
 
     void submitBytes(String clientId, long clientSeq, long baseSeq, byte[] delta) {
         sendMessage(new GatewayMessage.Submit(
-                nextSubscriptionId, 1, "user", clientId, clientSeq, baseSeq, 7, delta, false));
+                nextSubscriptionId, 1, "user", clientId, clientSeq, baseSeq, 7, delta, false, Originals.NONE));
     }
 
     <T extends OwnerMessage> List<T> listMessages(Class<T> type) {

@@ -3,6 +3,7 @@ package dev.lattice.sequencer;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lattice.ot.Delta;
+import dev.lattice.protocol.Originals;
 import dev.lattice.protocol.codec.DeltaCodec;
 import dev.lattice.protocol.link.GatewayMessage;
 import dev.lattice.protocol.link.OwnerMessage.Resend;
@@ -39,7 +40,8 @@ class LateEditTest {
     void isRebasedWithItsOwnFlag(boolean continuation) {
         byte[] delta = DeltaCodec.encode(Delta.insertAt(1, "L"));
 
-        gateway.sendMessage(new GatewayMessage.Submit(subscriptionId, 1, "user", "late", 1, 1, 7, delta, continuation));
+        gateway.sendMessage(new GatewayMessage.Submit(
+                subscriptionId, 1, "user", "late", 1, 1, 7, delta, continuation, Originals.NONE));
         fixture.runForMillis(100);
 
         assertThat(gateway.readText(DOCUMENT_ID))

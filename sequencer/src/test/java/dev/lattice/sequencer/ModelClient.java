@@ -7,6 +7,7 @@ import dev.lattice.ot.Delta;
 import dev.lattice.ot.DeltaBuilder;
 import dev.lattice.ot.Document;
 import dev.lattice.protocol.Entry;
+import dev.lattice.protocol.Originals;
 import dev.lattice.protocol.codec.ByteReader;
 import dev.lattice.protocol.codec.DeltaCodec;
 import dev.lattice.protocol.link.DocumentRequest;
@@ -147,7 +148,8 @@ final class ModelClient {
                 seq,
                 attempt,
                 DeltaCodec.encode(pendingEdits.get(index)),
-                continuationFlags.get(index));
+                continuationFlags.get(index),
+                Originals.NONE);
         if (random.nextInt(30) > 0) {
             gateway.sendMessage(submit);
         }
@@ -163,7 +165,8 @@ final class ModelClient {
                             submit.baseSeq(),
                             submit.attempt(),
                             submit.delta(),
-                            submit.continuation())));
+                            submit.continuation(),
+                            Originals.NONE)));
         }
     }
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lattice.ot.Delta;
 import dev.lattice.protocol.Entry;
+import dev.lattice.protocol.Originals;
 import dev.lattice.protocol.codec.ByteWriter;
 import dev.lattice.protocol.codec.DeltaCodec;
 import dev.lattice.protocol.link.DocumentRequest;
@@ -105,6 +106,6 @@ class NewerRecordTest {
 
     private static LogRecord createInsert(long seq, String text, int schemaVersion) {
         var entry = new Entry("user", "remote", seq - 1, 1, DeltaCodec.encode(Delta.insertAt(0, text)));
-        return new LogRecord.Edit("contract", seq, entry.toBytes(), schemaVersion);
+        return new LogRecord.Edit("contract", seq, entry.toBytes(), schemaVersion, Originals.NONE);
     }
 }

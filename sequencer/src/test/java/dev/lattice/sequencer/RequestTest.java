@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.lattice.ot.Delta;
 import dev.lattice.protocol.Entry;
 import dev.lattice.protocol.ErrorCode;
+import dev.lattice.protocol.Originals;
 import dev.lattice.protocol.cluster.MetadataTable;
 import dev.lattice.protocol.cluster.ShardRecord;
 import dev.lattice.protocol.codec.ByteReader;
@@ -196,10 +197,19 @@ class RequestTest {
                 .isEqualTo(new Committed(2));
         int subscriptionId = gateway.subscribe(DOCUMENT_ID).subscriptionId();
         byte[] continuation = DeltaCodec.encode(Delta.insertAt(1, "C"));
-        gateway.sendMessage(
-                new GatewayMessage.Submit(subscriptionId, 1, "user", "typist", 1, 1, 7, continuation, true));
         gateway.sendMessage(new GatewayMessage.Submit(
-                subscriptionId, 1, "user", "typist", 2, 1, 7, DeltaCodec.encode(Delta.insertAt(2, "P")), true));
+                subscriptionId, 1, "user", "typist", 1, 1, 7, continuation, true, Originals.NONE));
+        gateway.sendMessage(new GatewayMessage.Submit(
+                subscriptionId,
+                1,
+                "user",
+                "typist",
+                2,
+                1,
+                7,
+                DeltaCodec.encode(Delta.insertAt(2, "P")),
+                true,
+                Originals.NONE));
         fixture.simulation.runFor(Duration.ofSeconds(1));
 
         assertThat(gateway.call(DOCUMENT_ID, createEdit("typist", 1, 1, Delta.insertAt(1, "C"))))

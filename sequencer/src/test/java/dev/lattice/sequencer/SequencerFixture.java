@@ -1,6 +1,7 @@
 package dev.lattice.sequencer;
 
 import dev.lattice.log.LogEnvironment;
+import dev.lattice.runtime.ClusterLevel;
 import dev.lattice.testkit.SimulatedCoordinator;
 import dev.lattice.testkit.SimulatedCrashMarker;
 import dev.lattice.testkit.SimulatedDisk;
@@ -23,6 +24,7 @@ final class SequencerFixture {
     final FakeLog log;
     final SequencerNode node;
     final FakeGateway gateway;
+    final ClusterLevel clusterLevel;
     private final MeterRegistry metrics = new SimpleMeterRegistry();
 
     SequencerFixture() {
@@ -51,6 +53,7 @@ final class SequencerFixture {
                 disk.createSerialExecutor(process),
                 disk.createParallelExecutor(process),
                 metrics);
+        clusterLevel = environment.getClusterLevel();
         node = new SequencerNode(environment, log, settings);
         node.start();
         runForMillis(10);

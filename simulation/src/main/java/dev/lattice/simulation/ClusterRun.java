@@ -65,6 +65,13 @@ final class ClusterRun {
         workload.checkConvergence();
         for (DocumentHistory history : cluster.getCommitCheck().listHistories()) {
             history.checkIntents();
+            waitUntil(
+                    "the conflict checks of " + history.getDocumentId(),
+                    CONVERGENCE_TIME,
+                    () -> !history.hasPendingCheck());
+            if (history.checkConflicts() > 0) {
+                context.countPath("check.conflicts");
+            }
             waitUntil("every replica of " + history.getDocumentId(), REPAIR_TIMEOUT, () -> isFullyStored(history));
             listReplicas(history).forEach(replicas -> replicas.checkDocument(history));
         }

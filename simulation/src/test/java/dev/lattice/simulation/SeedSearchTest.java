@@ -27,10 +27,12 @@ class SeedSearchTest {
                         .map(fault -> "fault." + fault.getName())
                         .toList())
                 .contains(
+                        "check.conflicts",
                         "check.contiguity",
                         "client.download.part",
                         "client.edit.composed",
                         "client.edit.continuation",
+                        "client.edit.empty",
                         "client.edit.pipelined",
                         "client.rejection",
                         "cluster.converted",

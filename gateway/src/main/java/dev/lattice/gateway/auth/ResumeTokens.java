@@ -1,5 +1,6 @@
 package dev.lattice.gateway.auth;
 
+import dev.lattice.protocol.Originals;
 import dev.lattice.protocol.codec.ByteReader;
 import dev.lattice.protocol.codec.ByteWriter;
 import java.security.GeneralSecurityException;
@@ -50,5 +51,15 @@ public final class ResumeTokens {
         }
         long issuedSeq = new ByteReader(token).readInt64();
         return issuedSeq <= seq && MessageDigest.isEqual(token, issueToken(user, documentId, generation, issuedSeq));
+    }
+
+    /** Returns the earliest version that the holder of {@code grant} and {@code token} may read. */
+    public long findFirstReadableSeq(byte[] token, Grant grant, String documentId, long generation) {
+        if (grant.canReadHistory()) {
+            return 1;
+        }
+        return permitsResume(token, grant.user(), documentId, generation, Long.MAX_VALUE)
+                ? new ByteReader(token).readInt64()
+                : Originals.NO_READABLE_SEQ;
     }
 }

@@ -2,9 +2,11 @@ package dev.lattice.gateway.http;
 
 import dev.lattice.gateway.GatewayCore;
 import dev.lattice.gateway.auth.Grant;
+import dev.lattice.gateway.auth.ResumeTokens;
 import dev.lattice.gateway.common.RefusalException;
 import dev.lattice.gateway.routing.RequestClient;
 import dev.lattice.protocol.Feature;
+import dev.lattice.protocol.Originals;
 import dev.lattice.protocol.codec.ByteChunks;
 import dev.lattice.protocol.link.DocumentRequest;
 import dev.lattice.protocol.link.DocumentResponse;
@@ -12,6 +14,7 @@ import dev.lattice.runtime.ClusterLevel;
 import dev.lattice.runtime.budget.Job;
 import dev.lattice.runtime.budget.TaskQueue;
 import java.io.OutputStream;
+import java.util.Base64;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -37,6 +40,7 @@ public final class ApiCall {
 
     private final RequestClient requests;
     private final ClusterLevel clusterLevel;
+    private final ResumeTokens resumeTokens;
     private final RandomGenerator random;
     private final LongSupplier clock;
     private final long startMillis;
@@ -57,6 +61,7 @@ public final class ApiCall {
             Job job) {
         this.requests = core.getRequests();
         this.clusterLevel = core.getClusterLevel();
+        this.resumeTokens = core.getResumeTokens();
         this.random = core.getRandom();
         this.clock = core::getWallClockMillis;
         this.startMillis = core.getWallClockMillis();
@@ -74,6 +79,20 @@ public final class ApiCall {
 
     boolean isEnabled(Feature feature) {
         return clusterLevel.isEnabled(feature);
+    }
+
+    String issueResumeToken(long generation, long seq) {
+        return Base64.getUrlEncoder()
+                .encodeToString(resumeTokens.issueToken(grant.user(), getDocumentId(), generation, seq));
+    }
+
+    /** Returns what an edit of this call carries to the owner for its conflict check. */
+    Originals createOriginals(byte[] encoded, byte[] resumeToken) {
+        long generation = findQueryNumber("generation", 1).orElse(0);
+        return isEnabled(Feature.CONFLICT_CHECKS)
+                ? new Originals(
+                        encoded, resumeTokens.findFirstReadableSeq(resumeToken, grant, getDocumentId(), generation))
+                : Originals.NONE;
     }
 
     public Grant getGrant() {

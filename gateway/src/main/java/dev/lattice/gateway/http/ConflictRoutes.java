@@ -14,9 +14,11 @@ import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
-/** The conflicts that clients have detected, kept for their users until one resolves them. See docs/conflicts.md. */
+/** Listing, marking and dismissing a document's conflicts. See docs/conflicts.md. */
 final class ConflictRoutes {
+    /** What the SDK of release 0.2.0 may send. */
     private static final int MAX_BODY_BYTES = 512 << 10;
+
     private static final String LIST_PATH = "/v1/documents/{id}/conflicts";
     private static final String ITEM_PATH = LIST_PATH + "/{conflictId}";
 
@@ -51,12 +53,12 @@ final class ConflictRoutes {
     private static CompletableFuture<ApiResponse> storeConflict(ApiCall call) {
         long conflictId = parseConflictId(call);
         String user = call.getGrant().user();
-        return call.parseBody(body -> ConflictBody.parse(conflictId, body)).thenCompose(conflict -> {
-            if (!conflict.listUsers().contains(user)) {
-                throw new RefusalException(ErrorCode.FORBIDDEN, "One of the wordings must have user=" + user);
-            }
-            return commitChange(call, new DocumentRequest.StoreConflict(conflict));
-        });
+        if (!call.isEnabled(Feature.CONFLICT_CHECKS)) {
+            throw new RefusalException(
+                    ErrorCode.FORBIDDEN, "Marks are not stored until the cluster's feature level is raised");
+        }
+        return call.parseBody(body -> ConflictBody.parse(conflictId, user, body))
+                .thenCompose(conflict -> commitChange(call, new DocumentRequest.StoreConflict(conflict)));
     }
 
     private static CompletableFuture<ApiResponse> commitChange(ApiCall call, DocumentRequest request) {
@@ -66,13 +68,12 @@ final class ConflictRoutes {
     }
 
     private static CompletableFuture<ApiResponse> listConflicts(ApiCall call) {
-        boolean listsAll = call.getQueryFlag("all");
-        if (listsAll) {
-            // Other users' wordings hold deleted text.
+        if (call.getQueryFlag("all")) {
             call.getGrant().requireHistory();
         }
+        // Other users' wordings hold deleted text.
         var request = new DocumentRequest.ListConflicts(
-                listsAll ? "" : call.getGrant().user());
+                call.getGrant().canReadHistory() ? "" : call.getGrant().user());
         return call.requestOwner(request, DocumentResponse.Conflicts.class)
                 .thenCompose(list -> call.convert(
                         list.estimateBytes(),
@@ -91,6 +92,7 @@ final class ConflictRoutes {
         json.writeStringField("id", Long.toString(conflict.id()));
         json.writeNumberField("start", conflict.start());
         json.writeNumberField("end", conflict.end());
+        json.writePOJOField("users", conflict.users());
         json.writeArrayFieldStart("wordings");
         for (Conflict.Wording wording : conflict.wordings()) {
             json.writeStartObject();

@@ -45,20 +45,21 @@ final class DocumentRoutes {
     private static CompletableFuture<ApiResponse> readDocument(ApiCall call) {
         return HistoryRoutes.readSelectedVersion(call)
                 .thenCompose(content -> call.convertInPieces(
-                        content.chunks().size(),
-                        () -> call.renderJson(content.chunks().size(), json -> {
-                                    json.writeStringField("id", call.getDocumentId());
-                                    json.writeNumberField("seq", content.seq());
-                                    json.writeFieldName("content");
-                                    DeltaJson.writePieces(json, new ChunkedDelta(content.chunks())::forEach);
-                                })
-                                .withHeader("Lattice-Generation", Long.toString(content.generation()))));
+                                content.chunks().size(),
+                                () -> call.renderJson(content.chunks().size(), json -> {
+                                            json.writeStringField("id", call.getDocumentId());
+                                            json.writeNumberField("seq", content.seq());
+                                            json.writeFieldName("content");
+                                            DeltaJson.writePieces(json, new ChunkedDelta(content.chunks())::forEach);
+                                        })
+                                        .withHeader("Lattice-Generation", Long.toString(content.generation())))
+                        .thenApply(response -> response.withHeader(
+                                "Lattice-Resume-Token", call.issueResumeToken(content.generation(), content.seq()))));
     }
 
     private static CompletableFuture<ApiResponse> submitEdit(ApiCall call) {
         return call.parseBody(EditBody::parse)
-                .thenCompose(edit -> call.requestOwner(
-                                edit.toRequest(call.getGrant().user()), DocumentResponse.Committed.class)
+                .thenCompose(edit -> call.requestOwner(edit.toRequest(call), DocumentResponse.Committed.class)
                         .exceptionally(failure -> {
                             throw edit.explainRefusal(HttpApi.toRefusal(failure));
                         }))

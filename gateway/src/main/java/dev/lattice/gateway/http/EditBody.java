@@ -8,11 +8,13 @@ import dev.lattice.ot.InvalidDeltaException;
 import dev.lattice.ot.Schema;
 import dev.lattice.protocol.ErrorCode;
 import dev.lattice.protocol.Limits;
+import dev.lattice.protocol.Originals;
 import dev.lattice.protocol.codec.ByteChunks;
 import dev.lattice.protocol.codec.DeltaCodec;
 import dev.lattice.protocol.codec.DeltaJson;
 import dev.lattice.protocol.link.DocumentRequest;
 import java.io.IOException;
+import java.util.Base64;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +27,9 @@ final class EditBody {
     private long clientSeq;
     private long baseSeq;
     private byte @Nullable [] delta;
+    private @Nullable Delta parsedDelta;
+    private byte[] originals = {};
+    private byte[] resumeToken = {};
     private @Nullable RefusalException deltaRefusal;
 
     private EditBody() {}
@@ -38,6 +43,10 @@ final class EditBody {
         if (!Limits.isValidClientId(edit.clientId)) {
             throw Json.createMalformed("Field clientId must be 1 to 64 characters of A-Z a-z 0-9 _ . : -");
         }
+        if (edit.parsedDelta != null) {
+            edit.originals = Originals.encodeEdit(edit.clientSeq, edit.baseSeq, edit.parsedDelta);
+            edit.parsedDelta = null;
+        }
         return edit;
     }
 
@@ -45,8 +54,14 @@ final class EditBody {
      * An edit whose delta the gateway found invalid still goes to the owner, which alone can close the client ID or
      * recognize a duplicate. Such a delta may have no binary form, so a placeholder stands for it.
      */
-    DocumentRequest.SubmitEdit toRequest(String user) {
-        return new DocumentRequest.SubmitEdit(user, clientId, clientSeq, baseSeq, Objects.requireNonNull(delta));
+    DocumentRequest.SubmitEdit toRequest(ApiCall call) {
+        return new DocumentRequest.SubmitEdit(
+                call.getGrant().user(),
+                clientId,
+                clientSeq,
+                baseSeq,
+                Objects.requireNonNull(delta),
+                call.createOriginals(originals, resumeToken));
     }
 
     /** Replaces the owner's rejection of the placeholder with the real cause. */
@@ -69,8 +84,17 @@ final class EditBody {
             case "clientId" -> clientId = Json.readString(name, parser);
             case "clientSeq" -> clientSeq = Json.readPositiveLong(name, parser);
             case "baseSeq" -> baseSeq = Json.readPositiveLong(name, parser);
+            case "resumeToken" -> resumeToken = readResumeToken(name, parser);
             case "delta" -> readDelta(parser);
             default -> throw Json.createMalformed("Unknown field " + name);
+        }
+    }
+
+    private static byte[] readResumeToken(String name, JsonParser parser) throws IOException {
+        try {
+            return Base64.getUrlDecoder().decode(Json.readString(name, parser));
+        } catch (IllegalArgumentException exception) {
+            throw Json.createMalformed("Field resumeToken must be the value of a Lattice-Resume-Token header");
         }
     }
 
@@ -82,6 +106,7 @@ final class EditBody {
             Delta parsed = DeltaJson.readDelta(parser);
             Schema.validateEdit(parsed);
             delta = DeltaCodec.encode(parsed);
+            parsedDelta = parsed;
         } catch (InvalidDeltaException exception) {
             deltaRefusal = RefusalException.fromInvalidDelta(exception);
             delta = INVALID_ENCODING;

@@ -3,9 +3,11 @@ package dev.lattice.gateway.http;
 import com.fasterxml.jackson.core.JsonGenerator;
 import dev.lattice.gateway.auth.Role;
 import dev.lattice.protocol.Limits;
+import dev.lattice.protocol.Originals;
 import dev.lattice.protocol.RestoreClientId;
 import dev.lattice.protocol.codec.ByteChunks;
 import dev.lattice.protocol.codec.ChunkedDelta;
+import dev.lattice.protocol.codec.DeltaCodec;
 import dev.lattice.protocol.history.Version;
 import dev.lattice.protocol.link.DocumentRequest;
 import dev.lattice.protocol.link.DocumentResponse;
@@ -166,9 +168,18 @@ final class HistoryRoutes {
         // The edit's ID follows from the request, so the owner deduplicates a repeated restore like any other resend.
         String clientId = RestoreClientId.createClientId(seq, baseSeq);
         return call.requestOwner(new DocumentRequest.ReadRestoringEdit(seq, baseSeq), DocumentResponse.Edit.class)
-                .thenCompose(edit -> call.requestOwner(
-                        new DocumentRequest.SubmitEdit(call.getGrant().user(), clientId, 1, baseSeq, edit.delta()),
-                        DocumentResponse.Committed.class));
+                .thenCompose(edit -> call.convert(
+                                edit.delta().length,
+                                () -> Originals.encodeEdit(1, baseSeq, DeltaCodec.decode(edit.delta())))
+                        .thenCompose(originals -> call.requestOwner(
+                                new DocumentRequest.SubmitEdit(
+                                        call.getGrant().user(),
+                                        clientId,
+                                        1,
+                                        baseSeq,
+                                        edit.delta(),
+                                        call.createOriginals(originals, new byte[0])),
+                                DocumentResponse.Committed.class)));
     }
 
     private static ApiResponse createSeqResponse(DocumentResponse.Committed committed) {

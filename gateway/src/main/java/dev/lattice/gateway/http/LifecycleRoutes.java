@@ -59,14 +59,13 @@ final class LifecycleRoutes {
     }
 
     private static CompletableFuture<ApiResponse> freezeDocument(ApiCall call) {
-        return call.parseBody(LifecycleRoutes::parseFreezeSeq)
-                .thenCompose(seq -> requestFreeze(
-                        call, new DocumentRequest.Freeze(call.getGrant().user(), seq)));
+        String user = call.getGrant().user();
+        return call.parseBody(body -> parseFreeze(user, body)).thenCompose(freeze -> requestFreeze(call, freeze));
     }
 
-    /** Returns 0 for the latest version. */
-    private static long parseFreezeSeq(ByteChunks body) {
+    private static DocumentRequest.Freeze parseFreeze(String user, ByteChunks body) {
         List<Long> seqs = new ArrayList<>();
+        boolean[] ignoresConflicts = {false};
         Json.readObject(body, (name, parser) -> {
             switch (name) {
                 case "seq" -> seqs.add(Json.readPositiveLong(name, parser));
@@ -76,13 +75,19 @@ final class LifecycleRoutes {
                     }
                     seqs.add(0L);
                 }
+                case "ignoreConflicts" -> {
+                    if (!parser.currentToken().isBoolean()) {
+                        throw Json.createMalformed("Field ignoreConflicts must be true or false");
+                    }
+                    ignoresConflicts[0] = parser.getBooleanValue();
+                }
                 default -> throw Json.createMalformed("Unknown field " + name);
             }
         });
         if (seqs.size() != 1) {
             throw Json.createMalformed("The body needs exactly one of the fields seq and latest");
         }
-        return seqs.get(0);
+        return new DocumentRequest.Freeze(user, seqs.get(0), !ignoresConflicts[0]);
     }
 
     private static CompletableFuture<ApiResponse> requestFreeze(ApiCall call, DocumentRequest request) {

@@ -264,7 +264,9 @@ final class HttpExchange {
         response.headers().forEach(headers::set);
         if (allowedOrigin != null) {
             headers.set(HttpHeaderNames.ACCESS_CONTROL_ALLOW_ORIGIN, allowedOrigin)
-                    .set(HttpHeaderNames.ACCESS_CONTROL_EXPOSE_HEADERS, "Retry-After, Lattice-Generation")
+                    .set(
+                            HttpHeaderNames.ACCESS_CONTROL_EXPOSE_HEADERS,
+                            "Retry-After, Lattice-Generation, Lattice-Resume-Token")
                     .set(HttpHeaderNames.VARY, "Origin");
         }
         headers.set(HttpHeaderNames.CONNECTION, keepAlive ? "keep-alive" : "close");

@@ -1,5 +1,6 @@
 package dev.lattice.gateway.routing;
 
+import dev.lattice.protocol.Originals;
 import dev.lattice.protocol.client.ClientMessage;
 import dev.lattice.protocol.link.GatewayMessage;
 import java.util.List;
@@ -61,7 +62,8 @@ public final class Subscription {
      *
      * @return false if the link is overloaded, and the client must be asked to resend
      */
-    public boolean submitEdit(long connectionId, String user, String clientId, ClientMessage.Submit edit) {
+    public boolean submitEdit(
+            long connectionId, String user, String clientId, ClientMessage.Submit edit, Originals originals) {
         lastEditTick = subscriptions.getTick();
         markUsed();
         if (!accepted || link == null) {
@@ -80,7 +82,8 @@ public final class Subscription {
                 edit.baseSeq(),
                 edit.attempt(),
                 edit.delta(),
-                edit.continuation()));
+                edit.continuation(),
+                originals));
         return true;
     }
 

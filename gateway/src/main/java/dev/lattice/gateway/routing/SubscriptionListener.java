@@ -23,8 +23,7 @@ public interface SubscriptionListener {
     /** The document is frozen at the last entry that was announced. */
     void onFrozen();
 
-    /** {@code users} is as in {@link OwnerMessage.ConflictsChanged}. */
-    void onConflictsChanged(List<String> users);
+    void onConflictsChanged(OwnerMessage.ConflictsChanged changed);
 
     /** The document, or the next entries, need {@code schemaVersion}. */
     void onSchemaRaised(int schemaVersion);

@@ -165,7 +165,7 @@ public final class Subscriptions {
         } else if (message instanceof OwnerMessage.Frozen) {
             listener.onFrozen();
         } else if (message instanceof OwnerMessage.ConflictsChanged changed) {
-            listener.onConflictsChanged(changed.users());
+            listener.onConflictsChanged(changed);
         }
     }
 

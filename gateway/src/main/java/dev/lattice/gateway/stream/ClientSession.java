@@ -71,6 +71,7 @@ final class ClientSession extends TimerWheel.Task implements ConnectionListener,
     /** Null until the client sends an edit. */
     private @Nullable EditForwarder editForwarder;
 
+    private byte[] resumeToken = {};
     private int featureLevel = FeatureLevel.INITIAL;
     private int maxSchemaVersion;
     private int queuedControlCount;
@@ -112,6 +113,15 @@ final class ClientSession extends TimerWheel.Task implements ConnectionListener,
     /** Returns whether both the cluster and the client support {@code feature}. False until OPENED is sent. */
     boolean isEnabled(Feature feature) {
         return feature.isEnabledAt(featureLevel);
+    }
+
+    long findFirstReadableSeq() {
+        return context.resumeTokens()
+                .findFirstReadableSeq(
+                        resumeToken,
+                        getGrant(),
+                        documentId,
+                        Objects.requireNonNull(stream).getGeneration());
     }
 
     boolean isRevoked() {
@@ -272,6 +282,7 @@ final class ClientSession extends TimerWheel.Task implements ConnectionListener,
         featureLevel =
                 Math.min(request.maxFeatureLevel(), context.clusterLevel().getLevel());
         openRequest = null;
+        this.resumeToken = resumeToken;
         lastProgressNanos = context.loop().getNanoTime();
         var opened = new ServerMessage.Opened(
                 getGrant().user(),

@@ -6,6 +6,7 @@ import dev.lattice.gateway.routing.Subscription;
 import dev.lattice.gateway.routing.SubscriptionListener;
 import dev.lattice.ot.Schema;
 import dev.lattice.protocol.ErrorCode;
+import dev.lattice.protocol.Feature;
 import dev.lattice.protocol.Participant;
 import dev.lattice.protocol.client.ServerMessage;
 import dev.lattice.protocol.link.OwnerMessage;
@@ -250,10 +251,14 @@ final class DocumentStream extends TimerWheel.Task implements SubscriptionListen
     }
 
     @Override
-    public void onConflictsChanged(List<String> users) {
+    public void onConflictsChanged(OwnerMessage.ConflictsChanged changed) {
         hasHadConflicts = true;
-        byte[] message = new ServerMessage.ConflictsChanged(users).toBytes();
-        fanOut.copyReaders().forEach(reader -> reader.getSession().sendControl(message));
+        byte[] notice = new ServerMessage.ConflictsChanged(changed.users()).toBytes();
+        byte[] marks = changed.changes() == null ? notice : new ServerMessage.Marks(changed.changes()).toBytes();
+        for (StreamReader reader : fanOut.copyReaders()) {
+            ClientSession session = reader.getSession();
+            session.sendControl(session.isEnabled(Feature.CONFLICT_CHECKS) ? marks : notice);
+        }
     }
 
     @Override

@@ -4,9 +4,13 @@ import dev.lattice.gateway.auth.UserQuotas;
 import dev.lattice.gateway.common.RefusalException;
 import dev.lattice.gateway.routing.Subscription;
 import dev.lattice.protocol.ErrorCode;
+import dev.lattice.protocol.Feature;
 import dev.lattice.protocol.Limits;
+import dev.lattice.protocol.Originals;
 import dev.lattice.protocol.client.ClientMessage;
 import dev.lattice.protocol.client.ServerMessage;
+import dev.lattice.protocol.codec.MalformedDataException;
+import java.util.Arrays;
 import java.util.concurrent.TimeUnit;
 
 /** Forwards one connection's edits to the owner, or asks for a resend if the user's quota or the link is exhausted. */
@@ -39,7 +43,7 @@ final class EditForwarder {
 
     /** Stores {@code part}, reports the progress, and forwards the edit if {@code part} ends it. */
     void addPart(String documentId, ClientMessage.SubmitPart part, long nowNanos) {
-        requireValidSize(part.totalBytes());
+        requireValidSize(part.totalBytes(), part.submit().originalsBytes());
         UploadStore.Progress progress =
                 context.uploads().addPart(new UploadStore.Key(documentId, user, clientId), part, nowNanos);
         byte[] delta = progress.delta();
@@ -55,7 +59,7 @@ final class EditForwarder {
 
     /** Throws a {@link RefusalException} if {@code submit} is too large. */
     void forwardEdit(ClientMessage.Submit submit, long nowNanos) {
-        requireValidSize(submit.delta().length);
+        requireValidSize(submit.delta().length, submit.originalsBytes());
         if (submit.attempt() == refusedAttempt && nowNanos < refusedUntilNanos) {
             // These edits follow a refused one, so the owner could not accept them either.
             return;
@@ -63,7 +67,7 @@ final class EditForwarder {
         int retryAfterMillis = quota.chargeEdit(submit.delta().length);
         if (retryAfterMillis > 0) {
             requestResend(submit, ErrorCode.RATE_LIMITED, retryAfterMillis, nowNanos);
-        } else if (subscription.submitEdit(session.getConnectionId(), user, clientId, submit)) {
+        } else if (submitEdit(submit)) {
             context.metrics().submits.increment();
         } else {
             int jitterMillis = context.loop().getRandom().nextInt(OVERLOAD_RETRY_MILLIS);
@@ -75,7 +79,29 @@ final class EditForwarder {
         subscription.reportDisconnect(session.getConnectionId());
     }
 
-    private static void requireValidSize(int deltaBytes) {
+    private boolean submitEdit(ClientMessage.Submit submit) {
+        if (submit.originalsBytes() == 0) {
+            return subscription.submitEdit(session.getConnectionId(), user, clientId, submit, Originals.NONE);
+        }
+        byte[] bytes = submit.delta();
+        int deltaBytes = bytes.length - submit.originalsBytes();
+        return subscription.submitEdit(
+                session.getConnectionId(),
+                user,
+                clientId,
+                submit.withDelta(Arrays.copyOf(bytes, deltaBytes)),
+                context.clusterLevel().isEnabled(Feature.CONFLICT_CHECKS)
+                        ? new Originals(
+                                Arrays.copyOfRange(bytes, deltaBytes, bytes.length), session.findFirstReadableSeq())
+                        : Originals.NONE);
+    }
+
+    private static void requireValidSize(int totalBytes, int originalsBytes) {
+        if (originalsBytes > Math.min(totalBytes, Limits.MAX_ORIGINALS_BYTES)) {
+            throw new MalformedDataException("originalsBytes=%d exceeds totalBytes=%d or the limit of %d"
+                    .formatted(originalsBytes, totalBytes, Limits.MAX_ORIGINALS_BYTES));
+        }
+        int deltaBytes = totalBytes - originalsBytes;
         if (deltaBytes > Limits.MAX_EDIT_BYTES) {
             throw new RefusalException(
                     ErrorCode.EDIT_TOO_LARGE,

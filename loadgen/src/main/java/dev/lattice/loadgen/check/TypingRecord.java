@@ -74,6 +74,11 @@ public final class TypingRecord {
         }
     }
 
+    /** Records an edit that the client added by itself, without a keystroke. */
+    public synchronized void addEmptyEdit() {
+        edits.add(new Edit(new long[0], "", "", 0));
+    }
+
     /** Records that the oldest unacknowledged edit was given {@code seq}. */
     public synchronized void addAcknowledgement(long seq) {
         acknowledgedSeqs.addLong(seq);

@@ -54,6 +54,11 @@ final class Typist extends SimulatedClient {
         }
     }
 
+    @Override
+    public void onEmptyEdit(long clientSeq) {
+        keyboard.record.addEmptyEdit();
+    }
+
     private void typeDueKeys() {
         keyboard.consumeDueKeystrokes(loop.getElapsedNanos(), this::typeKey);
         if (!isStopped()) {

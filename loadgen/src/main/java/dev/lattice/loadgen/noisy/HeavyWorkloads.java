@@ -132,9 +132,7 @@ final class HeavyWorkloads {
 
     private void sendSmallRequests(HeavyUser user) {
         String documentId = prefix + "-small";
-        String wording = "{\"user\":\"%s\",\"content\":{\"ops\":[{\"insert\":\"%s\"}]}}";
-        String conflict = "{\"seq\":1,\"start\":0,\"end\":1,\"wordings\":[%s,%s]}"
-                .formatted(wording.formatted(user.getName(), WIDE_TEXT), wording.formatted("other", "x"));
+        String conflict = "{\"seq\":1,\"start\":0,\"end\":1,\"users\":[\"other\"]}";
         user.repeatRequests(300, index -> switch (index % 10) {
             case 0 ->
                 new Request(

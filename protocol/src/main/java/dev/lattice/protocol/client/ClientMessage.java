@@ -49,7 +49,8 @@ public sealed interface ClientMessage extends TypedMessage {
                 readSafeInteger(fields),
                 readSafeInteger(fields),
                 fields.readBytes(),
-                fields.hasRemaining() && fields.readBoolean());
+                fields.hasRemaining() && fields.readBoolean(),
+                fields.hasRemaining() ? fields.readVarint32() : 0);
     }
 
     /** Reads a varint that a JavaScript client can decode too, because the gateway relays some to other clients. */
@@ -128,8 +129,12 @@ public sealed interface ClientMessage extends TypedMessage {
         }
     }
 
-    /** One edit. The inserts of a {@code continuation} precede logged inserts at the same index. */
-    record Submit(long clientSeq, long baseSeq, long attempt, byte[] delta, boolean continuation)
+    /**
+     * One edit. The inserts of a {@code continuation} precede logged inserts at the same index.
+     *
+     * @param originalsBytes how many of the last bytes of {@code delta} are originals instead
+     */
+    record Submit(long clientSeq, long baseSeq, long attempt, byte[] delta, boolean continuation, int originalsBytes)
             implements ClientMessage {
         public static final int TYPE = 2;
 
@@ -137,8 +142,12 @@ public sealed interface ClientMessage extends TypedMessage {
             this(clientSeq, baseSeq, attempt, delta, false);
         }
 
+        public Submit(long clientSeq, long baseSeq, long attempt, byte[] delta, boolean continuation) {
+            this(clientSeq, baseSeq, attempt, delta, continuation, 0);
+        }
+
         public Submit withDelta(byte[] newDelta) {
-            return new Submit(clientSeq, baseSeq, attempt, newDelta, continuation);
+            return new Submit(clientSeq, baseSeq, attempt, newDelta, continuation, originalsBytes);
         }
 
         @Override
@@ -153,6 +162,9 @@ public sealed interface ClientMessage extends TypedMessage {
                     .writeVarint(attempt)
                     .writeBytes(delta)
                     .writeBoolean(continuation);
+            if (originalsBytes > 0) {
+                writer.writeVarint(originalsBytes);
+            }
         }
     }
 

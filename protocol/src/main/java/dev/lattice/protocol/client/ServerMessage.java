@@ -2,6 +2,7 @@ package dev.lattice.protocol.client;
 
 import dev.lattice.ot.Schema;
 import dev.lattice.protocol.FeatureLevel;
+import dev.lattice.protocol.MarkChanges;
 import dev.lattice.protocol.codec.ByteReader;
 import dev.lattice.protocol.codec.ByteWriter;
 import dev.lattice.protocol.codec.TypedMessage;
@@ -58,6 +59,7 @@ public sealed interface ServerMessage extends TypedMessage {
             case Uploaded.TYPE -> new Uploaded(fields.readVarint(), fields.readVarint32());
             case EditsPart.TYPE ->
                 new EditsPart(fields.readVarint(), fields.readVarint32(), fields.readVarint32(), fields.readBytes());
+            case Marks.TYPE -> new Marks(MarkChanges.readFrom(fields));
             case ConflictsChanged.TYPE -> new ConflictsChanged(fields.readList(ByteReader::readString));
             default -> null;
         };
@@ -384,6 +386,21 @@ public sealed interface ServerMessage extends TypedMessage {
                     .writeVarint(totalBytes)
                     .writeVarint(offset)
                     .writeBytes(part);
+        }
+    }
+
+    /** Needs {@code Feature.CONFLICT_CHECKS}. */
+    record Marks(MarkChanges changes) implements ServerMessage {
+        public static final int TYPE = 41;
+
+        @Override
+        public int getType() {
+            return TYPE;
+        }
+
+        @Override
+        public void writeFields(ByteWriter writer) {
+            changes.writeTo(writer);
         }
     }
 

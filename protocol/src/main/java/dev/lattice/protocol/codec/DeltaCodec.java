@@ -74,8 +74,7 @@ public final class DeltaCodec {
                 byte[] text = component.text().getBytes(StandardCharsets.UTF_8);
                 writeInsertHeader(writer, text.length, component.attributes()).writeRaw(text);
             } else {
-                int kind = component.isRetain() ? KIND_RETAIN : KIND_DELETE;
-                writeHeader(writer, kind, component.length(), component.attributes());
+                writeRetainOrDeleteHeader(writer, component);
             }
             writeAttributes(writer, component.attributes());
         }
@@ -83,6 +82,11 @@ public final class DeltaCodec {
 
     static ByteWriter writeInsertHeader(ByteWriter writer, int textBytes, Attributes attributes) {
         return writeHeader(writer, KIND_INSERT, textBytes, attributes);
+    }
+
+    static ByteWriter writeRetainOrDeleteHeader(ByteWriter writer, Component component) {
+        int kind = component.isRetain() ? KIND_RETAIN : KIND_DELETE;
+        return writeHeader(writer, kind, component.length(), component.attributes());
     }
 
     static ByteWriter writeAttributes(ByteWriter writer, Attributes attributes) {

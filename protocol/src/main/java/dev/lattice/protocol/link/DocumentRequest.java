@@ -1,6 +1,7 @@
 package dev.lattice.protocol.link;
 
 import dev.lattice.protocol.Conflict;
+import dev.lattice.protocol.Originals;
 import dev.lattice.protocol.StagedContent;
 import dev.lattice.protocol.cluster.Revocation;
 import dev.lattice.protocol.cluster.StoredRevocation;
@@ -28,7 +29,8 @@ public sealed interface DocumentRequest extends TypedMessage {
                         fields.readString(),
                         fields.readVarint(),
                         fields.readVarint(),
-                        fields.readBytes());
+                        fields.readBytes(),
+                        Originals.readAppended(fields));
             case ReadPlacement.TYPE -> new ReadPlacement();
             case FindVersion.TYPE -> new FindVersion(fields.readVarint());
             case ListVersions.TYPE ->
@@ -36,9 +38,11 @@ public sealed interface DocumentRequest extends TypedMessage {
             case NameVersion.TYPE -> new NameVersion(fields.readVarint(), fields.readString());
             case ReadRedline.TYPE -> new ReadRedline(fields.readVarint(), fields.readVarint());
             case ReadRestoringEdit.TYPE -> new ReadRestoringEdit(fields.readVarint(), fields.readVarint());
-            case Freeze.TYPE -> new Freeze(fields.readString(), fields.readVarint());
+            case Freeze.TYPE ->
+                new Freeze(fields.readString(), fields.readVarint(), fields.hasRemaining() && fields.readBoolean());
             case ReadFreeze.TYPE -> new ReadFreeze();
-            case StoreConflict.TYPE -> new StoreConflict(Conflict.readFrom(fields));
+            case StoreConflict.TYPE ->
+                new StoreConflict(Conflict.readFrom(fields).readUsers(fields));
             case ResolveConflict.TYPE -> new ResolveConflict(fields.readVarint());
             case ListConflicts.TYPE -> new ListConflicts(fields.readString());
             case Delete.TYPE -> new Delete();
@@ -140,9 +144,13 @@ public sealed interface DocumentRequest extends TypedMessage {
     }
 
     /** An edit that is not pipelined. Answered by {@code Committed}, with the original number for a duplicate. */
-    record SubmitEdit(String user, String clientId, long clientSeq, long baseSeq, byte[] delta)
+    record SubmitEdit(String user, String clientId, long clientSeq, long baseSeq, byte[] delta, Originals originals)
             implements DocumentRequest {
         public static final int TYPE = 4;
+
+        public SubmitEdit(String user, String clientId, long clientSeq, long baseSeq, byte[] delta) {
+            this(user, clientId, clientSeq, baseSeq, delta, Originals.NONE);
+        }
 
         @Override
         public int getType() {
@@ -156,6 +164,7 @@ public sealed interface DocumentRequest extends TypedMessage {
                     .writeVarint(clientSeq)
                     .writeVarint(baseSeq)
                     .writeBytes(delta);
+            originals.writeAppended(writer);
         }
     }
 
@@ -247,9 +256,17 @@ public sealed interface DocumentRequest extends TypedMessage {
         }
     }
 
-    /** Freezes the document if its latest version is {@code seq}. Answered by {@code Frozen}. */
-    record Freeze(String user, long seq) implements DocumentRequest {
+    /**
+     * Freezes the document if its latest version is {@code seq}. Answered by {@code Frozen}.
+     *
+     * @param refusesConflicts whether an open conflict prevents it. Release 0.2.0 omits it
+     */
+    record Freeze(String user, long seq, boolean refusesConflicts) implements DocumentRequest {
         public static final int TYPE = 21;
+
+        public Freeze(String user, long seq) {
+            this(user, seq, true);
+        }
 
         @Override
         public int getType() {
@@ -258,7 +275,7 @@ public sealed interface DocumentRequest extends TypedMessage {
 
         @Override
         public void writeFields(ByteWriter writer) {
-            writer.writeString(user).writeVarint(seq);
+            writer.writeString(user).writeVarint(seq).writeBoolean(refusesConflicts);
         }
     }
 
@@ -323,7 +340,7 @@ public sealed interface DocumentRequest extends TypedMessage {
         }
     }
 
-    /** Creates or replaces a conflict, unless it was resolved. Answered by {@code Committed} with {@code seq} 0. */
+    /** Stores a conflict without wordings, unless its ID was used. Answered by {@code Committed} with {@code seq} 0. */
     record StoreConflict(Conflict conflict) implements DocumentRequest {
         public static final int TYPE = 48;
 
@@ -335,6 +352,7 @@ public sealed interface DocumentRequest extends TypedMessage {
         @Override
         public void writeFields(ByteWriter writer) {
             conflict.writeTo(writer);
+            conflict.writeUsers(writer);
         }
     }
 
@@ -353,7 +371,7 @@ public sealed interface DocumentRequest extends TypedMessage {
         }
     }
 
-    /** Lists the open conflicts that have a wording by {@code user}, or all if that is empty. Answered by {@code Conflicts}. */
+    /** Lists the open conflicts, with the wordings that {@code user} may read, or all if that is empty. Answered by {@code Conflicts}. */
     record ListConflicts(String user) implements DocumentRequest {
         public static final int TYPE = 50;
 

@@ -69,7 +69,12 @@ public sealed interface DocumentResponse extends TypedMessage {
             case Versions.TYPE -> new Versions(fields.readList(Version::readFrom));
             case Redline.TYPE -> new Redline(fields.readVarint(), ByteChunks.wrap(fields.readBytes()));
             case Edit.TYPE -> new Edit(fields.readBytes());
-            case Conflicts.TYPE -> new Conflicts(fields.readVarint(), fields.readList(Conflict::readFrom));
+            case Conflicts.TYPE ->
+                new Conflicts(
+                        fields.readVarint(),
+                        fields.readList(Conflict::readFrom).stream()
+                                .map(conflict -> conflict.readUsers(fields))
+                                .toList());
             case Frozen.TYPE -> new Frozen(fields.readVarint(), fields.readString(), fields.readVarint());
             default -> throw new MalformedDataException("Unknown message type=" + type);
         };
@@ -272,10 +277,7 @@ public sealed interface DocumentResponse extends TypedMessage {
 
         @Override
         public long estimateBytes() {
-            return conflicts.stream()
-                    .flatMap(conflict -> conflict.wordings().stream())
-                    .mapToLong(wording -> wording.content().length)
-                    .sum();
+            return conflicts.stream().mapToLong(Conflict::countWordingBytes).sum();
         }
 
         @Override
@@ -286,6 +288,7 @@ public sealed interface DocumentResponse extends TypedMessage {
         @Override
         public void writeFields(ByteWriter writer) {
             writer.writeVarint(seq).writeList(conflicts, (output, element) -> element.writeTo(output));
+            conflicts.forEach(conflict -> conflict.writeUsers(writer));
         }
     }
 

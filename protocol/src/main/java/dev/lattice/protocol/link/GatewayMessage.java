@@ -1,5 +1,6 @@
 package dev.lattice.protocol.link;
 
+import dev.lattice.protocol.Originals;
 import dev.lattice.protocol.codec.ByteReader;
 import dev.lattice.protocol.codec.ByteWriter;
 import dev.lattice.protocol.codec.TypedMessage;
@@ -26,7 +27,8 @@ public sealed interface GatewayMessage extends TypedMessage {
                         fields.readVarint(),
                         fields.readVarint(),
                         fields.readBytes(),
-                        fields.hasRemaining() && fields.readBoolean());
+                        fields.hasRemaining() && fields.readBoolean(),
+                        Originals.readAppended(fields));
             case Presence.TYPE -> new Presence(fields.readVarint32(), fields.readList(ByteReader::readBytes));
             case Disconnected.TYPE -> new Disconnected(fields.readVarint32(), fields.readVarint());
             // Feature level 1 sends types 6 and 7, which only show that the gateway is alive.
@@ -125,7 +127,8 @@ public sealed interface GatewayMessage extends TypedMessage {
             long baseSeq,
             long attempt,
             byte[] delta,
-            boolean continuation)
+            boolean continuation,
+            Originals originals)
             implements GatewayMessage {
         public static final int TYPE = 4;
 
@@ -145,6 +148,7 @@ public sealed interface GatewayMessage extends TypedMessage {
                     .writeVarint(attempt)
                     .writeBytes(delta)
                     .writeBoolean(continuation);
+            originals.writeAppended(writer);
         }
     }
 

@@ -2,6 +2,7 @@ package dev.lattice.protocol.link;
 
 import dev.lattice.protocol.ErrorCode;
 import dev.lattice.protocol.FeatureLevel;
+import dev.lattice.protocol.MarkChanges;
 import dev.lattice.protocol.cluster.Revocation;
 import dev.lattice.protocol.codec.ByteReader;
 import dev.lattice.protocol.codec.ByteWriter;
@@ -59,7 +60,10 @@ public sealed interface OwnerMessage extends TypedMessage {
             case Presence.TYPE -> new Presence(fields.readVarint32(), fields.readList(ByteReader::readBytes));
             case DocumentChanged.TYPE -> new DocumentChanged(fields.readString());
             case ConflictsChanged.TYPE ->
-                new ConflictsChanged(fields.readVarint32(), fields.readList(ByteReader::readString));
+                new ConflictsChanged(
+                        fields.readVarint32(),
+                        fields.readList(ByteReader::readString),
+                        fields.hasRemaining() ? MarkChanges.readFrom(fields) : null);
             case SchemaRaised.TYPE -> new SchemaRaised(fields.readVarint32(), fields.readVarint32());
             case Frozen.TYPE -> new Frozen(fields.readVarint32());
             case Revocations.TYPE -> new Revocations(fields.readList(Revocation::readFrom));
@@ -339,8 +343,11 @@ public sealed interface OwnerMessage extends TypedMessage {
         }
     }
 
-    /** The conflicts of {@code users}, or of any user if that is empty, may differ from those that were last announced. */
-    record ConflictsChanged(int subscriptionId, List<String> users) implements SubscriptionMessage {
+    /** The conflicts of {@code users}, or of any user if that is empty, may differ from those that were last announced. {@code changes} is null if the gateway may have missed some. */
+    record ConflictsChanged(
+            int subscriptionId,
+            List<String> users,
+            @Nullable MarkChanges changes) implements SubscriptionMessage {
         public static final int TYPE = 48;
 
         @Override
@@ -351,6 +358,9 @@ public sealed interface OwnerMessage extends TypedMessage {
         @Override
         public void writeFields(ByteWriter writer) {
             writer.writeVarint(subscriptionId).writeList(users, ByteWriter::writeString);
+            if (changes != null) {
+                changes.writeTo(writer);
+            }
         }
     }
 }

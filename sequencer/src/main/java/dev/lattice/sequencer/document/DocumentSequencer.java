@@ -290,7 +290,11 @@ final class DocumentSequencer {
         if (result instanceof EditPreparation.Accepted accepted) {
             long seq = log.getAssignedSeq() + 1;
             log.appendRecord(new LogRecord.Edit(
-                    log.getDocumentId(), seq, accepted.entry(), accepted.delta().getSchemaVersion()));
+                    log.getDocumentId(),
+                    seq,
+                    accepted.entry(),
+                    accepted.delta().getSchemaVersion(),
+                    submission.selectOriginals(seq)));
             content = accepted.content();
             if (RestoreClientId.isRestore(submission.client().clientId())) {
                 lastRestoreSeq = seq;

@@ -1,5 +1,6 @@
 package dev.lattice.sequencer.document;
 
+import dev.lattice.protocol.Originals;
 import dev.lattice.protocol.RestoreClientId;
 import dev.lattice.protocol.link.DocumentResponse.Failure;
 import dev.lattice.sequencer.store.ClientKey;
@@ -19,6 +20,7 @@ public record Submission(
         byte[] delta,
         boolean continuation,
         boolean pipelined,
+        Originals originals,
         int rebaseCount,
         Listener listener) {
     /** An edit as its client sent it. */
@@ -29,20 +31,20 @@ public record Submission(
             byte[] delta,
             boolean continuation,
             boolean pipelined,
+            Originals originals,
             Listener listener) {
-        this(client, clientSeq, baseSeq, delta, continuation, pipelined, 0, listener);
-    }
-
-    /** An edit over HTTP, which is never a continuation. */
-    public Submission(
-            ClientKey client, long clientSeq, long baseSeq, byte[] delta, boolean pipelined, Listener listener) {
-        this(client, clientSeq, baseSeq, delta, false, pipelined, listener);
+        this(client, clientSeq, baseSeq, delta, continuation, pipelined, originals, 0, listener);
     }
 
     /** Returns this edit after a rebase to {@code newBaseSeq}. */
     Submission withBase(long newBaseSeq, byte[] newDelta) {
         return new Submission(
-                client, clientSeq, newBaseSeq, newDelta, continuation, pipelined, rebaseCount + 1, listener);
+                client, clientSeq, newBaseSeq, newDelta, continuation, pipelined, originals, rebaseCount + 1, listener);
+    }
+
+    /** Returns what to log with this edit as entry {@code seq}. A request that no entry has overtaken needs no check. */
+    Originals selectOriginals(long seq) {
+        return !pipelined && rebaseCount == 0 && baseSeq == seq - 1 ? Originals.NONE : originals;
     }
 
     /** Returns whether this edit is the result of a request to restore a version. */

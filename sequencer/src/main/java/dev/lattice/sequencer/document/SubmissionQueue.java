@@ -93,10 +93,12 @@ final class SubmissionQueue {
     }
 
     private static boolean isSmall(Submission submission) {
-        return submission.delta().length <= MAX_SMALL_EDIT_BYTES;
+        return estimateHeapBytes(submission) <= HEAP_BYTES_PER_SUBMISSION + MAX_SMALL_EDIT_BYTES;
     }
 
     private static long estimateHeapBytes(Submission submission) {
-        return HEAP_BYTES_PER_SUBMISSION + (long) submission.delta().length;
+        return HEAP_BYTES_PER_SUBMISSION
+                + (long) submission.delta().length
+                + submission.originals().encoded().length;
     }
 }

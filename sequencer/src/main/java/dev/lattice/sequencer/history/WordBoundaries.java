@@ -1,17 +1,17 @@
 package dev.lattice.sequencer.history;
 
 /**
- * Where a redline may begin or end a change. A word is a run of letters and digits, with inner punctuation as in {@code
+ * Where a redline or a conflict may begin or end a change. A word is a run of letters and digits, with inner punctuation as in {@code
  * 1,000.50} and {@code Buyer's}. Any other character, including an ideograph, is a word by itself. Unlike a {@code
  * BreakIterator}, this answers for any index in constant time.
  */
-final class WordBoundaries {
+public final class WordBoundaries {
     private static final String INNER_PUNCTUATION = ".,'’";
     private static final int ZERO_WIDTH_JOINER = 0x200D;
 
     private WordBoundaries() {}
 
-    static boolean isBoundary(CharSequence text, int index) {
+    public static boolean isBoundary(CharSequence text, int index) {
         if (index == 0 || index == text.length()) {
             return true;
         }

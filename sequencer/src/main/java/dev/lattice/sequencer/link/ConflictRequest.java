@@ -1,20 +1,28 @@
 package dev.lattice.sequencer.link;
 
-import dev.lattice.ot.Delta;
 import dev.lattice.protocol.Conflict;
-import dev.lattice.protocol.codec.DeltaCodec;
+import dev.lattice.protocol.ErrorCode;
 import dev.lattice.protocol.link.DocumentResponse;
+import dev.lattice.sequencer.conflict.ConflictWorker;
+import dev.lattice.sequencer.conflict.ConflictWorkers;
+import dev.lattice.sequencer.conflict.MarkTable;
 import dev.lattice.sequencer.shard.DocumentLog;
 import dev.lattice.sequencer.shard.Failures;
 import dev.lattice.sequencer.shard.TaskClass;
-import dev.lattice.sequencer.store.DocumentReader;
-import dev.lattice.sequencer.store.LogRecord;
-import java.util.ArrayList;
+import dev.lattice.sequencer.store.StoredMark;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 
-/** Stores, resolves or lists the conflicts that clients have detected. Each request is safe to repeat. */
-record ConflictRequest(DocumentLog document, Responder respond) {
+/** Marks, dismisses or lists conflicts, or requires that there are none. Each request is safe to repeat. */
+record ConflictRequest(ServiceContext context, DocumentLog document, Responder respond) {
+    /** How long a request waits for pending checks. */
+    private static final long CHECK_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+    /** A mark in an older version is advanced as its user's task, so that it cannot delay the document's other marks. */
+    private static final int MAX_MARK_AGE_ENTRIES = 10_000;
+
     /** Confirms the epoch before {@code action}, so that no answer rests on a deposed owner's state. */
     static void handleRequest(
             ServiceContext context, String documentId, Responder respond, Consumer<ConflictRequest> action) {
@@ -22,59 +30,102 @@ record ConflictRequest(DocumentLog document, Responder respond) {
                 context,
                 documentId,
                 respond,
-                lifecycle -> action.accept(new ConflictRequest(lifecycle.document(), respond)));
+                lifecycle -> action.accept(new ConflictRequest(context, lifecycle.document(), respond)));
     }
 
-    void storeConflict(Conflict conflict) {
-        if (conflict.seq() > document.getCommittedSeq()) {
-            respond.accept(Failures.createFutureSeq(conflict.seq(), document.getCommittedSeq()));
+    void storeMark(Conflict conflict) {
+        long headSeq = document.getCommittedSeq();
+        if (!conflict.wordings().isEmpty()) {
+            // From a gateway of release 0.2.0.
+            respond.accept(Failures.createPermanent(ErrorCode.FORBIDDEN, "Clients may not store wordings"));
+        } else if (conflict.seq() > headSeq) {
+            respond.accept(Failures.createFutureSeq(conflict.seq(), headSeq));
+        } else if (headSeq - conflict.seq() <= MAX_MARK_AGE_ENTRIES) {
+            addMark(StoredMark.withoutText(conflict));
         } else {
-            appendRecord(new LogRecord.ConflictReport(document.getDocumentId(), conflict));
+            document.getTasks()
+                    .readCommitted(
+                            respond.job(),
+                            TaskClass.HISTORY,
+                            reader -> MarkTable.advanceMark(reader, StoredMark.withoutText(conflict), headSeq),
+                            this::addMark,
+                            respond::accept);
         }
     }
 
-    void resolveConflict(long conflictId) {
-        appendRecord(new LogRecord.ConflictResolution(document.getDocumentId(), conflictId));
+    void dismissConflict(long conflictId) {
+        commitChange(worker -> worker.dismissMark(conflictId));
     }
 
+    /** Waits for the checks of the edits that are saved now, so that their authors see the result. */
     void listConflicts(String user) {
-        long headSeq = document.getCommittedSeq();
-        document.getTasks()
-                .readCommitted(
-                        respond.job(),
-                        TaskClass.HISTORY,
-                        reader -> new DocumentResponse.Conflicts(
-                                headSeq, transformConflicts(reader, reader.readOpenConflicts(user), headSeq)),
-                        respond::accept,
-                        respond::accept);
-    }
-
-    /** Moves each passage to version {@code headSeq}. Text that is inserted at either of its ends stays outside it. */
-    private static List<Conflict> transformConflicts(DocumentReader reader, List<Conflict> stored, long headSeq) {
-        // The store may hold a report that committed after headSeq was read. Its announcement follows this answer.
-        List<Conflict> conflicts = new ArrayList<>(stored);
-        conflicts.removeIf(conflict -> conflict.seq() > headSeq);
-        long firstSeq = conflicts.stream().mapToLong(Conflict::seq).min().orElse(headSeq);
-        reader.visitEntries(firstSeq, headSeq, (seq, entry) -> {
-            Delta edit = DeltaCodec.decode(entry.delta());
-            conflicts.replaceAll(conflict -> conflict.seq() < seq ? transformConflict(conflict, seq, edit) : conflict);
+        if (ConflictWorkers.isFreeOfConflicts(document)) {
+            respond.accept(new DocumentResponse.Conflicts(document.getCommittedSeq(), List.of()));
+            return;
+        }
+        long reportedSeq = document.getCommittedHead().conflicts().reportedSeq();
+        long deadlineNanos = context.loop().getNanoTime() + CHECK_TIMEOUT_NANOS;
+        queryMarks(worker -> {}, table -> {
+            boolean isChecked = document.getCommittedHead().conflicts().checkedSeq() >= reportedSeq;
+            if (!isChecked && context.loop().getNanoTime() < deadlineNanos) {
+                return false;
+            }
+            respond.accept(new DocumentResponse.Conflicts(table.getSeq(), table.listConflicts(user)));
             return true;
         });
-        return conflicts;
     }
 
-    private static Conflict transformConflict(Conflict conflict, long seq, Delta edit) {
-        int end = edit.transformPosition(conflict.end(), true);
-        int start = Math.min(edit.transformPosition(conflict.start(), false), end);
-        return new Conflict(conflict.id(), seq, start, end, conflict.wordings());
+    /** Runs {@code action} at a moment at which the document has no open conflict and no pending check, or fails. */
+    void requireNoConflicts(Runnable action) {
+        if (ConflictWorkers.isFreeOfConflicts(document)) {
+            action.run();
+            return;
+        }
+        long deadlineNanos = context.loop().getNanoTime() + CHECK_TIMEOUT_NANOS;
+        queryMarks(worker -> {}, table -> {
+            if (table.countOpenMarks() > 0) {
+                respond.accept(Failures.createPermanent(
+                        ErrorCode.OPEN_CONFLICTS,
+                        "The document has openConflictCount=%d; resolve them, or freeze with ignoreConflicts"
+                                .formatted(table.countOpenMarks())));
+            } else if (respond.job().isCancelled()) {
+                respond.accept(Failures.createOverloaded("the request was cancelled while it waited for checks"));
+            } else if (!document.hasPendingCheck()) {
+                action.run();
+            } else if (context.loop().getNanoTime() < deadlineNanos) {
+                return false;
+            } else {
+                respond.accept(Failures.createOverloaded("late edits are still being checked for conflicts"));
+            }
+            return true;
+        });
     }
 
-    private void appendRecord(LogRecord record) {
-        if (document.canAppend()) {
-            document.appendRecord(record);
-            document.awaitCommit(() -> respond.accept(new DocumentResponse.Committed(0)), respond::accept);
+    private void addMark(StoredMark mark) {
+        if (document.isFreezeAppended()) {
+            document.awaitCommit(
+                    () -> respond.accept(
+                            Failures.createPermanent(ErrorCode.DOCUMENT_FROZEN, "A frozen document takes no marks")),
+                    respond::accept);
         } else {
-            respond.accept(Failures.createBacklogFull());
+            commitChange(worker -> worker.addMark(mark));
+        }
+    }
+
+    private void commitChange(Consumer<ConflictWorker> change) {
+        queryMarks(change, table -> {
+            respond.accept(new DocumentResponse.Committed(0));
+            return true;
+        });
+    }
+
+    private void queryMarks(Consumer<ConflictWorker> change, Predicate<MarkTable> tryAnswer) {
+        ConflictWorker worker = context.conflictWorkers().getWorker(document);
+        if (worker.isOverloaded()) {
+            respond.accept(Failures.createOverloaded("too many requests wait for the document's conflicts"));
+        } else {
+            change.accept(worker);
+            worker.queryMarks(tryAnswer, respond::accept);
         }
     }
 }

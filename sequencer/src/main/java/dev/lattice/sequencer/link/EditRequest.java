@@ -2,6 +2,7 @@ package dev.lattice.sequencer.link;
 
 import dev.lattice.ot.InvalidDeltaException;
 import dev.lattice.protocol.ErrorCode;
+import dev.lattice.protocol.Originals;
 import dev.lattice.protocol.RestoreClientId;
 import dev.lattice.protocol.codec.DeltaCodec;
 import dev.lattice.protocol.link.DocumentRequest;
@@ -34,6 +35,7 @@ final class EditRequest implements Submission.Listener {
     private final Responder respond;
     private final ClientKey client;
     private final long clientSeq;
+    private final Originals originals;
     private long baseSeq;
     private byte[] delta;
     private int rebaseRoundCount;
@@ -45,6 +47,7 @@ final class EditRequest implements Submission.Listener {
         this.respond = respond;
         client = new ClientKey(request.user(), request.clientId());
         clientSeq = request.clientSeq();
+        originals = request.originals();
         baseSeq = request.baseSeq();
         delta = request.delta();
     }
@@ -64,7 +67,14 @@ final class EditRequest implements Submission.Listener {
 
     @Override
     public void onAppended(long seq) {
-        document.awaitCommit(() -> respond.accept(new DocumentResponse.Committed(seq)), respond::accept);
+        document.awaitCommit(
+                () -> {
+                    respond.accept(new DocumentResponse.Committed(seq));
+                    if (document.hasPendingCheck()) {
+                        context.conflictWorkers().watchDocument(document);
+                    }
+                },
+                respond::accept);
     }
 
     @Override
@@ -123,7 +133,11 @@ final class EditRequest implements Submission.Listener {
     }
 
     private void submitEdit() {
-        context.activeDocuments().submitEdit(document, new Submission(client, clientSeq, baseSeq, delta, false, this));
+        context.activeDocuments()
+                .submitEdit(
+                        document,
+                        new Submission(
+                                client, clientSeq, baseSeq, delta, false, false, originals, rebaseRoundCount, this));
     }
 
     /** A deposed owner's table may lack edits that its successor has logged, or hold some that were lost. */

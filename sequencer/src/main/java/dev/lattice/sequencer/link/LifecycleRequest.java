@@ -10,15 +10,12 @@ import dev.lattice.sequencer.store.LogRecord;
 import java.util.function.Consumer;
 
 /** Names a version of a document, freezes it or deletes it. Each is one log record without a number, and safe to repeat. */
-record LifecycleRequest(ServiceContext context, DocumentLog document, Consumer<DocumentResponse> respond) {
+record LifecycleRequest(ServiceContext context, DocumentLog document, Responder respond) {
     private static final DocumentResponse DELETED = new DocumentResponse.Committed(0);
 
     /** Confirms the epoch before {@code action}, so that a refusal never rests on a deposed owner's state. */
     static void handleRequest(
-            ServiceContext context,
-            String documentId,
-            Consumer<DocumentResponse> respond,
-            Consumer<LifecycleRequest> action) {
+            ServiceContext context, String documentId, Responder respond, Consumer<LifecycleRequest> action) {
         context.shards()
                 .openExistingDocument(
                         documentId,
@@ -29,15 +26,17 @@ record LifecycleRequest(ServiceContext context, DocumentLog document, Consumer<D
                         respond::accept);
     }
 
-    static void handleDeletion(ServiceContext context, String documentId, Consumer<DocumentResponse> respond) {
+    static void handleDeletion(ServiceContext context, String documentId, Responder respond) {
         handleRequest(
                 context,
                 documentId,
-                response -> respond.accept(
-                        response instanceof DocumentResponse.Failure failure
-                                        && failure.code() == ErrorCode.DOCUMENT_DELETED
-                                ? DELETED
-                                : response),
+                new Responder(
+                        respond.job(),
+                        response -> respond.accept(
+                                response instanceof DocumentResponse.Failure failure
+                                                && failure.code() == ErrorCode.DOCUMENT_DELETED
+                                        ? DELETED
+                                        : response)),
                 LifecycleRequest::deleteDocument);
     }
 
@@ -60,6 +59,11 @@ record LifecycleRequest(ServiceContext context, DocumentLog document, Consumer<D
             awaitCommit(() -> refuseFreeze(request.seq(), assignedSeq));
         } else if (document.isFreezeAppended()) {
             awaitCommit(this::readFreeze);
+        } else if (request.refusesConflicts()) {
+            // An edit may be appended while the checks run, so the version is compared again afterwards.
+            new ConflictRequest(context, document, respond)
+                    .requireNoConflicts(
+                            () -> freezeDocument(new DocumentRequest.Freeze(request.user(), request.seq(), false)));
         } else {
             var stamp =
                     new FreezeStamp(request.user(), Math.max(0, context.loop().getWallClockMillis()));

@@ -45,7 +45,7 @@ public final class LiveService {
 
     Topic getTopic(DocumentLog document) {
         return topics.computeIfAbsent(document, key -> {
-            var topic = new Topic(document, context.settings().maxLiveFrameBytes(), () -> topics.remove(document));
+            var topic = new Topic(document, context, () -> topics.remove(document));
             document.addListener(topic);
             return topic;
         });

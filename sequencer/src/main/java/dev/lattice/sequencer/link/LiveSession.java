@@ -195,6 +195,7 @@ final class LiveSession implements LinkListener {
                                     message.delta(),
                                     message.continuation(),
                                     true,
+                                    message.originals(),
                                     listener));
         }
     }

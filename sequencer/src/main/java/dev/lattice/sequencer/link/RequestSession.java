@@ -105,10 +105,10 @@ public final class RequestSession implements LinkListener {
             LifecycleRequest.handleRequest(context, documentId, respond, LifecycleRequest::readFreeze);
         } else if (request instanceof DocumentRequest.StoreConflict store) {
             ConflictRequest.handleRequest(
-                    context, documentId, respond, conflicts -> conflicts.storeConflict(store.conflict()));
+                    context, documentId, respond, conflicts -> conflicts.storeMark(store.conflict()));
         } else if (request instanceof DocumentRequest.ResolveConflict resolve) {
             ConflictRequest.handleRequest(
-                    context, documentId, respond, conflicts -> conflicts.resolveConflict(resolve.conflictId()));
+                    context, documentId, respond, conflicts -> conflicts.dismissConflict(resolve.conflictId()));
         } else if (request instanceof DocumentRequest.ListConflicts list) {
             ConflictRequest.handleRequest(
                     context, documentId, respond, conflicts -> conflicts.listConflicts(list.user()));

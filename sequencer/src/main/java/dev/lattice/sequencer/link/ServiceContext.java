@@ -2,6 +2,7 @@ package dev.lattice.sequencer.link;
 
 import dev.lattice.runtime.EventLoop;
 import dev.lattice.sequencer.SequencerSettings;
+import dev.lattice.sequencer.conflict.ConflictWorkers;
 import dev.lattice.sequencer.document.ActiveDocuments;
 import dev.lattice.sequencer.shard.SequencerMetrics;
 import dev.lattice.sequencer.shard.ServedShards;
@@ -13,6 +14,7 @@ public record ServiceContext(
         SequencerSettings settings,
         ServedShards shards,
         ActiveDocuments activeDocuments,
+        ConflictWorkers conflictWorkers,
         ShardDirectory directory,
         RevocationRelay revocations,
         SequencerMetrics metrics) {}

@@ -2,7 +2,6 @@ package dev.lattice.sequencer.link;
 
 import dev.lattice.ot.Schema;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -22,9 +21,8 @@ final class Subscription {
     int schemaVersion = Schema.INITIAL_VERSION;
     boolean freezeSent;
 
-    /** The users to name in the next {@code ConflictsChanged}, or null if none is due. */
-    @Nullable
-    List<String> conflictUsers;
+    /** Whether the gateway has missed a change of the conflicts, so that its clients must list them. */
+    boolean missedConflicts;
 
     /** By connection ID, what to run if a connection closes while its edit is being rebased. */
     final Map<Long, Runnable> disconnectHandlers = new HashMap<>(0);

@@ -1,10 +1,13 @@
 package dev.lattice.sequencer.link;
 
+import dev.lattice.protocol.MarkChanges;
 import dev.lattice.protocol.link.DocumentResponse.Failure;
 import dev.lattice.protocol.link.OwnerMessage;
+import dev.lattice.sequencer.conflict.ConflictWorkers;
 import dev.lattice.sequencer.shard.DocumentLog;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Sends a document's committed entries, checksums and presence to its subscriptions. Nothing is queued for an unwritable
@@ -12,15 +15,17 @@ import java.util.List;
  */
 final class Topic implements DocumentLog.Listener {
     final DocumentLog document;
+    private final ConflictWorkers conflictWorkers;
     private final int maxFrameBytes;
     private final Runnable onEmpty;
     private final List<Subscription> subscriptions = new ArrayList<>(2);
     private long checksumSeq;
     private int checksum;
 
-    Topic(DocumentLog document, int maxFrameBytes, Runnable onEmpty) {
+    Topic(DocumentLog document, ServiceContext context, Runnable onEmpty) {
         this.document = document;
-        this.maxFrameBytes = maxFrameBytes;
+        this.conflictWorkers = context.conflictWorkers();
+        this.maxFrameBytes = context.settings().maxLiveFrameBytes();
         this.onEmpty = onEmpty;
     }
 
@@ -29,6 +34,7 @@ final class Topic implements DocumentLog.Listener {
         for (Subscription subscription : subscriptions) {
             advanceSubscription(subscription);
         }
+        conflictWorkers.watchDocument(document);
     }
 
     @Override
@@ -39,9 +45,14 @@ final class Topic implements DocumentLog.Listener {
     }
 
     @Override
-    public void onConflictCommitted(List<String> users) {
+    public void onConflictsChanged(List<String> users, @Nullable MarkChanges changes) {
         for (Subscription subscription : subscriptions) {
-            subscription.conflictUsers = subscription.conflictUsers == null ? users : List.of();
+            if (changes != null && !subscription.missedConflicts && subscription.session.isWritable()) {
+                subscription.session.sendMessage(new OwnerMessage.ConflictsChanged(subscription.id, users, changes));
+            } else {
+                subscription.missedConflicts = true;
+                advanceSubscription(subscription);
+            }
         }
     }
 
@@ -54,7 +65,7 @@ final class Topic implements DocumentLog.Listener {
     void addSubscription(Subscription subscription, long afterSeq) {
         subscription.topic = this;
         subscription.sentSeq = afterSeq;
-        subscription.conflictUsers = document.getCommittedHead().hasHadConflicts() ? List.of() : null;
+        subscription.missedConflicts = document.getCommittedHead().conflicts().hasHadConflicts();
         subscriptions.add(subscription);
         announceSchemaVersion(subscription);
         if (subscription.session.isWritable()) {
@@ -63,6 +74,9 @@ final class Topic implements DocumentLog.Listener {
         subscription.session.sendMessage(new OwnerMessage.Subscribed(
                 subscription.id, document.getEpoch(), document.getGeneration(), document.getCommittedSeq()));
         advanceSubscription(subscription);
+        if (document.hasPendingCheck()) {
+            conflictWorkers.watchDocument(document);
+        }
     }
 
     void removeSubscription(Subscription subscription) {
@@ -85,9 +99,9 @@ final class Topic implements DocumentLog.Listener {
             session.sendMessage(new OwnerMessage.Frozen(subscription.id));
             subscription.freezeSent = true;
         }
-        if (subscription.conflictUsers != null) {
-            session.sendMessage(new OwnerMessage.ConflictsChanged(subscription.id, subscription.conflictUsers));
-            subscription.conflictUsers = null;
+        if (subscription.missedConflicts) {
+            session.sendMessage(new OwnerMessage.ConflictsChanged(subscription.id, List.of(), null));
+            subscription.missedConflicts = false;
         }
         if (checksumSeq == document.getCommittedSeq() && subscription.checksumSeq < checksumSeq) {
             session.sendMessage(new OwnerMessage.Checksum(subscription.id, checksumSeq, checksum));

@@ -1,7 +1,9 @@
 package dev.lattice.sequencer.shard;
 
+import dev.lattice.protocol.MarkChanges;
 import dev.lattice.protocol.link.DocumentResponse.Failure;
 import dev.lattice.runtime.budget.MemoryBudget;
+import dev.lattice.sequencer.store.ConflictState;
 import dev.lattice.sequencer.store.DocumentHead;
 import dev.lattice.sequencer.store.DocumentVersion;
 import dev.lattice.sequencer.store.FreezeStamp;
@@ -32,8 +34,8 @@ public final class DocumentLog {
         /** The content at {@link #getCommittedSeq} has {@code checksum}. */
         default void onChecksum(int checksum) {}
 
-        /** A conflict of {@code users}, or of unknown users if that is empty, has changed. {@link #onCommitted} follows. */
-        default void onConflictCommitted(List<String> users) {}
+        /** Conflicts of {@code users} have changed. Without {@code changes}, any conflict may have. */
+        default void onConflictsChanged(List<String> users, @Nullable MarkChanges changes) {}
 
         /** This node no longer serves the document, or the document was deleted. */
         void onClosed(Failure failure);
@@ -53,6 +55,7 @@ public final class DocumentLog {
     private boolean freezeAppended;
     private boolean deletionAppended;
     private long lastAppendedIndex;
+    private long lastAppendedOriginalSeq;
     private long lastExpiryPosition;
     private int uncommittedCount;
     private long uncommittedBytes;
@@ -121,6 +124,12 @@ public final class DocumentLog {
         return committedHead != null && committedHead.deleted();
     }
 
+    /** Returns whether an edit, committed or not, carries originals whose check has not committed. */
+    public boolean hasPendingCheck() {
+        ConflictState conflicts = getCommittedHead().conflicts();
+        return Math.max(lastAppendedOriginalSeq, conflicts.reportedSeq()) > conflicts.checkedSeq();
+    }
+
     public int getUncommittedCount() {
         return uncommittedCount;
     }
@@ -161,6 +170,10 @@ public final class DocumentLog {
         List.copyOf(listeners).forEach(listener -> listener.onChecksum(checksum));
     }
 
+    public void announceConflicts(List<String> users, @Nullable MarkChanges changes) {
+        List.copyOf(listeners).forEach(listener -> listener.onConflictsChanged(users, changes));
+    }
+
     /** Returns whether {@link #appendRecord} and {@link #awaitCommit} may be called. */
     public boolean canAppend() {
         return !restoring && !deletionAppended && canAppendRestoration();
@@ -190,6 +203,9 @@ public final class DocumentLog {
             }
             assignedSeq++;
             uncommittedBytes += numbered.entry().length;
+        }
+        if (record instanceof LogRecord.Edit edit && !edit.originals().isEmpty()) {
+            lastAppendedOriginalSeq = edit.seq();
         }
         restoring |= record instanceof LogRecord.Restoration;
         uncommittedCount++;
@@ -270,11 +286,6 @@ public final class DocumentLog {
         uncommittedCount--;
         if (record instanceof LogRecord.Numbered numbered) {
             uncommittedBytes -= numbered.entry().length;
-        } else if (record instanceof LogRecord.ConflictReport report) {
-            listeners.forEach(
-                    listener -> listener.onConflictCommitted(report.conflict().listUsers()));
-        } else if (record instanceof LogRecord.ConflictResolution) {
-            listeners.forEach(listener -> listener.onConflictCommitted(List.of()));
         }
         boolean isFirst = !hasUnannouncedCommit;
         hasUnannouncedCommit = true;

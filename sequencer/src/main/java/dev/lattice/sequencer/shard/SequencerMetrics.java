@@ -20,6 +20,8 @@ public final class SequencerMetrics {
     private final Counter readFailures;
     private final Counter uploadExpiries;
     private final Counter rebases;
+    private final Counter conflictChecks;
+    private final Counter ignoredOriginals;
     private final Map<Enum<?>, Counter> refusalsByReason = new HashMap<>();
 
     public SequencerMetrics(MeterRegistry registry) {
@@ -40,6 +42,15 @@ public final class SequencerMetrics {
                 .register(registry);
         rebases = describeCounter("rebases", "Late edits that were transformed through stored history")
                 .register(registry);
+        conflictChecks = describeCounter("conflict.checks", "Edits whose originals were checked for conflicts")
+                .register(registry);
+        ignoredOriginals = describeCounter("conflict.originals.ignored", "Originals that did not match the log")
+                .register(registry);
+    }
+
+    public void recordCheck(int ignoredOriginalCount) {
+        conflictChecks.increment();
+        ignoredOriginals.increment(ignoredOriginalCount);
     }
 
     /** Counts an edit that was not appended. */

@@ -181,7 +181,11 @@ public final class DocumentApplier implements EntryApplier {
                 writeName(versionName);
             } else if (record instanceof LogRecord.ConflictReport report) {
                 head = head.applyRecord(record);
-                batch.put(keys.createConflictKey(report.conflict().id()), StoredFormat.encodeValue(report.conflict()));
+                batch.put(
+                        keys.createConflictKey(report.mark().conflict().id()), StoredFormat.encodeValue(report.mark()));
+            } else if (record instanceof LogRecord.CheckCompletion completion) {
+                head = head.applyRecord(record);
+                batch.delete(keys.createCheckKey(completion.seq()));
             } else if (record instanceof LogRecord.ConflictResolution resolution) {
                 batch.delete(keys.createConflictKey(resolution.conflictId()));
                 batch.put(keys.createResolutionKey(resolution.conflictId()), StoredFormat.encodeValue(writer -> {}));
@@ -245,8 +249,11 @@ public final class DocumentApplier implements EntryApplier {
                 return false;
             }
             head = head.applyRecord(record);
-            if (record instanceof LogRecord.Edit) {
+            if (record instanceof LogRecord.Edit edit) {
                 clientChanges.addEdit(record.seq(), entry);
+                if (!edit.originals().isEmpty()) {
+                    batch.put(keys.createCheckKey(edit.seq()), StoredFormat.encodeValue(PendingCheck.fromEdit(edit)));
+                }
             } else {
                 deleteAbandonedParts(entry);
             }

@@ -12,7 +12,6 @@ import org.jspecify.annotations.Nullable;
  *
  * @param freeze null unless the document is frozen at {@code seq}
  * @param deleted whether this head is a tombstone, which is kept forever so that the ID cannot be created again
- * @param hasHadConflicts whether a conflict was ever reported. Clients of other documents need not ask for conflicts
  * @param schemaVersion the highest that any entry has needed
  * @param stopped whether this replica cannot interpret the next record. Only this differs between releases
  */
@@ -21,30 +20,36 @@ public record DocumentHead(
         long seq,
         @Nullable FreezeStamp freeze,
         boolean deleted,
-        boolean hasHadConflicts,
+        ConflictState conflicts,
         int schemaVersion,
         boolean stopped)
         implements Encodable {
     /** The head of a document that was never created. */
-    public static final DocumentHead ABSENT = new DocumentHead(0, 0, null, false, false, Schema.INITIAL_VERSION, false);
+    public static final DocumentHead ABSENT =
+            new DocumentHead(0, 0, null, false, ConflictState.INITIAL, Schema.INITIAL_VERSION, false);
 
     private static final long MAX_GENERATION = (1L << 53) - 1;
     private static final int DELETED_FLAG = 1;
     private static final int CONFLICTS_FLAG = 2;
     private static final int SCHEMA_VERSION_FLAG = 4;
     private static final int STOPPED_FLAG = 8;
+    private static final int CHECKS_FLAG = 16;
 
     static DocumentHead readFrom(ByteReader reader) {
         long nonce = reader.readInt64();
         long seq = reader.readVarint();
         FreezeStamp freeze = reader.readBoolean() ? FreezeStamp.readFrom(reader) : null;
         int flags = reader.readByte();
+        boolean hasChecks = (flags & CHECKS_FLAG) != 0;
         return new DocumentHead(
                 nonce,
                 seq,
                 freeze,
                 (flags & DELETED_FLAG) != 0,
-                (flags & CONFLICTS_FLAG) != 0,
+                new ConflictState(
+                        (flags & CONFLICTS_FLAG) != 0,
+                        hasChecks ? reader.readVarint() : 0,
+                        hasChecks ? reader.readVarint() : 0),
                 (flags & SCHEMA_VERSION_FLAG) != 0 ? reader.readVarint32() : Schema.INITIAL_VERSION,
                 (flags & STOPPED_FLAG) != 0);
     }
@@ -62,16 +67,16 @@ public record DocumentHead(
     /** Returns the head after {@code record}. A record that this head already reflects changes nothing. */
     public DocumentHead applyRecord(LogRecord record) {
         if (record instanceof LogRecord.Deletion) {
-            return new DocumentHead(nonce, seq, null, true, false, Schema.INITIAL_VERSION, false);
+            return new DocumentHead(nonce, seq, null, true, ConflictState.INITIAL, Schema.INITIAL_VERSION, false);
         }
         if (stopped || record instanceof LogRecord.Uninterpretable) {
             return withStopped(!deleted);
         }
         if (record instanceof LogRecord.Freeze freezeRecord && !deleted) {
-            return new DocumentHead(nonce, seq, freezeRecord.stamp(), false, hasHadConflicts, schemaVersion, false);
+            return new DocumentHead(nonce, seq, freezeRecord.stamp(), false, conflicts, schemaVersion, false);
         }
-        if (record instanceof LogRecord.ConflictReport && !deleted) {
-            return new DocumentHead(nonce, seq, freeze, false, true, schemaVersion, false);
+        if ((record instanceof LogRecord.ConflictReport || record instanceof LogRecord.CheckCompletion) && !deleted) {
+            return new DocumentHead(nonce, seq, freeze, false, conflicts.applyRecord(record), schemaVersion, false);
         }
         if (!(record instanceof LogRecord.Numbered numbered) || numbered.seq() <= seq) {
             return this;
@@ -85,13 +90,13 @@ public record DocumentHead(
                 numbered.seq(),
                 freeze,
                 deleted,
-                hasHadConflicts,
+                conflicts.applyRecord(record),
                 Math.max(schemaVersion, numbered.schemaVersion()),
                 false);
     }
 
     DocumentHead withStopped(boolean isStopped) {
-        return new DocumentHead(nonce, seq, freeze, deleted, hasHadConflicts, schemaVersion, isStopped);
+        return new DocumentHead(nonce, seq, freeze, deleted, conflicts, schemaVersion, isStopped);
     }
 
     @Override
@@ -102,9 +107,13 @@ public record DocumentHead(
         }
         boolean hasSchemaVersion = schemaVersion != Schema.INITIAL_VERSION;
         writer.writeByte((deleted ? DELETED_FLAG : 0)
-                | (hasHadConflicts ? CONFLICTS_FLAG : 0)
+                | (conflicts.hasHadConflicts() ? CONFLICTS_FLAG : 0)
+                | (conflicts.reportedSeq() > 0 ? CHECKS_FLAG : 0)
                 | (hasSchemaVersion ? SCHEMA_VERSION_FLAG : 0)
                 | (stopped ? STOPPED_FLAG : 0));
+        if (conflicts.reportedSeq() > 0) {
+            writer.writeVarint(conflicts.reportedSeq()).writeVarint(conflicts.checkedSeq());
+        }
         if (hasSchemaVersion) {
             writer.writeVarint(schemaVersion);
         }

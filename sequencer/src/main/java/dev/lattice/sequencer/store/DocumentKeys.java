@@ -18,6 +18,7 @@ final class DocumentKeys {
     private static final int RESOLUTION = 'l';
     private static final int METADATA = 'm';
     private static final int NAME = 'n';
+    private static final int CHECK = 'o';
     private static final int PART = 'p';
     private static final int RESTORING = 'r';
     private static final int SNAPSHOT = 's';
@@ -119,6 +120,10 @@ final class DocumentKeys {
 
     byte[] createResolutionKey(long conflictId) {
         return startKey(RESOLUTION).writeInt64(conflictId).toByteArray();
+    }
+
+    byte[] createCheckKey(long seq) {
+        return startKey(CHECK).writeInt64(seq).toByteArray();
     }
 
     byte[] createHeldRecordKey(long ordinal) {

@@ -2,7 +2,6 @@ package dev.lattice.sequencer.store;
 
 import dev.lattice.ot.Document;
 import dev.lattice.ot.InvalidDeltaException;
-import dev.lattice.protocol.Conflict;
 import dev.lattice.protocol.Entry;
 import dev.lattice.protocol.StagedContent;
 import dev.lattice.protocol.codec.ByteChunks;
@@ -274,7 +273,7 @@ public final class DocumentReader {
     public long findEdit(ClientKey client, long clientSeq, long afterSeq, long lastSeq) {
         long[] foundSeq = {0};
         visitEntries(afterSeq, lastSeq, (seq, entry) -> {
-            if (entry.clientSeq() == clientSeq && client.equals(new ClientKey(entry.user(), entry.clientId()))) {
+            if (entry.clientSeq() == clientSeq && client.isAuthorOf(entry)) {
                 foundSeq[0] = seq;
             }
             return foundSeq[0] == 0;
@@ -308,9 +307,8 @@ public final class DocumentReader {
         return names;
     }
 
-    /** Returns open conflicts that have a wording by {@code user}, each in the version at which it was last reported. */
-    public List<Conflict> readOpenConflicts(String user) {
-        return OpenConflicts.readConflicts(store, keys, overlay, user);
+    public ConflictReader getConflicts() {
+        return new ConflictReader(store, keys, overlay);
     }
 
     public int getSnapshotReadCount() {

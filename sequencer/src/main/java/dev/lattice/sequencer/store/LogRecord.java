@@ -2,7 +2,7 @@ package dev.lattice.sequencer.store;
 
 import dev.lattice.ot.InvalidDeltaException;
 import dev.lattice.ot.Schema;
-import dev.lattice.protocol.Conflict;
+import dev.lattice.protocol.Originals;
 import dev.lattice.protocol.codec.ByteReader;
 import dev.lattice.protocol.codec.ByteWriter;
 import dev.lattice.protocol.codec.MalformedDataException;
@@ -34,14 +34,21 @@ public sealed interface LogRecord {
         return switch (kind) {
             case Creation.KIND ->
                 new Creation(documentId, reader.readInt64(), reader.readBytes(), readSchemaVersion(reader));
-            case Edit.KIND -> new Edit(documentId, reader.readVarint(), reader.readBytes(), readSchemaVersion(reader));
+            case Edit.KIND ->
+                new Edit(
+                        documentId,
+                        reader.readVarint(),
+                        reader.readBytes(),
+                        readSchemaVersion(reader),
+                        Originals.readAppended(reader));
             case ClientClosure.KIND ->
                 new ClientClosure(
                         documentId,
                         new ClientKey(reader.readString(), reader.readString()),
                         ClientRecord.readFrom(reader));
             case VersionName.KIND -> new VersionName(documentId, reader.readVarint(), reader.readString());
-            case ConflictReport.KIND -> new ConflictReport(documentId, Conflict.readFrom(reader));
+            case ConflictReport.KIND -> new ConflictReport(documentId, StoredMark.readFrom(reader));
+            case CheckCompletion.KIND -> new CheckCompletion(documentId, reader.readVarint());
             case ConflictResolution.KIND -> new ConflictResolution(documentId, reader.readVarint());
             case Freeze.KIND -> new Freeze(documentId, FreezeStamp.readFrom(reader));
             case Deletion.KIND -> new Deletion(documentId);
@@ -135,18 +142,31 @@ public sealed interface LogRecord {
         }
     }
 
-    /** A transformed edit. It also advances its author's row of the deduplication table. */
-    record Edit(String documentId, long seq, byte[] entry, int schemaVersion) implements Numbered {
+    /** A transformed edit. It also advances its author's row of the deduplication table, and its originals become a {@link PendingCheck}. */
+    record Edit(String documentId, long seq, byte[] entry, int schemaVersion, Originals originals) implements Numbered {
         private static final int KIND = 2;
 
         public Edit(String documentId, long seq, byte[] entry) {
-            this(documentId, seq, entry, Schema.INITIAL_VERSION);
+            this(documentId, seq, entry, Schema.INITIAL_VERSION, Originals.NONE);
         }
 
         @Override
         public byte[] encode() {
-            return finishRecord(
-                    startRecord(KIND, documentId, entry.length).writeVarint(seq).writeBytes(entry), schemaVersion);
+            ByteWriter writer =
+                    startRecord(KIND, documentId, entry.length).writeVarint(seq).writeBytes(entry);
+            return originals.isEmpty()
+                    ? finishRecord(writer, schemaVersion)
+                    : originals.writeAppended(writer.writeVarint(schemaVersion)).toByteArray();
+        }
+    }
+
+    /** Removes the {@link PendingCheck} of entry {@code seq}, whose conflicts precede this record. */
+    record CheckCompletion(String documentId, long seq) implements LogRecord {
+        private static final int KIND = 18;
+
+        @Override
+        public byte[] encode() {
+            return startRecord(KIND, documentId, 0).writeVarint(seq).toByteArray();
         }
     }
 
@@ -178,13 +198,13 @@ public sealed interface LogRecord {
     }
 
     /** Creates or replaces a conflict. It has no effect on one that a {@link ConflictResolution} names. */
-    record ConflictReport(String documentId, Conflict conflict) implements LogRecord {
+    record ConflictReport(String documentId, StoredMark mark) implements LogRecord {
         private static final int KIND = 16;
 
         @Override
         public byte[] encode() {
             ByteWriter writer = startRecord(KIND, documentId, 256);
-            conflict.writeTo(writer);
+            mark.writeTo(writer);
             return writer.toByteArray();
         }
     }

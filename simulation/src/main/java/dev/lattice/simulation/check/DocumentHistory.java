@@ -20,6 +20,9 @@ import java.util.function.LongSupplier;
 
 /** The one log that a document may have. Everything that a node commits or a user receives is compared with it. */
 public final class DocumentHistory {
+    /** The user of the freezes that do not ignore conflicts. */
+    public static final String STRICT_SIGNER = "strict-signer";
+
     /** {@code startNanos} is when the edit was typed. */
     private record Version(byte[] entry, Document content, long startNanos) {}
 
@@ -34,6 +37,7 @@ public final class DocumentHistory {
     private final Set<ClientKey> closedClients = new HashSet<>();
     private final List<EditIntent> committedIntents = new ArrayList<>();
     private final UploadHistory uploads;
+    private final ConflictCheck conflicts;
     private long revealedSeq;
     private boolean frozen;
     private boolean deleted;
@@ -42,6 +46,7 @@ public final class DocumentHistory {
     public DocumentHistory(String documentId, LongSupplier clock) {
         this.documentId = documentId;
         this.clock = clock;
+        this.conflicts = new ConflictCheck(documentId);
         this.uploads = new UploadHistory(documentId, clock);
     }
 
@@ -112,6 +117,7 @@ public final class DocumentHistory {
             byte[] entry = numbered.seq() == 1 ? resolveFirstEntry(numbered.entry()) : numbered.entry();
             if (numbered.seq() == getCommittedSeq() + 1) {
                 appendVersion(numbered.seq(), entry);
+                conflicts.addEntry(numbered.seq() == 1 ? new LogRecord.Creation(documentId, 0, entry) : numbered);
             } else {
                 requireEntry(numbered.seq(), entry);
             }
@@ -119,6 +125,13 @@ public final class DocumentHistory {
             closedClients.add(closure.client());
             checkRejection(closure.client(), closure.finalRecord().lastClientSeq());
         } else {
+            conflicts.addRecord(record);
+            if (!frozen
+                    && record instanceof LogRecord.Freeze freeze
+                    && freeze.stamp().user().equals(STRICT_SIGNER)
+                    && hasPendingCheck()) {
+                throw createViolation("was frozen before the check of an original");
+            }
             frozen |= record instanceof LogRecord.Freeze;
             deleted |= record instanceof LogRecord.Deletion;
         }
@@ -173,6 +186,20 @@ public final class DocumentHistory {
     /** Checks the latest version against what the authors of the committed edits meant. */
     public void checkIntents() {
         IntentCheck.checkText(documentId, getContent(getCommittedSeq()).getText(), committedIntents);
+    }
+
+    public boolean hasHadConflicts() {
+        return conflicts.hasMarks();
+    }
+
+    /** Returns whether a committed original awaits its check. */
+    public boolean hasPendingCheck() {
+        return !deleted && conflicts.hasPendingCheck();
+    }
+
+    /** Checks the logged marks against the logged originals, and returns how many conflicts those have. */
+    public int checkConflicts() {
+        return deleted ? 0 : conflicts.checkMarks();
     }
 
     /** Returns a hash of the log, on which two runs of one seed must agree. */

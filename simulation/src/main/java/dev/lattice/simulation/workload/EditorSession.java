@@ -13,6 +13,7 @@ import dev.lattice.sequencer.store.ClientKey;
 import dev.lattice.simulation.ScheduleContext;
 import dev.lattice.simulation.check.DocumentHistory;
 import dev.lattice.simulation.check.EditId;
+import dev.lattice.simulation.check.EditIntent;
 import java.net.URI;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -98,6 +99,16 @@ final class EditorSession implements DocumentListener {
                     pendingEdits.remove().clientSeq());
             history.checkAcknowledgement(editId, appliedSeq);
         }
+    }
+
+    @Override
+    public void onEmptyEdit(long clientSeq) {
+        history.recordSubmission(
+                new EditId(new ClientKey(user, client.getClientId()), clientSeq),
+                new EditIntent("", "", ""),
+                context.getNanoTime());
+        context.countPath("client.edit.empty");
+        pendingEdits.add(new PendingEdit(clientSeq, context.getNanoTime()));
     }
 
     @Override

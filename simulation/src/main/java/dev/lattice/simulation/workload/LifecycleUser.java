@@ -1,5 +1,6 @@
 package dev.lattice.simulation.workload;
 
+import dev.lattice.protocol.ErrorCode;
 import dev.lattice.protocol.link.DocumentRequest;
 import dev.lattice.protocol.link.DocumentResponse;
 import dev.lattice.simulation.ScheduleContext;
@@ -11,15 +12,19 @@ record LifecycleUser(ScheduleContext context, RequestSender sender, DocumentHist
     private static final Duration MAX_IDLE_TIME = Duration.ofSeconds(6);
 
     void start() {
-        scheduleStep(context.getRandom().nextBoolean() ? this::freezeDocument : this::deleteDocument);
+        scheduleStep(context.getRandom().nextBoolean() ? () -> freezeDocument(true) : this::deleteDocument);
     }
 
-    private void freezeDocument() {
+    private void freezeDocument(boolean refusesConflicts) {
+        String user = refusesConflicts ? DocumentHistory.STRICT_SIGNER : "signer";
         sender.sendRequest(
-                history,
-                new DocumentRequest.Freeze("signer", history.getRevealedSeq()),
-                response -> scheduleStep(
-                        response instanceof DocumentResponse.Frozen ? this::deleteDocument : this::freezeDocument));
+                history, new DocumentRequest.Freeze(user, history.getRevealedSeq(), refusesConflicts), response -> {
+                    boolean staysStrict = refusesConflicts && !RequestCheck.hasCode(response, ErrorCode.OPEN_CONFLICTS);
+                    scheduleStep(
+                            response instanceof DocumentResponse.Frozen
+                                    ? this::deleteDocument
+                                    : () -> freezeDocument(staysStrict));
+                });
     }
 
     private void deleteDocument() {

@@ -113,12 +113,14 @@ final class RequestCheck {
         if (response instanceof DocumentResponse.Frozen frozen) {
             history.checkFreeze();
             require(frozen.seq() == freeze.seq() && frozen.seq() == history.getCommittedSeq(), response);
+        } else if (hasCode(response, ErrorCode.OPEN_CONFLICTS)) {
+            require(freeze.refusesConflicts() && history.hasHadConflicts(), response);
         } else {
             require(hasCode(response, ErrorCode.SEQ_MISMATCH) && history.getCommittedSeq() > freeze.seq(), response);
         }
     }
 
-    private static boolean hasCode(DocumentResponse response, ErrorCode code) {
+    static boolean hasCode(DocumentResponse response, ErrorCode code) {
         return response instanceof DocumentResponse.Failure failure && failure.code() == code;
     }
 

@@ -1,0 +1,86 @@
+package dev.lattice.client;
+
+import dev.lattice.ot.Delta;
+import dev.lattice.protocol.Original;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/** Keeps pending edits as they were before a remote entry transformed them, by the rules in docs/protocol.md#originals. */
+final class OriginalKeeper {
+    private static final long LATE_NANOS = TimeUnit.SECONDS.toNanos(2);
+    private static final int MAX_CARRIER_COUNT = 8;
+
+    private record KeptEdit(boolean continuation, Delta delta) {}
+
+    /** Most are dropped within a round trip, so they are encoded only when they are reported. */
+    private record KeptOriginal(long baseSeq, long firstClientSeq, List<KeptEdit> edits, long madeNanos) {}
+
+    private final LongSupplier clock;
+    private @Nullable KeptOriginal kept;
+    private long openedNanos;
+    private boolean isEnabled;
+
+    OriginalKeeper(LongSupplier clock) {
+        this.clock = clock;
+    }
+
+    void handleOpened(boolean checksConflicts) {
+        openedNanos = clock.getAsLong();
+        isEnabled = checksConflicts;
+    }
+
+    boolean isEnabled() {
+        return isEnabled;
+    }
+
+    /** Copies {@code edits}, which apply to version {@code seq}, and marks them as covered, if an original is due. */
+    void keepEdits(long seq, List<PendingEdits.Edit> edits) {
+        if (kept != null || !isEnabled || edits.isEmpty()) {
+            return;
+        }
+        PendingEdits.Edit firstUncovered = null;
+        int carrierCount = 0;
+        for (PendingEdits.Edit edit : edits) {
+            firstUncovered = firstUncovered == null && !edit.isCovered ? edit : firstUncovered;
+            carrierCount += edit.originals.length > 0 ? 1 : 0;
+        }
+        if (firstUncovered != null && carrierCount < MAX_CARRIER_COUNT) {
+            var copies = new KeptEdit[edits.size()];
+            for (int index = 0; index < copies.length; index++) {
+                PendingEdits.Edit edit = edits.get(index);
+                edit.isCovered = true;
+                copies[index] = new KeptEdit(edit.continuation, edit.delta);
+            }
+            kept = new KeptOriginal(seq, edits.get(0).clientSeq, List.of(copies), firstUncovered.madeNanos);
+        }
+    }
+
+    /** Returns the encoded original and forgets it, if it is late. */
+    byte @Nullable [] takeLateOriginal() {
+        KeptOriginal original = kept;
+        if (original == null
+                || (original.madeNanos() >= openedNanos && clock.getAsLong() - original.madeNanos() <= LATE_NANOS)) {
+            return null;
+        }
+        kept = null;
+        return new Original(
+                        original.baseSeq(),
+                        original.firstClientSeq(),
+                        original.edits().stream()
+                                .map(edit -> Original.Edit.fromDelta(edit.continuation(), edit.delta()))
+                                .toList())
+                .toBytes();
+    }
+
+    void handleAcknowledgement(long clientSeq) {
+        if (kept != null && clientSeq == kept.firstClientSeq() + kept.edits().size() - 1) {
+            kept = null;
+        }
+    }
+
+    void clear() {
+        kept = null;
+    }
+}

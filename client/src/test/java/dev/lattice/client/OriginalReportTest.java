@@ -1,0 +1,90 @@
+package dev.lattice.client;
+
+import static dev.lattice.client.ClientFixture.createRemoteEntry;
+import static dev.lattice.ot.Delta.insertAt;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.lattice.ot.Delta;
+import dev.lattice.protocol.Entry;
+import dev.lattice.protocol.Original;
+import dev.lattice.protocol.client.ClientMessage;
+import dev.lattice.protocol.client.ServerMessage;
+import dev.lattice.protocol.codec.ByteReader;
+import dev.lattice.protocol.codec.DeltaCodec;
+import java.util.Arrays;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class OriginalReportTest {
+    private final ClientFixture fixture = new ClientFixture();
+
+    @Test
+    void sendsOfflineEditsWithTheirOriginal() {
+        FakeTransport.FakeSocket socket = editOffline();
+
+        ClientMessage.Submit submit =
+                socket.getMessages(ClientMessage.Submit.class).get(0);
+        assertThat(DeltaCodec.readDelta(new ByteReader(submit.delta()))).isEqualTo(insertAt(5, "0"));
+        assertThat(getOriginals(submit)).isEqualTo(encodeOriginal(insertAt(3, "0")));
+    }
+
+    @Test
+    void sendsNoOriginalBelowLevel3() {
+        fixture.featureLevel = 2;
+
+        assertThat(editOffline().getMessages(ClientMessage.Submit.class))
+                .extracting(ClientMessage.Submit::originalsBytes)
+                .containsExactly(0);
+    }
+
+    @Test
+    void reportsALateAcknowledgementInAnEmptyEdit() {
+        List<ClientMessage.Submit> submits = acknowledgeAfter(2500);
+
+        ClientMessage.Submit last = submits.get(submits.size() - 1);
+        assertThat(last.clientSeq()).isEqualTo(2);
+        assertThat(DeltaCodec.readDelta(new ByteReader(last.delta()))).isEqualTo(Delta.EMPTY);
+        assertThat(getOriginals(last)).isEqualTo(encodeOriginal(insertAt(3, "0")));
+    }
+
+    @Test
+    void reportsNothingAfterATimelyAcknowledgement() {
+        assertThat(acknowledgeAfter(100))
+                .extracting(ClientMessage.Submit::originalsBytes)
+                .containsExactly(0);
+    }
+
+    private FakeTransport.FakeSocket editOffline() {
+        fixture.openDocument("250\n").listener.onClose("Connection reset");
+        fixture.submit(insertAt(3, "0"));
+        FakeTransport.FakeSocket socket = fixture.waitForOpenMessage();
+        socket.deliverMessages(fixture.createOpened(3, false));
+        fixture.deliverEntries(createRemoteEntry(insertAt(0, "1")), createRemoteEntry(insertAt(0, "$")));
+        return socket;
+    }
+
+    /** The remote entry transforms the edit long before that is late. */
+    private List<ClientMessage.Submit> acknowledgeAfter(int millis) {
+        FakeTransport.FakeSocket socket = fixture.openDocument("250\n");
+        fixture.submit(insertAt(3, "0"));
+        for (int count = 0; count < 5; count++) {
+            deliverEntry(socket, 2 + count, createRemoteEntry(insertAt(0, "1")));
+            fixture.advanceMillis(millis / 5);
+        }
+        deliverEntry(socket, 7, fixture.createOwnEntry(1, insertAt(8, "0")));
+        return socket.getMessages(ClientMessage.Submit.class);
+    }
+
+    private static void deliverEntry(FakeTransport.FakeSocket socket, long seq, Entry entry) {
+        socket.deliverMessages(new ServerMessage.Edits(seq, List.of(entry.toBytes())));
+    }
+
+    private static byte[] encodeOriginal(Delta edit) {
+        return new Original(1, 1, List.of(Original.Edit.fromDelta(false, edit))).toBytes();
+    }
+
+    private static byte[] getOriginals(ClientMessage.Submit submit) {
+        return Arrays.copyOfRange(
+                submit.delta(), submit.delta().length - submit.originalsBytes(), submit.delta().length);
+    }
+}

@@ -1,0 +1,37 @@
+package dev.lattice.protocol;
+
+import dev.lattice.ot.Delta;
+import dev.lattice.protocol.codec.ByteReader;
+import dev.lattice.protocol.codec.ByteWriter;
+import java.util.List;
+
+/**
+ * The originals that one edit carries from its gateway to the log.
+ *
+ * @param encoded concatenated {@link Original}s, not yet validated
+ * @param firstReadableSeq the earliest version that the edit's user has shown it may read
+ */
+public record Originals(byte[] encoded, long firstReadableSeq) {
+    public static final long NO_READABLE_SEQ = Long.MAX_VALUE;
+    public static final Originals NONE = new Originals(new byte[0], NO_READABLE_SEQ);
+
+    /** Returns the original of an edit that its sender has not transformed, or no bytes if that exceeds the limit. */
+    public static byte[] encodeEdit(long clientSeq, long baseSeq, Delta delta) {
+        byte[] encoded = new Original(baseSeq, clientSeq, List.of(Original.Edit.fromDelta(false, delta))).toBytes();
+        return encoded.length > Limits.MAX_ORIGINALS_BYTES ? NONE.encoded : encoded;
+    }
+
+    /** Reads the last field of a message. */
+    public static Originals readAppended(ByteReader fields) {
+        return fields.hasRemaining() ? new Originals(fields.readBytes(), fields.readInt64()) : NONE;
+    }
+
+    public boolean isEmpty() {
+        return encoded.length == 0;
+    }
+
+    /** Writes nothing if there are none, which costs a keystroke no byte. */
+    public ByteWriter writeAppended(ByteWriter writer) {
+        return isEmpty() ? writer : writer.writeBytes(encoded).writeInt64(firstReadableSeq);
+    }
+}

@@ -1,0 +1,119 @@
+package dev.lattice.sequencer.conflict;
+
+import dev.lattice.protocol.link.DocumentResponse.Failure;
+import dev.lattice.runtime.EventLoop;
+import dev.lattice.runtime.budget.BudgetException;
+import dev.lattice.runtime.budget.Job;
+import dev.lattice.sequencer.shard.DocumentLog;
+import dev.lattice.sequencer.shard.SequencerMetrics;
+import dev.lattice.sequencer.shard.TaskClass;
+import dev.lattice.sequencer.store.PendingCheck;
+import dev.lattice.sequencer.store.StoredMark;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+
+/** Runs the pending checks of one document in log order, each as a job of its user. */
+final class CheckRunner {
+    private static final long RETRY_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+    /** A check that its user's share refuses this often marks the whole document, so that a freeze gets an answer. */
+    private static final int MAX_ATTEMPT_COUNT = 30;
+
+    private final DocumentLog document;
+    private final EventLoop loop;
+    private final SequencerMetrics metrics;
+    private final BiConsumer<Long, List<StoredMark>> onChecked;
+    private final Consumer<Failure> onFailure;
+    private OriginalChecker checker = new OriginalChecker();
+    private long lastCheckedSeq;
+    private boolean isRunning;
+    private boolean isStopped;
+
+    /** {@code onChecked} gets the {@code seq} and the marks of each check. */
+    CheckRunner(
+            DocumentLog document,
+            EventLoop loop,
+            SequencerMetrics metrics,
+            BiConsumer<Long, List<StoredMark>> onChecked,
+            Consumer<Failure> onFailure) {
+        this.document = document;
+        this.loop = loop;
+        this.metrics = metrics;
+        this.onChecked = onChecked;
+        this.onFailure = onFailure;
+        lastCheckedSeq = document.getCommittedHead().conflicts().checkedSeq();
+    }
+
+    boolean isRunning() {
+        return isRunning;
+    }
+
+    void stop() {
+        isStopped = true;
+    }
+
+    void startNextCheck() {
+        if (isRunning || isStopped || document.getCommittedHead().conflicts().reportedSeq() <= lastCheckedSeq) {
+            return;
+        }
+        isRunning = true;
+        long afterSeq = lastCheckedSeq;
+        document.getTasks()
+                .readCommitted(
+                        TaskClass.LOOKUP,
+                        reader ->
+                                reader.getConflicts().findPendingCheck(afterSeq).orElseThrow(),
+                        check -> runCheck(check, 1),
+                        onFailure);
+    }
+
+    private void runCheck(PendingCheck check, int attempt) {
+        if (isStopped) {
+            return;
+        }
+        long idSeed = loop.getRandom().nextLong();
+        Runnable retry = () -> {
+            if (attempt < MAX_ATTEMPT_COUNT) {
+                loop.schedule(RETRY_NANOS, () -> runCheck(check, attempt + 1));
+            } else {
+                finishCheck(check, List.of(OriginalChecker.createUncheckedMark(check, idSeed)));
+            }
+        };
+        Job job;
+        try {
+            job = document.getBudget()
+                    .startJob(check.client().user(), check.originals().encoded().length);
+        } catch (BudgetException refusal) {
+            retry.run();
+            return;
+        }
+        OriginalChecker currentChecker = checker;
+        document.getTasks()
+                .readCommitted(
+                        job,
+                        TaskClass.HISTORY,
+                        reader -> currentChecker.checkOriginals(reader, check, idSeed),
+                        result -> {
+                            job.close();
+                            metrics.recordCheck(result.ignoredCount());
+                            finishCheck(check, result.marks());
+                        },
+                        failure -> {
+                            job.close();
+                            retry.run();
+                        });
+    }
+
+    private void finishCheck(PendingCheck check, List<StoredMark> marks) {
+        lastCheckedSeq = check.seq();
+        isRunning = false;
+        onChecked.accept(check.seq(), marks);
+        startNextCheck();
+        if (!isRunning) {
+            // Releases its version.
+            checker = new OriginalChecker();
+        }
+    }
+}

@@ -1,0 +1,206 @@
+package dev.lattice.sequencer.conflict;
+
+import dev.lattice.protocol.Feature;
+import dev.lattice.protocol.MarkChanges;
+import dev.lattice.protocol.link.DocumentResponse.Failure;
+import dev.lattice.runtime.ClusterLevel;
+import dev.lattice.runtime.EventLoop;
+import dev.lattice.sequencer.shard.DocumentLog;
+import dev.lattice.sequencer.shard.Failures;
+import dev.lattice.sequencer.shard.SequencerMetrics;
+import dev.lattice.sequencer.shard.TaskClass;
+import dev.lattice.sequencer.store.LogRecord;
+import dev.lattice.sequencer.store.StoredMark;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
+/**
+ * The only writer of one document's marks. It works in <em>rounds</em>: off the event loop, it advances the marks to the
+ * committed version and applies all that has queued up. Then it logs the changes, announces them and answers the queries.
+ * So a keystroke costs the event loop nothing, and many requests share one read.
+ */
+public final class ConflictWorker implements DocumentLog.Listener {
+    private static final long ROUND_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+    private static final int MAX_IDLE_INTERVAL_COUNT = 50;
+    private static final int MAX_QUERY_COUNT = 10_000;
+
+    /** {@code tryAnswer} returns false to be asked again after the next round. */
+    private record Query(Predicate<MarkTable> tryAnswer, Consumer<Failure> onFailure) {}
+
+    /** What has queued up for one round. */
+    private static final class Inbox {
+        final List<StoredMark> additions = new ArrayList<>();
+        final List<Long> dismissedIds = new ArrayList<>();
+        final List<Long> checkedSeqs = new ArrayList<>();
+        final List<Query> queries = new ArrayList<>();
+    }
+
+    private final DocumentLog document;
+    private final EventLoop loop;
+    private final ClusterLevel clusterLevel;
+    private final Runnable onStopped;
+    private final CheckRunner checks;
+    private final MarkTable table = new MarkTable();
+    private Inbox inbox = new Inbox();
+    private List<Query> runningQueries = List.of();
+
+    /** Whether a round, or the interval after one, is in progress. */
+    private boolean isBusy;
+
+    private boolean isStopped;
+    private long roundCount;
+
+    ConflictWorker(
+            DocumentLog document,
+            EventLoop loop,
+            ClusterLevel clusterLevel,
+            SequencerMetrics metrics,
+            Runnable onStopped) {
+        this.document = document;
+        this.loop = loop;
+        this.clusterLevel = clusterLevel;
+        this.onStopped = onStopped;
+        checks = new CheckRunner(document, loop, metrics, this::addCheckResult, this::handleFailure);
+        document.addListener(this);
+    }
+
+    /** Adds {@code mark}, which must be in a committed version, in the round of the next {@link #queryMarks}. */
+    public void addMark(StoredMark mark) {
+        inbox.additions.add(mark);
+    }
+
+    /** Removes a mark for good, in the round of the next {@link #queryMarks}. */
+    public void dismissMark(long conflictId) {
+        inbox.dismissedIds.add(conflictId);
+    }
+
+    /** Passes the committed marks to {@code tryAnswer} after each round that starts from now on, until it returns true. */
+    public void queryMarks(Predicate<MarkTable> tryAnswer, Consumer<Failure> onFailure) {
+        inbox.queries.add(new Query(tryAnswer, onFailure));
+        onCommitted();
+    }
+
+    public boolean isOverloaded() {
+        return inbox.queries.size() >= MAX_QUERY_COUNT;
+    }
+
+    @Override
+    public void onCommitted() {
+        checks.startNextCheck();
+        if (!isBusy && !isStopped && isRoundDue()) {
+            startRound();
+        }
+    }
+
+    @Override
+    public void onClosed(Failure failure) {
+        if (!isStopped) {
+            stop();
+            Stream.concat(runningQueries.stream(), inbox.queries.stream())
+                    .forEach(query -> query.onFailure().accept(failure));
+        }
+    }
+
+    private void addCheckResult(long seq, List<StoredMark> marks) {
+        inbox.additions.addAll(marks);
+        inbox.checkedSeqs.add(seq);
+        onCommitted();
+    }
+
+    private boolean isRoundDue() {
+        return !inbox.queries.isEmpty()
+                || !inbox.checkedSeqs.isEmpty()
+                || (!table.isEmpty() && table.getSeq() < document.getCommittedSeq());
+    }
+
+    private void startRound() {
+        Inbox round = inbox;
+        inbox = new Inbox();
+        runningQueries = round.queries;
+        isBusy = true;
+        roundCount++;
+        long seq = document.getCommittedSeq();
+        document.getTasks()
+                .readCommitted(
+                        TaskClass.CONTENT,
+                        reader -> table.updateMarks(reader, seq, round.additions, round.dismissedIds),
+                        update -> logUpdate(update, round),
+                        this::handleFailure);
+    }
+
+    private void logUpdate(MarkTable.Update update, Inbox round) {
+        String documentId = document.getDocumentId();
+        List<LogRecord> records = new ArrayList<>();
+        // Below that level, a successor derives the same state from the entries. A gateway may learn of the level
+        // first.
+        if (!round.additions.isEmpty() || clusterLevel.isEnabled(Feature.CONFLICT_CHECKS)) {
+            update.storedMarks().forEach(mark -> records.add(new LogRecord.ConflictReport(documentId, mark)));
+        }
+        update.deletedIds().forEach(id -> records.add(new LogRecord.ConflictResolution(documentId, id)));
+        // These come last, so that a failover repeats a check unless all of its marks are logged.
+        round.checkedSeqs.forEach(seq -> records.add(new LogRecord.CheckCompletion(documentId, seq)));
+        for (LogRecord record : records) {
+            if (isStopped || !document.canAppend()) {
+                handleFailure(Failures.createBacklogFull());
+                return;
+            }
+            document.appendRecord(record);
+        }
+        document.awaitCommit(() -> finishRound(update), this::handleFailure);
+    }
+
+    private void finishRound(MarkTable.Update update) {
+        if (isStopped) {
+            return;
+        }
+        if (!update.opened().isEmpty() || !update.closed().isEmpty()) {
+            document.announceConflicts(
+                    Stream.concat(update.opened().stream(), update.closed().stream())
+                            .flatMap(conflict -> conflict.users().stream())
+                            .distinct()
+                            .toList(),
+                    MarkChanges.fromConflicts(table.getSeq(), update.opened(), update.closed()));
+        }
+        List<Query> queries = runningQueries;
+        runningQueries = List.of();
+        for (Query query : queries) {
+            if (!query.tryAnswer().test(table)) {
+                inbox.queries.add(query);
+            }
+        }
+        long finishedCount = roundCount;
+        loop.schedule(ROUND_INTERVAL_NANOS, () -> {
+            isBusy = false;
+            onCommitted();
+            if (!isBusy) {
+                loop.schedule(MAX_IDLE_INTERVAL_COUNT * ROUND_INTERVAL_NANOS, () -> stopIfIdle(finishedCount));
+            }
+        });
+    }
+
+    private void stopIfIdle(long finishedCount) {
+        // A running check ends with a round, which schedules this again.
+        if (roundCount == finishedCount && !checks.isRunning() && !isStopped) {
+            stop();
+        }
+    }
+
+    /** The table may be ahead of the log now. The next entry or request starts a new worker, which reads the log. */
+    private void handleFailure(Failure failure) {
+        if (!isStopped) {
+            onClosed(failure);
+            document.announceConflicts(List.of(), null);
+        }
+    }
+
+    private void stop() {
+        isStopped = true;
+        checks.stop();
+        onStopped.run();
+        document.removeListener(this);
+    }
+}

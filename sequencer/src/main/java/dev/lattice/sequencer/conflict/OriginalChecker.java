@@ -1,0 +1,125 @@
+package dev.lattice.sequencer.conflict;
+
+import dev.lattice.ot.Document;
+import dev.lattice.ot.InvalidDeltaException;
+import dev.lattice.ot.Schema;
+import dev.lattice.protocol.Conflict;
+import dev.lattice.protocol.Original;
+import dev.lattice.protocol.codec.ByteReader;
+import dev.lattice.protocol.codec.DeltaCodec;
+import dev.lattice.protocol.codec.MalformedDataException;
+import dev.lattice.sequencer.conflict.BatchReplay.Batch;
+import dev.lattice.sequencer.conflict.WordComparison.Finding;
+import dev.lattice.sequencer.store.DocumentReader;
+import dev.lattice.sequencer.store.DocumentVersion;
+import dev.lattice.sequencer.store.PendingCheck;
+import dev.lattice.sequencer.store.StoredMark;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.SplittableRandom;
+import org.jspecify.annotations.Nullable;
+
+/** Checks the originals of one document, one at a time, on any thread. Its methods block. */
+public final class OriginalChecker {
+    private static final int MAX_WORDING_LENGTH = 16_384;
+    private static final long MAX_CONFLICT_ID = 1_000_000_000_000_000_000L;
+
+    /** The marks are each in the version after their batch. An original that fails verification is ignored. */
+    public record Result(List<StoredMark> marks, int ignoredCount) {}
+
+    /** The checks after a failover have nearly the same base, so they share one load. */
+    private @Nullable DocumentVersion lastBase;
+
+    /** Returns a mark over the whole of the version that {@code check} is logged in, for a check that cannot be made. */
+    static StoredMark createUncheckedMark(PendingCheck check, long idSeed) {
+        return StoredMark.withoutText(new Conflict(
+                createId(new SplittableRandom(idSeed)),
+                check.seq(),
+                0,
+                Schema.MAX_DOCUMENT_LENGTH,
+                List.of(check.client().user()),
+                List.of()));
+    }
+
+    public Result checkOriginals(DocumentReader reader, PendingCheck check, long idSeed) {
+        var meter = new CostMeter();
+        var random = new SplittableRandom(idSeed);
+        List<StoredMark> marks = new ArrayList<>();
+        int ignoredCount = 0;
+        try {
+            for (var originals = new ByteReader(check.originals().encoded()); originals.hasRemaining(); ) {
+                Batch batch = readBatch(reader, check, originals, meter).orElse(null);
+                if (batch == null) {
+                    ignoredCount++;
+                } else if (WordComparison.hasNearChanges(batch)) {
+                    boolean isRestricted = batch.baseSeq() < check.originals().firstReadableSeq();
+                    var comparison = new WordComparison(batch, loadBase(reader, batch.baseSeq()), meter);
+                    limitFindings(comparison.findConflicts(reader))
+                            .forEach(finding -> marks.add(createMark(createId(random), batch, finding, isRestricted)));
+                }
+            }
+        } catch (CostMeter.TooCostlyException exception) {
+            marks.add(createUncheckedMark(check, random.nextLong()));
+        }
+        return new Result(marks, ignoredCount);
+    }
+
+    private static Optional<Batch> readBatch(
+            DocumentReader reader, PendingCheck check, ByteReader originals, CostMeter meter) {
+        BatchReplay replay;
+        try {
+            replay = new BatchReplay(check.client(), Original.readFrom(originals), meter);
+        } catch (MalformedDataException | InvalidDeltaException exception) {
+            originals.skipBytes(originals.getRemainingBytes());
+            return Optional.empty();
+        }
+        return replay.replayEntries(reader, check.seq());
+    }
+
+    private Document loadBase(DocumentReader reader, long seq) {
+        DocumentVersion earlier = lastBase;
+        Document content = earlier == null || earlier.seq() > seq
+                ? reader.readContent(seq)
+                : reader.readLaterContent(seq, earlier);
+        lastBase = new DocumentVersion(seq, content);
+        return content;
+    }
+
+    /** Joins the findings for which a document has no marks into one. */
+    private static List<Finding> limitFindings(List<Finding> findings) {
+        if (findings.size() <= MarkTable.MAX_OPEN_COUNT) {
+            return findings;
+        }
+        List<Finding> kept = new ArrayList<>(findings.subList(0, MarkTable.MAX_OPEN_COUNT));
+        List<Finding> rest = findings.subList(kept.size(), findings.size());
+        kept.add(new Finding(
+                rest.stream().mapToInt(Finding::start).min().orElseThrow(),
+                rest.stream().mapToInt(Finding::end).max().orElseThrow(),
+                null,
+                rest.get(0).users(),
+                List.of()));
+        return kept;
+    }
+
+    private static StoredMark createMark(long id, Batch batch, Finding finding, boolean isRestricted) {
+        String text = finding.text();
+        boolean hasWordings = finding.wordings().stream()
+                .allMatch(wording -> wording.content().getInsertedLength() <= MAX_WORDING_LENGTH);
+        var conflict = new Conflict(
+                id,
+                batch.lastSeq(),
+                finding.start(),
+                finding.end(),
+                finding.users(),
+                finding.wordings().stream()
+                        .filter(wording -> hasWordings)
+                        .map(wording -> new Conflict.Wording(wording.user(), DeltaCodec.encode(wording.content())))
+                        .toList());
+        return new StoredMark(conflict, isRestricted, true, text, text);
+    }
+
+    private static long createId(SplittableRandom random) {
+        return random.nextLong(1, MAX_CONFLICT_ID);
+    }
+}

@@ -1,0 +1,64 @@
+package dev.lattice.sequencer.conflict;
+
+import dev.lattice.ot.Delta;
+import dev.lattice.sequencer.conflict.Side.WordChange;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * A series of changes with neither an unchanged word nor an unchanged newline between them. Neither side changed the
+ * character before it or the one after it, so it has an exact range in every version.
+ */
+record Passage(int start, int end, List<WordChange> changes) {
+    /** Returns the passages in the order of the base. */
+    static List<Passage> listPassages(DocumentText base, Side mine, Side theirs) {
+        List<WordChange> changes = Stream.concat(mine.changes.stream(), theirs.changes.stream())
+                .sorted(Comparator.comparingInt(WordChange::start))
+                .toList();
+        List<Passage> passages = new ArrayList<>();
+        for (int index = 0; index < changes.size(); ) {
+            int firstIndex = index;
+            int end = changes.get(index++).end();
+            while (index < changes.size()
+                    && !hasSeparator(base, end, changes.get(index).start())) {
+                end = Math.max(end, changes.get(index++).end());
+            }
+            passages.add(new Passage(changes.get(firstIndex).start(), end, changes.subList(firstIndex, index)));
+        }
+        return passages;
+    }
+
+    private static boolean hasSeparator(DocumentText base, int start, int end) {
+        for (int index = start; index < end; index++) {
+            if (base.charAt(index) == '\n' || Character.isLetterOrDigit(Character.codePointAt(base, index))) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    List<WordChange> listChanges(Side side) {
+        return changes.stream().filter(change -> change.side() == side).toList();
+    }
+
+    boolean isChangedByBoth() {
+        return changes.stream()
+                .anyMatch(change -> change.side() != changes.get(0).side());
+    }
+
+    boolean hasOnlyInserts() {
+        return changes.stream().flatMap(change -> change.parts().stream()).allMatch(TextChange::isInsert);
+    }
+
+    /** Returns this passage as {@code side} has it, which must have changed it. */
+    Delta getContent(Side side) {
+        List<WordChange> own = listChanges(side);
+        WordChange first = own.get(0);
+        WordChange last = own.get(own.size() - 1);
+        return side.text
+                .content()
+                .getSlice(first.sideStart() - (first.start() - start), last.sideEnd() + end - last.end());
+    }
+}

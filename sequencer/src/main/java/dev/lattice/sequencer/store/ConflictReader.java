@@ -1,0 +1,70 @@
+package dev.lattice.sequencer.store;
+
+import dev.lattice.runtime.storage.KeyValueReader;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Predicate;
+
+/** Reads one document's marks and pending checks from the store and the records that it may not reflect yet. */
+public final class ConflictReader {
+    private final KeyValueReader store;
+    private final DocumentKeys keys;
+    private final List<LogRecord> overlay;
+    private final Set<Long> removedIds = new HashSet<>();
+
+    ConflictReader(KeyValueReader store, DocumentKeys keys, List<LogRecord> overlay) {
+        this.store = store;
+        this.keys = keys;
+        this.overlay = overlay;
+        for (LogRecord record : overlay) {
+            if (record instanceof LogRecord.ConflictResolution resolution) {
+                removedIds.add(resolution.conflictId());
+            }
+        }
+    }
+
+    public boolean isRemoved(long conflictId) {
+        return removedIds.contains(conflictId) || store.get(keys.createResolutionKey(conflictId)) != null;
+    }
+
+    /** Visits the marks that were not removed, until {@code visitor} returns false. */
+    public void visitMarks(Predicate<StoredMark> visitor) {
+        Map<Long, StoredMark> latestMarks = new LinkedHashMap<>();
+        for (LogRecord record : overlay) {
+            if (record instanceof LogRecord.ConflictReport report) {
+                latestMarks.put(report.mark().conflict().id(), report.mark());
+            }
+        }
+        Predicate<StoredMark> visitUnlessRemoved =
+                mark -> isRemoved(mark.conflict().id()) || visitor.test(mark);
+        if (latestMarks.values().stream().allMatch(visitUnlessRemoved)) {
+            store.scanRange(keys.createConflictKey(0), keys.createConflictKey(Long.MAX_VALUE), stored -> {
+                StoredMark mark = StoredMark.readFrom(StoredFormat.openValue(stored.value()));
+                return latestMarks.containsKey(mark.conflict().id()) || visitUnlessRemoved.test(mark);
+            });
+        }
+    }
+
+    /** Returns the first check after entry {@code afterSeq}, through which all checks must be complete or in progress. */
+    public Optional<PendingCheck> findPendingCheck(long afterSeq) {
+        List<PendingCheck> checks = new ArrayList<>(1);
+        store.scanRange(
+                keys.createCheckKey(afterSeq + 1),
+                keys.createCheckKey(Long.MAX_VALUE),
+                stored -> !checks.add(PendingCheck.readFrom(StoredFormat.openValue(stored.value()))));
+        return checks.stream()
+                .findFirst()
+                .or(() -> overlay.stream()
+                        .filter(LogRecord.Edit.class::isInstance)
+                        .map(LogRecord.Edit.class::cast)
+                        .filter(edit ->
+                                edit.seq() > afterSeq && !edit.originals().isEmpty())
+                        .findFirst()
+                        .map(PendingCheck::fromEdit));
+    }
+}

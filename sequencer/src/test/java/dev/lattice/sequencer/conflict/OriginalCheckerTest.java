@@ -1,0 +1,151 @@
+package dev.lattice.sequencer.conflict;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.lattice.ot.Attributes;
+import dev.lattice.ot.Delta;
+import dev.lattice.protocol.Original;
+import dev.lattice.protocol.codec.DeltaCodec;
+import dev.lattice.sequencer.store.DocumentReader;
+import dev.lattice.sequencer.store.StoredMark;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class OriginalCheckerTest {
+    /** The rows of the table in docs/conflicts.md. A slash is a newline, and a result is {@code merged{wordings}}. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            USD [25>30]0000 net      | USD 2[50>75]000 net      | 3075000{them:300000, me:275000}
+            USD [250000>300000]      | USD [250000>275000]      | 300000275000{them:300000, me:275000}
+            Pay [2>3]60,000 now      | Pay 2[6>7]0,000 now      | 370,000{them:360,000, me:270,000}
+            Pay 250[>0] now          | Pay 250[>0] now          | 25000{them:2500, me:2500}
+            Pay [>1]250 now          | Pay 250[>0] now          | 12500{them:1250, me:2500}
+            in 1[0>5] days           | in [1>2]0 days           | 25{them:15, me:20}
+            in [10>15] days          | in [10>15] days          | 1515{them:15, me:15}
+            for [24>12] months net   | for 24 [months>weeks] net | 12 weeks{them:12 months, me:24 weeks}
+            Pay [250>300] now        | Pay 250[>0] now          | 3000{them:300, me:2500}
+            is [valid>binding] now   | is [>in]valid now        | bindingin{them:binding, me:invalid}
+            is [>not ]liable         | is [>not ]liable         | not not {them:not , me:not }
+            is[> not] liable         | is [>not ]liable         | " not not {them: not , me: not }"
+            USD [>100] net           | USD [>200] net           | 100200{them:100, me:200}
+            Pay 25[0>] now           | Pay [2>]50 now           | 5{them:25, me:50}
+            A/[Pay it/>]B            | A/Pay [>all of ]it/B     | all of {them:, me:Pay all of it/}
+            A/Pay it[> now]/B        | A/[Pay it/>]B            | " now{them:Pay it now/, me:}"
+            A/[One/Two/Three/>]B     | A/One/Two[> more]/Three/B | " more{them:, me:Two more/}"
+            A/[/>]B                  | A/[>text]/B              | text{them:, me:text/}
+            A[/>]B                   | A/[>X/]B                 | AX/B{them:AB, me:A/X/B}
+            Pay [>promptly ]now      | Pay [>fully ]now         | ""
+            A/[Pay it all/>]B        | A/Pay [it >]all/B        | ""
+            Pay [it >]now            | Pay [it >]now            | ""
+            Pay [1>2] or 3           | Pay 1 or [3>4]           | ""
+            One[> more]/Two          | One/[Two>Three]          | ""
+            """)
+    void comparesByWord(String theirs, String mine, String expected) {
+        assertThat(describeMarks(mergeLines(theirs, mine))).isEqualTo(expected);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            A/It is [not >]liable at all/B/C     | A/[It is not liable at all/>]B/[>It is not liable at all/]C | not {me:not , them:}
+            A/[It is not liable at all/>]B/[>It is not liable at all/]C | A/It is [not >]liable at all/B/C     | not {them:not , me:}
+            A/Pay within [10>15] days net/B/C    | A/[Pay within 10 days net/>]B/[>Pay within 10 days net/]C   | 10{me:10, them:15} 15{me:}
+            A/Pay within 10 [>work ]days net/B/C | A/[Pay within 10 days net/>]B/[>Pay within 10 days net/]C   | {me:, them:work } work {me:}
+            [>Pay within 10 days/]A/[Pay within 10 days/>]B/C | A/[Pay within 10 days/>]B/[>Pay within 10 days/]C | Pay within 10 days/{me:Pay within 10 days/, them:} Pay within 10 days/{them:Pay within 10 days/, me:}
+            """)
+    void offersNoWordingThatRepeatsMovedText(String theirs, String mine, String expected) {
+        assertThat(describeMarks(mergeLines(theirs, mine))).isEqualTo(expected);
+    }
+
+    @Test
+    void takesTheirsFromBeforeTheBatchReachedThePassage() {
+        var scenario = new BatchScenario("Pay 250 now\n");
+        scenario.addLocalEdit(Delta.insertAt(11, " or later"));
+        scenario.addLocalEdit(Delta.deleteAt(4, 1));
+        scenario.addLocalEdit(Delta.insertAt(4, "7"));
+        scenario.logLocalEdit();
+        scenario.logRemoteEdit("them", BatchScenario.parseEdit("Pay 2[5>6]0"));
+        scenario.logLocalEdit();
+        scenario.logRemoteEdit("third", Delta.insertAt(0, "1. "));
+        scenario.logLocalEdit();
+
+        assertThat(describeMarks(scenario)).isEqualTo("670{them:260, me:750}");
+        assertThat(scenario.findMarks().get(0).conflict().users()).containsExactly("me", "them");
+    }
+
+    @Test
+    void keepsFormatsInWordings() {
+        Attributes bold = Attributes.NONE.with("bold", true);
+        var scenario = new BatchScenario("Pay 250 now\n");
+        scenario.addLocalEdit(
+                Delta.builder().retain(4).retain(3, bold).insert("0", bold).build());
+        scenario.logRemoteEdit("them", BatchScenario.parseEdit("Pay [250>300]"));
+        scenario.logLocalEdit();
+
+        assertThat(DeltaCodec.decode(
+                        scenario.findMarks().get(0).conflict().wordings().get(1).content()))
+                .isEqualTo(Delta.insertAt(0, "2500", bold));
+    }
+
+    @Test
+    void ignoresAnOriginalThatDoesNotTransformToTheLog() {
+        BatchScenario scenario = BatchScenario.mergeEdits("Pay [250>300] now\n", "Pay [250>500] now\n");
+        scenario.originalEdits.set(0, Original.Edit.fromDelta(false, BatchScenario.parseEdit("Pay [250 now>500]")));
+
+        assertThat(scenario.findMarks()).isEmpty();
+    }
+
+    @Test
+    void survivesDamagedOriginals() {
+        BatchScenario scenario = BatchScenario.mergeEdits("Pay [250>300] now\n", "Pay [250>500] now\n");
+        var random = new SplittableRandom(1);
+        for (int round = 0; round < 5000; round++) {
+            byte[] bytes = scenario.encodeOriginal();
+            bytes[random.nextInt(bytes.length)] = (byte) random.nextInt();
+            bytes[random.nextInt(bytes.length)] ^= (byte) (1 << random.nextInt(8));
+
+            assertThat(new OriginalChecker()
+                            .checkOriginals(scenario.createReader(), scenario.createCheck(bytes), 1)
+                            .marks())
+                    .hasSizeLessThanOrEqualTo(1);
+        }
+    }
+
+    @Test
+    void loadsNoVersionForDistantChangesAndOneForManyChecks() {
+        String filler = " word".repeat(100) + " ";
+        BatchScenario distant = BatchScenario.mergeEdits("[1>2]" + filler + "3\n", "1" + filler + "[3>4]\n");
+        BatchScenario near = BatchScenario.mergeEdits("[1>2] or 3\n", "1 or [3>4]\n");
+
+        assertThat(countLoads(distant)).isZero();
+        assertThat(countLoads(near)).isEqualTo(1);
+    }
+
+    private static int countLoads(BatchScenario scenario) {
+        DocumentReader reader = scenario.createReader();
+        var checker = new OriginalChecker();
+        for (int count = 0; count < 300; count++) {
+            assertThat(checker.checkOriginals(reader, scenario.createCheck(scenario.encodeOriginal()), 1)
+                            .marks())
+                    .isEmpty();
+        }
+        return reader.getSnapshotReadCount();
+    }
+
+    private static BatchScenario mergeLines(String theirs, String mine) {
+        return BatchScenario.mergeEdits(theirs.replace('/', '\n') + "\n", mine.replace('/', '\n') + "\n");
+    }
+
+    private static String describeMarks(BatchScenario scenario) {
+        List<StoredMark> marks = scenario.findMarks();
+        return marks.stream()
+                .map(StoredMark::conflict)
+                .map(conflict -> scenario.getHead().getText(conflict.start(), conflict.end()) + "{"
+                        + String.join(", ", BatchScenario.listWordings(conflict)) + "}")
+                .collect(Collectors.joining(" "))
+                .replace('\n', '/');
+    }
+}

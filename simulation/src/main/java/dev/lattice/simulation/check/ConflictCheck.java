@@ -1,0 +1,92 @@
+package dev.lattice.simulation.check;
+
+import dev.lattice.protocol.Conflict;
+import dev.lattice.sequencer.conflict.MarkTable;
+import dev.lattice.sequencer.conflict.OriginalChecker;
+import dev.lattice.sequencer.store.DocumentReader;
+import dev.lattice.sequencer.store.LogRecord;
+import dev.lattice.sequencer.store.PendingCheck;
+import dev.lattice.sequencer.store.StoredDocument;
+import dev.lattice.sequencer.store.StoredMark;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/** Checks that no fault loses an original, its check, or a conflict that a check without faults finds. */
+final class ConflictCheck {
+    private final String documentId;
+    private final List<LogRecord> entries = new ArrayList<>();
+    private final List<PendingCheck> checks = new ArrayList<>();
+    private final Set<Long> completedSeqs = new HashSet<>();
+    private final Map<Long, StoredMark> latestMarks = new HashMap<>();
+
+    ConflictCheck(String documentId) {
+        this.documentId = documentId;
+    }
+
+    /** Records the next entry. That of a creation must hold its content. */
+    void addEntry(LogRecord.Numbered record) {
+        entries.add(record);
+        if (record instanceof LogRecord.Edit edit && !edit.originals().isEmpty()) {
+            checks.add(PendingCheck.fromEdit(edit));
+        }
+    }
+
+    /** Records another committed record, possibly again. */
+    void addRecord(LogRecord record) {
+        if (record instanceof LogRecord.CheckCompletion completion) {
+            completedSeqs.add(completion.seq());
+        } else if (record instanceof LogRecord.ConflictReport report) {
+            latestMarks.merge(
+                    report.mark().conflict().id(),
+                    report.mark(),
+                    (known, next) -> next.conflict().seq() >= known.conflict().seq() ? next : known);
+        }
+    }
+
+    boolean hasMarks() {
+        return !latestMarks.isEmpty();
+    }
+
+    boolean hasPendingCheck() {
+        return completedSeqs.size() < checks.size();
+    }
+
+    /** Returns the number of conflicts that the logged originals have. */
+    int checkMarks() {
+        if (hasPendingCheck()) {
+            throw createViolation("completed %d of checkCount=%d".formatted(completedSeqs.size(), checks.size()));
+        }
+        var reader = new DocumentReader(new StoredDocument(documentId, value -> () -> value), 0, documentId, entries);
+        List<Conflict> logged = latestMarks.values().stream()
+                .map(mark -> MarkTable.advanceMark(reader, mark, entries.size()).conflict())
+                .toList();
+        var checker = new OriginalChecker();
+        int conflictCount = 0;
+        for (PendingCheck check : checks) {
+            OriginalChecker.Result result = checker.checkOriginals(reader, check, 0);
+            if (result.ignoredCount() > 0) {
+                throw createViolation("has an original at seq=" + check.seq() + " that fails verification");
+            }
+            for (StoredMark found : result.marks()) {
+                StoredMark mark = MarkTable.advanceMark(reader, found, entries.size());
+                Conflict expected = mark.conflict();
+                if (mark.isOpen()
+                        && logged.stream()
+                                .noneMatch(
+                                        other -> other.start() <= expected.end() && expected.start() <= other.end())) {
+                    throw createViolation("has no mark for " + expected + " of seq=" + check.seq());
+                }
+                conflictCount++;
+            }
+        }
+        return conflictCount;
+    }
+
+    private AssertionError createViolation(String problem) {
+        return new AssertionError("document=" + documentId + " " + problem);
+    }
+}
