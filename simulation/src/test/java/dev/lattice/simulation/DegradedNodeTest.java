@@ -169,6 +169,18 @@ class DegradedNodeTest {
     }
 
     @Test
+    void gatewayWithIdleLinksToOtherCellsNoticesThatItIsCutOff() {
+        ClusterRun cells = startRun(1, 5, 3);
+        List<GatewayHost> gateways = cells.cluster.getGateways();
+        for (SequencerHost sequencer : cells.cluster.getSequencers()) {
+            gateways.forEach(host -> cells.cluster.getNetwork().partitionHosts(host.getName(), sequencer.getName()));
+        }
+        cells.runFor(Duration.ofMillis(1_600));
+
+        assertThat(gateways).noneMatch(GatewayHost::isReady);
+    }
+
+    @Test
     void messagesPerCellHardlyGrowWithTheCluster() {
         assertThat(measureFramesPerSecond(8) / 8).isLessThan(1.15 * measureFramesPerSecond(2) / 2);
     }

@@ -24,6 +24,7 @@ final class SequencerLink implements LinkListener {
     static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
     static final int UNRESPONSIVE_TICKS = 10;
 
+    private static final int QUIET_TICKS = 4;
     private static final int CONNECT_TIMEOUT_TICKS = 30;
     /** A new connection recovers from a healed partition sooner than TCP's retransmission backoff does. */
     private static final int SILENCE_TIMEOUT_TICKS = 50;
@@ -85,9 +86,9 @@ final class SequencerLink implements LinkListener {
         return nodeId != null && silentTicks < UNRESPONSIVE_TICKS;
     }
 
-    /** Returns whether anything has arrived within the last second. */
-    boolean hasRecentFrame() {
-        return nodeId != null && ticksSinceFrame < UNRESPONSIVE_TICKS;
+    /** Returns whether nothing has arrived for longer than the probes of an observed link allow. */
+    boolean isQuiet() {
+        return ticksSinceFrame >= QUIET_TICKS;
     }
 
     /** Returns whether an answer has been due for {@code durationNanos}, up to 5 s, on this connection or an earlier one. */
@@ -137,11 +138,9 @@ final class SequencerLink implements LinkListener {
         send(new GatewayMessage.Probe(report));
     }
 
-    /** Returns whether a link without regular probes needs one: twice a second if it is in use but quiet, or else every 5 s. */
+    /** Returns whether a link without regular probes needs one: every 400 ms if it is in use but quiet, or else every 5 s. */
     boolean isKeepaliveDue() {
-        return ticksSinceProbe >= SILENCE_TIMEOUT_TICKS
-                || (ticksSinceNeeded < UNRESPONSIVE_TICKS
-                        && Math.min(ticksSinceProbe, ticksSinceFrame) >= UNRESPONSIVE_TICKS / 2);
+        return ticksSinceProbe >= (ticksSinceNeeded < QUIET_TICKS && isQuiet() ? QUIET_TICKS : SILENCE_TIMEOUT_TICKS);
     }
 
     /** Records that something waits for the sequencer, so that its silence must be noticed soon. */

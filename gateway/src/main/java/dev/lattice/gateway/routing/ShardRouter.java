@@ -79,7 +79,7 @@ public final class ShardRouter {
      * of them. After that one suffices, because an unavailable shard must not take every gateway out of service.
      */
     public boolean isReady() {
-        return startupTicksLeft == 0 && routes != null && routes.countReachableShards() > 0 && hasRecentFrame();
+        return startupTicksLeft == 0 && routes != null && routes.countReachableShards() > 0;
     }
 
     public void setRevocationListener(Consumer<List<Revocation>> listener) {
@@ -120,11 +120,6 @@ public final class ShardRouter {
         return routes != null && routes.hasSeenEpochStart(shard);
     }
 
-    /** Returns whether some sequencer has sent anything within the last second, as those that observe this gateway do. */
-    public boolean hasRecentFrame() {
-        return linksByAddress.values().stream().anyMatch(SequencerLink::hasRecentFrame);
-    }
-
     /** Returns the sequencers from whose advertised address nothing has arrived for {@code durationNanos}. */
     List<String> listSilentNodes(long durationNanos) {
         return addressesByNodeId.keySet().stream()
@@ -145,12 +140,13 @@ public final class ShardRouter {
         loop.schedule(SequencerLink.TICK_NANOS, this::handleTick);
         linksByAddress.values().removeIf(this::closeIfObsolete);
         linksByAddress.values().forEach(SequencerLink::handleTick);
-        if (routes != null && routes.countReachableShards() == routes.getShardCount()) {
-            startupTicksLeft = 0;
-        } else if (routes != null) {
-            startupTicksLeft = Math.max(0, startupTicksLeft - 1);
-            // The missing owner may be behind an idle link that has died unnoticed.
-            linksByAddress.values().forEach(SequencerLink::markNeeded);
+        if (routes != null) {
+            boolean reachesAllShards = routes.countReachableShards() == routes.getShardCount();
+            startupTicksLeft = reachesAllShards ? 0 : Math.max(0, startupTicksLeft - 1);
+            // Idle links may have died unnoticed, with a missing owner behind one, or because this gateway is cut off.
+            if (!reachesAllShards || linksByAddress.values().stream().allMatch(SequencerLink::isQuiet)) {
+                linksByAddress.values().forEach(SequencerLink::markNeeded);
+            }
         }
         listeners.forEach(Listener::onTick);
     }
