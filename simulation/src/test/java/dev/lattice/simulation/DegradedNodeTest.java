@@ -206,7 +206,7 @@ class DegradedNodeTest {
 
         run.waitUntil(
                 "a degraded gateway",
-                Duration.ofSeconds(20),
+                Duration.ofSeconds(10),
                 () -> run.cluster.getGateways().stream().anyMatch(GatewayHost::isDegraded));
 
         assertThat(context.getPathCounts()).doesNotContainKey("sequencer.degraded");

@@ -7,6 +7,7 @@ import dev.lattice.protocol.link.HealthReport;
 import dev.lattice.protocol.link.OwnerMessage;
 import dev.lattice.runtime.ClusterLevel;
 import dev.lattice.runtime.EventLoop;
+import dev.lattice.runtime.Link;
 import dev.lattice.runtime.health.BatchDelay;
 import dev.lattice.runtime.health.HealthMonitor;
 import dev.lattice.runtime.health.OutlierDetector;
@@ -147,6 +148,11 @@ public final class GatewayHealth {
         }
 
         @Override
+        protected Link.SegmentCounts countSegments() {
+            return link.countSegments();
+        }
+
+        @Override
         protected void sendProbe(HealthReport report) {
             wasObserved = report.observing();
             link.sendProbe(report);
@@ -204,7 +210,7 @@ public final class GatewayHealth {
                 return;
             }
             if (message instanceof OwnerMessage.Probe probe) {
-                link.send(new GatewayMessage.ProbeReply(0));
+                link.send(new GatewayMessage.ProbeReply(sequencer.computeReplyMicros(0)));
                 monitor.handleProbe(sequencer, probe.report());
             } else if (message instanceof OwnerMessage.ProbeReply reply) {
                 sequencer.recordReply(loop.getNanoTime(), reply.extraMicros());

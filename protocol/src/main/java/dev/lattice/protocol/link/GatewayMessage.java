@@ -197,7 +197,7 @@ public sealed interface GatewayMessage extends TypedMessage {
         }
     }
 
-    /** Answers the sequencer's oldest unanswered probe, with this end's penalty for packet loss. */
+    /** Answers the sequencer's oldest unanswered probe, with this end's delay by packet loss. */
     record ProbeReply(long extraMicros) implements GatewayMessage {
         public static final int TYPE = 31;
 

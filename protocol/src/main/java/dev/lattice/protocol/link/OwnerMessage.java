@@ -120,7 +120,7 @@ public sealed interface OwnerMessage extends TypedMessage {
         }
     }
 
-    /** Answers the gateway's oldest unanswered probe, with this node's share of a commit and its penalty for packet loss. */
+    /** Answers the gateway's oldest unanswered probe, with this node's share of a commit or its delay by packet loss. */
     record ProbeReply(long extraMicros) implements OwnerMessage {
         public static final int TYPE = 31;
 

@@ -1,14 +1,22 @@
 package dev.lattice.runtime.health;
 
 import dev.lattice.protocol.link.HealthReport;
+import dev.lattice.runtime.Link;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 
 /** One connection to a node of the other role, as a {@link HealthMonitor} measures it. */
 public abstract class ProbedLink {
+    /** A link is lossy while it loses more than one in this many segments, and at least two in close succession. */
+    private static final int LOSS_PERIOD_SEGMENTS = 40;
+
+    /** The least retransmission timeout of Linux, which a quiet client connection waits after each loss. */
+    private static final long LOSS_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+
     final String nodeId;
     final String cell;
     final LatencyMeter meter = new LatencyMeter();
@@ -17,7 +25,12 @@ public abstract class ProbedLink {
     HealthReport report = new HealthReport(Map.of(), List.of(), List.of(), false);
 
     private final List<Long> editLatencies = new ArrayList<>();
-    private long commitLatencyNanos;
+    private long reportedNanos;
+    private Link.@Nullable SegmentCounts lastCounts;
+
+    /** How many more segments must arrive before the recent losses are one in {@link #LOSS_PERIOD_SEGMENTS}. */
+    private long lossDeficit;
+
     private long validSinceNanos = Long.MIN_VALUE;
 
     protected ProbedLink(String nodeId, String cell) {
@@ -36,10 +49,17 @@ public abstract class ProbedLink {
 
     protected abstract void sendProbe(HealthReport ownReport);
 
-    /** Records the reply to the oldest unanswered probe, which states the node's share of a commit. */
-    public final void recordReply(long nowNanos, long commitMicros) {
+    protected abstract Link.SegmentCounts countSegments();
+
+    /** Returns the content of a reply to a probe: the delay that this node causes and a round trip does not show. */
+    public final long computeReplyMicros(long commitLatencyNanos) {
+        return TimeUnit.NANOSECONDS.toMicros(Math.max(commitLatencyNanos, getLossDelayNanos()));
+    }
+
+    /** Records the reply to the oldest unanswered probe. */
+    public final void recordReply(long nowNanos, long replyMicros) {
         meter.recordReply(nowNanos);
-        commitLatencyNanos = TimeUnit.MICROSECONDS.toNanos(commitMicros);
+        reportedNanos = TimeUnit.MICROSECONDS.toNanos(replyMicros);
     }
 
     /** Records an edit that has taken from {@code startNanos} until now. Callers time one per document and second. */
@@ -56,6 +76,8 @@ public abstract class ProbedLink {
     /** Discards the probes and edits so far, which an outage of the link or a stall of this process has delayed. */
     final void discardSamples(long nowNanos) {
         validSinceNanos = nowNanos;
+        lastCounts = null;
+        lossDeficit = 0;
         editLatencies.clear();
     }
 
@@ -64,7 +86,9 @@ public abstract class ProbedLink {
      * count as one more document, so that a single document cannot make its owner slow.
      */
     final long takeSample(long nowNanos, boolean includesEdits) {
-        long probeNanos = Math.max(meter.getLatencyNanos(nowNanos, validSinceNanos), commitLatencyNanos);
+        countLosses();
+        long probeNanos = Math.max(
+                meter.getLatencyNanos(nowNanos, validSinceNanos), Math.max(reportedNanos, getLossDelayNanos()));
         if (!includesEdits) {
             return probeNanos;
         }
@@ -72,5 +96,21 @@ public abstract class ProbedLink {
                 LongStream.of(probeNanos), editLatencies.stream().mapToLong(Long::longValue)));
         editLatencies.clear();
         return Math.max(probeNanos, editNanos);
+    }
+
+    /** A busy link repairs most losses within milliseconds, so its round trips show them too late. */
+    private void countLosses() {
+        Link.SegmentCounts counts = countSegments();
+        if (lastCounts != null) {
+            // The casts undo a wraparound of the 32-bit counters.
+            lossDeficit += (long) LOSS_PERIOD_SEGMENTS * (int) (counts.lostCount() - lastCounts.lostCount())
+                    - (int) (counts.sentCount() - lastCounts.sentCount());
+            lossDeficit = Math.max(0, Math.min(lossDeficit, 2 * LOSS_PERIOD_SEGMENTS));
+        }
+        lastCounts = counts;
+    }
+
+    private long getLossDelayNanos() {
+        return lossDeficit > LOSS_PERIOD_SEGMENTS ? LOSS_DELAY_NANOS : 0;
     }
 }

@@ -8,6 +8,7 @@ import dev.lattice.protocol.link.GatewayMessage;
 import dev.lattice.protocol.link.HealthReport;
 import dev.lattice.protocol.link.OwnerMessage;
 import dev.lattice.runtime.EventLoop;
+import dev.lattice.runtime.Link;
 import dev.lattice.runtime.health.HealthMonitor;
 import dev.lattice.runtime.health.ProbedLink;
 import java.util.Collection;
@@ -16,7 +17,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.concurrent.TimeUnit;
 import java.util.function.BinaryOperator;
 import java.util.stream.Collectors;
 
@@ -83,8 +83,7 @@ public final class SequencerHealth {
                 addSession(session, hello.identity());
             }
         } else if (message instanceof GatewayMessage.Probe probe) {
-            session.sendMessage(
-                    new OwnerMessage.ProbeReply(TimeUnit.NANOSECONDS.toMicros(log.getCommitLatencyNanos())));
+            session.sendMessage(new OwnerMessage.ProbeReply(gateway.computeReplyMicros(log.getCommitLatencyNanos())));
             gateway.observed = probe.report().observing();
             monitor.handleProbe(gateway, probe.report());
         } else if (message instanceof GatewayMessage.ProbeReply reply) {
@@ -154,6 +153,11 @@ public final class SequencerHealth {
         @Override
         protected boolean isSilent() {
             return session.isSilent();
+        }
+
+        @Override
+        protected Link.SegmentCounts countSegments() {
+            return session.countSegments();
         }
 
         @Override
