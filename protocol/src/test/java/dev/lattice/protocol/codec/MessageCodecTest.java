@@ -96,6 +96,10 @@ class MessageCodecTest {
     }
 
     private static Object createValue(Type type, int fieldNumber) {
+        if (type instanceof ParameterizedType map && map.getRawType().equals(Map.class)) {
+            Type[] arguments = map.getActualTypeArguments();
+            return Map.of(createValue(arguments[0], fieldNumber), createValue(arguments[1], 99));
+        }
         if (type instanceof ParameterizedType list) {
             return List.of(
                     createValue(list.getActualTypeArguments()[0], fieldNumber),
@@ -123,6 +127,8 @@ class MessageCodecTest {
                         int.class,
                         1000 * fieldNumber,
                         long.class,
+                        (long) fieldNumber << 40,
+                        Long.class,
                         (long) fieldNumber << 40,
                         boolean.class,
                         fieldNumber % 2 == 0,
