@@ -93,7 +93,7 @@ class BenchClient {
 
   close(): void {
     this.reportEntries();
-    this.#report("content", { content: this.#document.getContents() });
+    this.#report("content", { seq: this.#document.seq, content: this.#document.getContents() });
   }
 
   #handleSnapshot(): void {

@@ -1,9 +1,12 @@
 package dev.lattice.loadgen.check;
 
+import dev.lattice.ot.Delta;
 import dev.lattice.protocol.Entry;
 import dev.lattice.protocol.codec.ByteReader;
 import dev.lattice.protocol.codec.DeltaCodec;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -15,6 +18,7 @@ final class LogChecker {
     private final Map<String, TypingRecord> typistsByUser = new HashMap<>();
     private final Map<String, Long> lastClientSeqs = new HashMap<>();
 
+    private final Map<String, List<Long>> hiddenSeqsByUser = new HashMap<>();
     private final TextChecker text;
 
     /** For each seq at which a stream starts or ends, the digests of the log up to there, once it has been read. */
@@ -51,9 +55,13 @@ final class LogChecker {
         prefixes.replace(seq, prefix);
         if (!history.typists().isEmpty()) {
             TypingRecord typist = typistsByUser.get(entry.user());
-            text.checkEntry(
-                            DeltaCodec.decode(entry.delta()),
-                            typist == null ? null : checkTypedEntry(seq, entry, typist))
+            Delta delta = DeltaCodec.decode(entry.delta());
+            if (typist != null && delta.isEmpty() && typist.isHiddenEdit(seq)) {
+                hiddenSeqsByUser
+                        .computeIfAbsent(entry.user(), unused -> new ArrayList<>())
+                        .add(seq);
+            }
+            text.checkEntry(delta, typist == null ? null : checkTypedEntry(seq, entry, typist))
                     .ifPresent(defect -> addViolation(Check.TEXT, describeEntry(seq, entry) + " " + defect));
         }
     }
@@ -62,7 +70,7 @@ final class LogChecker {
     void checkEnd() {
         for (TypingRecord typist : history.typists()) {
             long lastClientSeq = lastClientSeqs.getOrDefault(typist.getUser(), 0L);
-            if (lastClientSeq < typist.countAcknowledgements()) {
+            if (lastClientSeq - listHiddenSeqs(typist.getUser()).size() < typist.countAcknowledgements()) {
                 addViolation(
                         Check.DURABILITY,
                         "user=%s has %d acknowledged edits, but the log ends with its clientSeq=%d"
@@ -100,19 +108,25 @@ final class LogChecker {
         if (clientSeq != previousClientSeq + 1) {
             addViolation(Check.ORDER, describeEntry(seq, entry) + " follows clientSeq=" + previousClientSeq);
         }
-        if (typist.isUnknownEdit(clientSeq)) {
+        List<Long> hiddenSeqs = listHiddenSeqs(entry.user());
+        long editNumber = clientSeq - hiddenSeqs.size();
+        if (hiddenSeqs.contains(seq) || typist.isUnknownEdit(editNumber)) {
             return null;
         }
-        if (clientSeq < 1 || clientSeq > typist.countEdits()) {
+        if (editNumber < 1 || editNumber > typist.countEdits()) {
             addViolation(Check.ORDER, describeEntry(seq, entry) + " was never sent");
             return null;
         }
-        if (clientSeq <= typist.countAcknowledgements() && typist.getAcknowledgedSeq(clientSeq) != seq) {
+        if (editNumber <= typist.countAcknowledgements() && typist.getAcknowledgedSeq(editNumber) != seq) {
             addViolation(
                     Check.DURABILITY,
-                    describeEntry(seq, entry) + " was acknowledged as seq=" + typist.getAcknowledgedSeq(clientSeq));
+                    describeEntry(seq, entry) + " was acknowledged as seq=" + typist.getAcknowledgedSeq(editNumber));
         }
-        return typist.getEdit(clientSeq);
+        return typist.getEdit(editNumber);
+    }
+
+    private List<Long> listHiddenSeqs(String user) {
+        return hiddenSeqsByUser.getOrDefault(user, List.of());
     }
 
     private void checkStream(String user, StreamRecord stream) {
@@ -127,6 +141,10 @@ final class LogChecker {
         long expectedDigest = stream.hasOnlyAuthors()
                 ? end.authorDigest() - start.authorDigest()
                 : end.entryDigest() - start.entryDigest();
+        for (long seq : listHiddenSeqs(user)) {
+            expectedDigest -=
+                    seq > stream.getSnapshotSeq() && seq <= stream.getLastSeq() ? Digests.digestAuthor(seq, user) : 0;
+        }
         if (stream.getDigest() != expectedDigest) {
             addViolation(
                     Check.ORDER,

@@ -21,9 +21,14 @@ public final class StreamRecord {
 
     /** For the SDK, whose API shows an entry's number and author, but not its logged bytes. A gap or a duplicate changes the digest. */
     public void addAuthor(long seq, String user) {
+        advanceTo(seq);
+        digest += Digests.digestAuthor(seq, user);
+    }
+
+    /** Records that the SDK claims to have every entry through {@code seq}. */
+    public void advanceTo(long seq) {
         hasOnlyAuthors = true;
         lastSeq = Math.max(lastSeq, seq);
-        digest += Digests.digestAuthor(seq, user);
     }
 
     boolean hasOnlyAuthors() {

@@ -39,6 +39,7 @@ public final class TypingRecord {
     private final List<Edit> edits = new ArrayList<>();
     private final LongArrayList acknowledgedSeqs = new LongArrayList();
     private final List<String> markers = new ArrayList<>();
+    private boolean isSdk;
     private boolean hasUnknownEdits;
 
     public TypingRecord(String user) {
@@ -64,6 +65,7 @@ public final class TypingRecord {
      */
     public synchronized void submitKeystroke(LongSupplier submit, Edit keystroke) {
         long clientSeq = submit.getAsLong();
+        addEmptyEditsThrough(clientSeq - 1);
         if (clientSeq == edits.size() + 1) {
             edits.add(keystroke);
         } else if (clientSeq == edits.size()) {
@@ -82,10 +84,19 @@ public final class TypingRecord {
     /** Records that the oldest unacknowledged edit was given {@code seq}. */
     public synchronized void addAcknowledgement(long seq) {
         acknowledgedSeqs.addLong(seq);
+        addEmptyEditsThrough(acknowledgedSeqs.size());
+    }
+
+    /** A client may send an empty edit that nobody typed, to carry the original of late edits. */
+    private void addEmptyEditsThrough(long clientSeq) {
+        while (edits.size() < clientSeq) {
+            edits.add(new Edit(new long[0], "", "", 0));
+        }
     }
 
     /** Records an edit of the SDK, whose keystrokes are known only once it is saved. */
     public synchronized void addSavedEdit(Edit edit, long seq) {
+        isSdk = true;
         edits.add(edit);
         addAcknowledgement(seq);
     }
@@ -142,6 +153,11 @@ public final class TypingRecord {
 
     List<String> getMarkers() {
         return markers;
+    }
+
+    /** Returns whether an empty entry of this typist is one that the SDK added, and its API does not show. */
+    boolean isHiddenEdit(long seq) {
+        return isSdk && Collections.binarySearch(acknowledgedSeqs, seq) < 0;
     }
 
     boolean isUnknownEdit(long clientSeq) {

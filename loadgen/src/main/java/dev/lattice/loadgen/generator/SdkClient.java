@@ -113,8 +113,10 @@ final class SdkClient extends LoadClient {
             }
             case "offline" -> recordDisconnect(readNanos(report.required("micros")));
             case "online" -> recordResume(readNanos(report.required("micros")));
-            case "content" ->
+            case "content" -> {
+                getStream().advanceTo(report.required("seq").asLong());
                 copyDigest = OptionalLong.of(Digests.digestContent(DeltaJson.fromJson(report.required("content"))));
+            }
             default -> {
                 hasFailed = true;
                 addError("of the " + process.name + " failed: "

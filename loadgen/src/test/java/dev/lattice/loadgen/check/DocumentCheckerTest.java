@@ -94,6 +94,35 @@ class DocumentCheckerTest {
     }
 
     @Test
+    void acceptsEntriesThatNobodyTypedOnlyIfTheyAreEmpty() {
+        for (Delta untyped : List.of(Delta.EMPTY, Delta.insertAt(0, "#"))) {
+            for (boolean isSdk : List.of(false, true)) {
+                var history = new EditingSession(1, 0);
+                TypingRecord typist = history.typists.get(0);
+                Delta typed = Delta.insertAt(0, "a");
+                var keystroke = new TypingRecord.Edit(new long[1], "a", "", 1);
+                for (Delta delta : List.of(untyped, typed)) {
+                    history.document.applyAccepted(delta);
+                    history.log.add(new Entry(typist.getUser(), "", history.log.size(), 0, DeltaCodec.encode(delta)));
+                }
+                history.clients.clear();
+                if (isSdk) {
+                    typist.addSavedEdit(keystroke, 3);
+                    var stream = new StreamRecord(1);
+                    stream.addAuthor(3, typist.getUser());
+                    history.clients.add(
+                            new ClientHistory(typist.getUser(), List.of(stream), true, OptionalLong.empty()));
+                } else {
+                    typist.submitKeystroke(() -> 2, keystroke);
+                    List.of(2, 3).forEach(typist::addAcknowledgement);
+                }
+
+                assertThat(history.findFailedChecks().isEmpty()).isEqualTo(untyped.isEmpty());
+            }
+        }
+    }
+
+    @Test
     void failsWhenCopyDiffersOnlyInFormatting() {
         Document copy = session.document.createSnapshot();
         copy.apply(Delta.builder().retain(1, Attributes.of("strike", true)).build());
