@@ -82,14 +82,15 @@ final class Typist extends SimulatedClient {
                             edit.delta().getInsertedText(),
                             edit.deletedText(),
                             client.getSeq()));
-            publishCaret();
+            if (keystroke.movesCaret()) {
+                publishCaret();
+            }
         } catch (InvalidDeltaException | IllegalStateException exception) {
             addError("could not type: " + exception.getMessage());
             client.close();
         }
     }
 
-    /** Like the editor, leaves it to the client to send only what others cannot infer. */
     private void publishCaret() {
         if (group.sendsPresence()) {
             client.getPresence().setSelection(getModel().getCaret(), getModel().getCaret());
