@@ -273,6 +273,35 @@ paths:
       responses:
         "200": { description: "The conflict is resolved. The body is `{id}`." }
         default: { $ref: "#/components/responses/Problem" }
+  /v1/documents/{id}/authors:
+    parameters:
+      - $ref: "#/components/parameters/DocumentId"
+      - $ref: "#/components/parameters/Generation"
+    get:
+      operationId: listAuthors
+      summary: Lists the display names of the users who have changed the document. Needs the history permission.
+      x-required-role: viewer
+      parameters:
+        - { name: after, in: query, description: The last user of the previous page., schema: { type: string } }
+      responses:
+        "200":
+          description: Up to 250 authors, ordered by user.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [authors, hasMore]
+                properties:
+                  authors:
+                    type: array
+                    items:
+                      type: object
+                      required: [user, name]
+                      properties:
+                        user: { type: string }
+                        name: { type: string }
+                  hasMore: { type: boolean }
+        default: { $ref: "#/components/responses/Problem" }
   /v1/documents/{id}/redline:
     parameters:
       - $ref: "#/components/parameters/DocumentId"

@@ -22,6 +22,7 @@ export interface ClusterNode {
 export interface TokenOptions {
   role?: "viewer" | "editor" | "admin";
   history?: boolean;
+  name?: string;
 }
 
 /** Runs `./lattice` and returns its standard output. Rejects if the exit code is not 0. */
@@ -52,8 +53,9 @@ export class LocalCluster {
   }
 
   /** Returns a token for every document. */
-  createToken(user: string, { role = "editor", history = false }: TokenOptions = {}): Promise<string> {
+  createToken(user: string, { role = "editor", history = false, name }: TokenOptions = {}): Promise<string> {
     const flags = ["--user", user, "--document", "*", "--role", role, ...(history ? ["--history"] : [])];
+    if (name !== undefined) flags.push("--name", name);
     return runLattice("token", "--data-dir", this.dataDirectory, ...flags);
   }
 

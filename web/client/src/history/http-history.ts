@@ -5,6 +5,11 @@ import type * as Api from "./types.js";
 
 type QueryParameters = Record<string, string | number | boolean | undefined>;
 
+interface AuthorPage {
+  readonly authors: readonly { readonly user: string; readonly name: string }[];
+  readonly hasMore: boolean;
+}
+
 /** `DocumentHistory` over the HTTP API. */
 export class HttpHistory implements Api.DocumentHistory {
   readonly #client: Client;
@@ -29,6 +34,16 @@ export class HttpHistory implements Api.DocumentHistory {
   async nameVersion(seq: number, name: string | null, { signal }: Api.AbortOptions = {}): Promise<void> {
     const options = name === null ? { method: "DELETE" } : { method: "PUT", body: { name } };
     await this.#client.requestJson(this.#formatPath(`/versions/${seq}/name`, {}), { ...options, signal });
+  }
+
+  async readAuthorNames(): Promise<Map<string, string>> {
+    const names = new Map<string, string>();
+    for (let after: string | undefined; ;) {
+      const { authors, hasMore } = await this.#readJson<AuthorPage>("/authors", { after });
+      for (const { user, name } of authors) names.set(user, name);
+      if (!hasMore) return names;
+      after = authors.at(-1)!.user;
+    }
   }
 
   async readRedline(from: number, to?: number): Promise<Api.Redline> {

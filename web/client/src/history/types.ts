@@ -63,6 +63,8 @@ export interface DocumentHistory {
   readVersion(selector: VersionSelector): Promise<{ seq: number; content: Delta }>;
   /** `null` removes the name. */
   nameVersion(seq: number, name: string | null, options?: AbortOptions): Promise<void>;
+  /** The display names of the users who have changed the document, if their tokens had one. */
+  readAuthorNames(): Promise<Map<string, string>>;
   /** `to` defaults to the current version. */
   readRedline(from: number, to?: number): Promise<Redline>;
   /**

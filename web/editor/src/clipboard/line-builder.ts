@@ -1,7 +1,7 @@
 import { type Attributes, Delta } from "@lattice-docs/client";
 import { type LineFormat, SOFT_BREAK } from "../binding/schema.js";
 
-/** Accumulates lines, and collapses white space and trailing line breaks as a browser does. */
+/** Accumulates lines, and collapses white space as a browser does. */
 export class LineBuilder {
   readonly delta = new Delta();
   /** The numbers that the source displays, by line index. */
@@ -13,13 +13,13 @@ export class LineBuilder {
   #cellHasText = false;
   #acceptsSpace = false;
   #pendingSpace: Attributes | null = null;
-  #pendingBreak: Attributes | null = null;
+  #pendingBreaks: Attributes[] = [];
   #pendingLabel = "";
 
   /** `text` has no newline. */
   appendText(text: string, attributes: Attributes): void {
     if (text === "") return;
-    this.#flushBreak();
+    this.#flushBreaks();
     this.delta.insert(this.#pendingLabel);
     const acceptsSpace = this.#acceptsSpace && this.#pendingLabel === "";
     if (this.#pendingSpace && acceptsSpace) this.delta.insert(" ", this.#pendingSpace);
@@ -34,16 +34,15 @@ export class LineBuilder {
     this.#pendingSpace ??= attributes;
   }
 
-  /** Appends a soft break, unless it ends its line or cell. */
+  /** Appends a soft break, if text of this line or cell follows it. LibreOffice writes an empty paragraph as two breaks. */
   appendBreak(attributes: Attributes): void {
-    this.#flushBreak();
-    this.#pendingBreak = attributes;
+    this.#pendingBreaks.push(attributes);
     this.lineHasContent = true;
   }
 
   /** Appends a soft break, if text of this cell is on both sides of it. */
   separateParagraphs(): void {
-    if (this.#cellHasText) this.#pendingBreak ??= {};
+    if (this.#cellHasText && this.#pendingBreaks.length === 0) this.#pendingBreaks.push({});
   }
 
   /** Puts `label` before the next text, which may be in a nested paragraph. */
@@ -75,14 +74,14 @@ export class LineBuilder {
   }
 
   #startSegment(): void {
-    this.#pendingBreak = null;
+    this.#pendingBreaks = [];
     this.#cellHasText = this.#acceptsSpace = false;
   }
 
-  #flushBreak(): void {
-    if (this.#pendingBreak === null) return;
-    this.delta.insert(SOFT_BREAK, this.#pendingBreak);
-    this.#pendingBreak = null;
-    this.#acceptsSpace = false;
+  #flushBreaks(): void {
+    for (const attributes of this.#pendingBreaks.splice(0)) {
+      this.delta.insert(SOFT_BREAK, attributes);
+      this.#acceptsSpace = false;
+    }
   }
 }

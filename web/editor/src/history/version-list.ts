@@ -1,6 +1,7 @@
 import type { DocumentHistory, Version } from "@lattice-docs/client";
 import { createButton, createElement } from "../app/dom.js";
 import { describeError } from "../app/error-messages.js";
+import { readNameLookup } from "./author-names.js";
 import { readVersions } from "./read-versions.js";
 import { formatTime, getVersionTitle } from "./version-label.js";
 
@@ -39,8 +40,9 @@ export class VersionList {
     const requestNumber = ++this.#requestNumber;
     try {
       const versions = await readVersions(this.#history, { limit: this.#maxCount, named: this.#namedOnly.checked });
+      const getName = await readNameLookup(this.#history);
       if (requestNumber !== this.#requestNumber) return;
-      this.#loadedVersions = versions;
+      this.#loadedVersions = versions.map((version) => ({ ...version, users: version.users.map(getName) }));
       this.#renderItems();
       this.#message.textContent = versions.length === 0 ? "No version has a name yet." : "";
       this.#moreButton.hidden = versions.length < this.#maxCount;

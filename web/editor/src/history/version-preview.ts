@@ -1,6 +1,7 @@
 import type { DocumentHistory, Passage, Version } from "@lattice-docs/client";
 import { createElement } from "../app/dom.js";
 import { describeError } from "../app/error-messages.js";
+import { readNamedRedline } from "./author-names.js";
 import { readVersions } from "./read-versions.js";
 import { renderPassages } from "./redline-view.js";
 import { formatTime, getVersionTitle } from "./version-label.js";
@@ -84,7 +85,7 @@ export class VersionPreview {
   }
 
   async #readPassages(seq: number, baseSeq: number | null): Promise<readonly Passage[]> {
-    if (baseSeq !== null) return (await this.#history.readRedline(baseSeq, seq)).passages;
+    if (baseSeq !== null) return (await readNamedRedline(this.#history, baseSeq, seq)).passages;
     return [{ type: "unchanged", content: (await this.#history.readVersion({ seq })).content }];
   }
 }

@@ -6,6 +6,18 @@ import { createLines, HEADING } from "../support/lines.js";
 import { findTextPoint } from "../support/mouse.js";
 import { test } from "../support/scenario.js";
 
+test("editing a link that displays its own address changes that text too", async ({ scenario }) => {
+  const createSentence = (url: string) => new Delta().insert("see ").insert(url, { link: url }).insert(".\n");
+  const { editor } = await scenario.start(createSentence("https://example.com/v1"));
+  await editor.select(10);
+
+  await editor.press("Mod+k", "Mod+a");
+  await editor.type("https://example.org/v2");
+  await editor.press("Enter");
+
+  await scenario.expectConvergence(editor, createSentence("https://example.org/v2"));
+});
+
 test("a letter that follows Enter within one frame leaves the caret after it", async ({ scenario }) => {
   const lineCount = 15;
   const { editor, expectContents } = await startBusyDocument(scenario, "start\n");

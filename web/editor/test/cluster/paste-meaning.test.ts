@@ -25,6 +25,11 @@ const PASTES: { name: string; html: string; expected: Delta; notice?: string }[]
     expected: createLines(["a\u2028b"], [""], [""], ["c"]),
   },
   {
+    name: "LibreOffice's empty paragraph",
+    html: "<p>a<br/><br/>b</p><p><br/>\n<br/>\n</p><p>c</p>",
+    expected: createLines(["a\u2028\u2028b"], [""], ["c"]),
+  },
+  {
     name: "further paragraphs of a list item",
     html: "<ol><li><p>Fees</p><p>are due</p><ol type=a><li>now</li></ol>or later</li><li>Law</li></ol>",
     expected: createLines(

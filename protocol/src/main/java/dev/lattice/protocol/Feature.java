@@ -8,6 +8,8 @@ public enum Feature {
     CONFLICTS(2),
     /** SUBMIT_PART, EDITS_PART and PONG. */
     TRANSFER_PARTS(2),
+    /** The stored display names of a document's authors. */
+    AUTHOR_NAMES(3),
     /** A gateway cancels a request to an owner. */
     CANCELLATION(2),
     /** A redline names the user of each format. */

@@ -8,12 +8,14 @@ import dev.lattice.ot.Delta;
 import dev.lattice.protocol.ErrorCode;
 import dev.lattice.protocol.RestoreClientId;
 import dev.lattice.protocol.codec.DeltaCodec;
+import dev.lattice.protocol.history.Author;
 import dev.lattice.protocol.history.Passage;
 import dev.lattice.protocol.link.DocumentRequest;
 import dev.lattice.protocol.link.DocumentResponse;
 import dev.lattice.protocol.link.DocumentResponse.Committed;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -120,6 +122,27 @@ class HistoryTest {
                         "INSERTED alice  in cash",
                         "INSERTED bob  only",
                         "UNCHANGED  \n");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void listsLatestAuthorNamesInPagesAcrossFailover(boolean appliesLaterRecords) {
+        List<Author> authors = IntStream.rangeClosed(0, Author.PAGE_SIZE)
+                .mapToObj(index -> new Author("u" + (1000 + index), "Name " + index))
+                .toList();
+        call(new DocumentRequest.NameAuthor(new Author("u1000", "Earlier name")));
+        authors.stream().skip(2).forEach(author -> call(new DocumentRequest.NameAuthor(author)));
+        fixture.runForMillis(2000);
+        fixture.log.appliesEntries = appliesLaterRecords;
+        authors.stream().limit(2).forEach(author -> call(new DocumentRequest.NameAuthor(author)));
+        fixture.runForMillis(2000);
+        fixture.log.failOver(0);
+
+        assertThat(call(new DocumentRequest.ListAuthors("")))
+                .isEqualTo(new DocumentResponse.Authors(authors.subList(0, Author.PAGE_SIZE)));
+        assertThat(call(new DocumentRequest.ListAuthors(
+                        authors.get(Author.PAGE_SIZE - 1).user())))
+                .isEqualTo(new DocumentResponse.Authors(List.of(authors.get(Author.PAGE_SIZE))));
     }
 
     @ParameterizedTest

@@ -2,12 +2,14 @@ package dev.lattice.gateway.http;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import dev.lattice.gateway.auth.Role;
+import dev.lattice.protocol.Feature;
 import dev.lattice.protocol.Limits;
 import dev.lattice.protocol.Originals;
 import dev.lattice.protocol.RestoreClientId;
 import dev.lattice.protocol.codec.ByteChunks;
 import dev.lattice.protocol.codec.ChunkedDelta;
 import dev.lattice.protocol.codec.DeltaCodec;
+import dev.lattice.protocol.history.Author;
 import dev.lattice.protocol.history.Version;
 import dev.lattice.protocol.link.DocumentRequest;
 import dev.lattice.protocol.link.DocumentResponse;
@@ -37,6 +39,8 @@ final class HistoryRoutes {
                     MAX_BODY_BYTES,
                     call -> call.parseBody(HistoryRoutes::parseName).thenCompose(name -> setName(call, name))),
             createRoute("DELETE", "/versions/{seq}/name", Role.EDITOR, 0, call -> setName(call, "")),
+            createRoute("GET", "/authors", Role.VIEWER, 0, HistoryRoutes::listAuthors)
+                    .withQueryParameters("after"),
             createRoute("GET", "/redline", Role.VIEWER, 0, HistoryRoutes::readRedline)
                     .withQueryParameters("from", "to"),
             createRoute("POST", "/restore", Role.EDITOR, MAX_BODY_BYTES, HistoryRoutes::restoreVersion));
@@ -107,6 +111,21 @@ final class HistoryRoutes {
             json.writeEndObject();
         }
         json.writeEndArray();
+    }
+
+    private static CompletableFuture<ApiResponse> listAuthors(ApiCall call) {
+        String afterUser = call.findQueryParameter("after").orElse("");
+        if (!afterUser.isEmpty() && !Limits.isValidName(afterUser, Limits.MAX_USER_LENGTH)) {
+            throw Json.createMalformed("Parameter after must be a user from the previous page");
+        }
+        CompletableFuture<List<Author>> page = call.isEnabled(Feature.AUTHOR_NAMES)
+                ? call.requestOwner(new DocumentRequest.ListAuthors(afterUser), DocumentResponse.Authors.class)
+                        .thenApply(DocumentResponse.Authors::authors)
+                : CompletableFuture.completedFuture(List.of());
+        return page.thenApply(authors -> ApiResponse.createJson(200, json -> {
+            json.writePOJOField("authors", authors);
+            json.writeBooleanField("hasMore", authors.size() == Author.PAGE_SIZE);
+        }));
     }
 
     private static String parseName(ByteChunks body) {

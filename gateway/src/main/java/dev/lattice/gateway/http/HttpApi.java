@@ -3,6 +3,7 @@ package dev.lattice.gateway.http;
 import dev.lattice.gateway.GatewayCore;
 import dev.lattice.gateway.auth.Grant;
 import dev.lattice.gateway.common.RefusalException;
+import dev.lattice.gateway.routing.AuthorNames;
 import dev.lattice.protocol.ErrorCode;
 import dev.lattice.protocol.Limits;
 import dev.lattice.protocol.codec.ByteChunks;
@@ -90,7 +91,17 @@ public final class HttpApi {
             }
             return route.handler()
                     .handleCall(
-                            new ApiCall(core, conversions, grant, pathParameters, request.query(), body, getJob.get()));
+                            new ApiCall(core, conversions, grant, pathParameters, request.query(), body, getJob.get()))
+                    .thenApply(response -> {
+                        if (route.namesAuthor()) {
+                            AuthorNames.storeName(
+                                    core.getRequests(),
+                                    core.getClusterLevel(),
+                                    ApiCall.getDocumentId(pathParameters),
+                                    grant);
+                        }
+                        return response;
+                    });
         }
     }
 

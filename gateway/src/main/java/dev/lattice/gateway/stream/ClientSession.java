@@ -5,6 +5,7 @@ import dev.lattice.gateway.auth.Role;
 import dev.lattice.gateway.auth.UserQuotas;
 import dev.lattice.gateway.common.RefusalException;
 import dev.lattice.gateway.common.TimerWheel;
+import dev.lattice.gateway.routing.AuthorNames;
 import dev.lattice.ot.Schema;
 import dev.lattice.protocol.ErrorCode;
 import dev.lattice.protocol.Feature;
@@ -428,6 +429,7 @@ final class ClientSession extends TimerWheel.Task implements ConnectionListener,
             throw new MalformedDataException("a continuation is not permitted at featureLevel=" + featureLevel);
         }
         if (editForwarder == null) {
+            AuthorNames.storeName(context.requests(), context.clusterLevel(), documentId, getGrant());
             editForwarder = new EditForwarder(
                     context,
                     this,

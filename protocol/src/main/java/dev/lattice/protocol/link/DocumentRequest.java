@@ -9,6 +9,7 @@ import dev.lattice.protocol.codec.ByteReader;
 import dev.lattice.protocol.codec.ByteWriter;
 import dev.lattice.protocol.codec.MalformedDataException;
 import dev.lattice.protocol.codec.TypedMessage;
+import dev.lattice.protocol.history.Author;
 
 /** A request to a document's owner, in a {@link RequestFrame}. Any request may be answered by {@link DocumentResponse.Failure}. */
 public sealed interface DocumentRequest extends TypedMessage {
@@ -36,6 +37,8 @@ public sealed interface DocumentRequest extends TypedMessage {
             case ListVersions.TYPE ->
                 new ListVersions(fields.readVarint(), fields.readVarint32(), fields.readBoolean());
             case NameVersion.TYPE -> new NameVersion(fields.readVarint(), fields.readString());
+            case NameAuthor.TYPE -> new NameAuthor(Author.readFrom(fields));
+            case ListAuthors.TYPE -> new ListAuthors(fields.readString());
             case ReadRedline.TYPE -> new ReadRedline(fields.readVarint(), fields.readVarint());
             case ReadRestoringEdit.TYPE -> new ReadRestoringEdit(fields.readVarint(), fields.readVarint());
             case Freeze.TYPE ->
@@ -223,6 +226,36 @@ public sealed interface DocumentRequest extends TypedMessage {
         @Override
         public void writeFields(ByteWriter writer) {
             writer.writeVarint(seq).writeString(name);
+        }
+    }
+
+    /** Stores a display name. Answered by {@code Committed}. */
+    record NameAuthor(Author author) implements DocumentRequest {
+        public static final int TYPE = 24;
+
+        @Override
+        public int getType() {
+            return TYPE;
+        }
+
+        @Override
+        public void writeFields(ByteWriter writer) {
+            author.writeTo(writer);
+        }
+    }
+
+    /** Lists the authors after {@code afterUser}, which may be empty. Answered by {@code Authors}. */
+    record ListAuthors(String afterUser) implements DocumentRequest {
+        public static final int TYPE = 25;
+
+        @Override
+        public int getType() {
+            return TYPE;
+        }
+
+        @Override
+        public void writeFields(ByteWriter writer) {
+            writer.writeString(afterUser);
         }
     }
 

@@ -9,6 +9,7 @@ import dev.lattice.protocol.codec.ByteReader;
 import dev.lattice.protocol.codec.ByteWriter;
 import dev.lattice.protocol.codec.MalformedDataException;
 import dev.lattice.protocol.codec.TypedMessage;
+import dev.lattice.protocol.history.Author;
 import dev.lattice.protocol.history.Passage;
 import dev.lattice.protocol.history.Version;
 import java.util.List;
@@ -66,6 +67,7 @@ public sealed interface DocumentResponse extends TypedMessage {
                         fields.readVarint(),
                         fields.readString(),
                         fields.readList(ByteReader::readString));
+            case Authors.TYPE -> new Authors(fields.readList(Author::readFrom));
             case Versions.TYPE -> new Versions(fields.readList(Version::readFrom));
             case Redline.TYPE -> new Redline(fields.readVarint(), ByteChunks.wrap(fields.readBytes()));
             case Edit.TYPE -> new Edit(fields.readBytes());
@@ -198,6 +200,21 @@ public sealed interface DocumentResponse extends TypedMessage {
                     .writeVarint(epoch)
                     .writeString(owner)
                     .writeList(replicas, ByteWriter::writeString);
+        }
+    }
+
+    /** Up to {@link Author#PAGE_SIZE} authors, in the byte order of their users. */
+    record Authors(List<Author> authors) implements DocumentResponse {
+        public static final int TYPE = 24;
+
+        @Override
+        public int getType() {
+            return TYPE;
+        }
+
+        @Override
+        public void writeFields(ByteWriter writer) {
+            writer.writeList(authors, (output, element) -> element.writeTo(output));
         }
     }
 

@@ -49,6 +49,10 @@ record HistoryRequest(DocumentLog document, Responder respond) {
                 1, (reader, headSeq) -> new DocumentResponse.Versions(Timeline.listVersions(reader, headSeq, request)));
     }
 
+    void listAuthors(String afterUser) {
+        startQuery(1, (reader, headSeq) -> new DocumentResponse.Authors(reader.readAuthors(afterUser)));
+    }
+
     void readRedline(long fromSeq, long toSeq, boolean listsFormatUsers) {
         startComparison(
                 fromSeq,

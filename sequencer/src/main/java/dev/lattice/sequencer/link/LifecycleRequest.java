@@ -40,6 +40,12 @@ record LifecycleRequest(ServiceContext context, DocumentLog document, Responder 
                 LifecycleRequest::deleteDocument);
     }
 
+    void nameAuthor(DocumentRequest.NameAuthor request) {
+        appendRecord(
+                new LogRecord.AuthorName(document.getDocumentId(), request.author()),
+                () -> respond.accept(new DocumentResponse.Committed(0)));
+    }
+
     void nameVersion(DocumentRequest.NameVersion request) {
         if (request.seq() > document.getCommittedSeq()) {
             respond.accept(Failures.createFutureSeq(request.seq(), document.getCommittedSeq()));

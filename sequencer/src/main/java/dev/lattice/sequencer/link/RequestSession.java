@@ -89,6 +89,10 @@ public final class RequestSession implements LinkListener {
             startHistoryRead(documentId, respond, history -> history.findVersion(find.timeMillis()));
         } else if (request instanceof DocumentRequest.ListVersions list) {
             startHistoryRead(documentId, respond, history -> history.listVersions(list));
+        } else if (request instanceof DocumentRequest.ListAuthors list) {
+            startHistoryRead(documentId, respond, history -> history.listAuthors(list.afterUser()));
+        } else if (request instanceof DocumentRequest.NameAuthor name) {
+            LifecycleRequest.handleRequest(context, documentId, respond, lifecycle -> lifecycle.nameAuthor(name));
         } else if (request instanceof DocumentRequest.ReadRedline read) {
             startHistoryRead(
                     documentId,

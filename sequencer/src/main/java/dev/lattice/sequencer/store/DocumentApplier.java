@@ -177,6 +177,10 @@ public final class DocumentApplier implements EntryApplier {
                 deleteValues();
             } else if (record instanceof LogRecord.ClientClosure closure) {
                 clientChanges.addClosure(closure);
+            } else if (record instanceof LogRecord.AuthorName authorName) {
+                batch.put(
+                        keys.createAuthorKey(authorName.author().user()),
+                        StoredFormat.encodeValue(authorName.author()));
             } else if (record instanceof LogRecord.VersionName versionName) {
                 writeName(versionName);
             } else if (record instanceof LogRecord.ConflictReport report) {

@@ -23,6 +23,7 @@ final class DocumentKeys {
     private static final int RESTORING = 'r';
     private static final int SNAPSHOT = 's';
     private static final int HELD_RECORD = 'u';
+    private static final int AUTHOR = 'w';
 
     private final byte[] prefix;
 
@@ -112,6 +113,14 @@ final class DocumentKeys {
 
     byte[] createNameKey(long seq) {
         return startKey(NAME).writeInt64(seq).toByteArray();
+    }
+
+    byte[] createAuthorKey(String user) {
+        return startKey(AUTHOR).writeRaw(user.getBytes(StandardCharsets.UTF_8)).toByteArray();
+    }
+
+    byte[] createAuthorEndKey() {
+        return startKey(AUTHOR + 1).toByteArray();
     }
 
     byte[] createConflictKey(long conflictId) {

@@ -10,6 +10,7 @@ import dev.lattice.protocol.codec.ByteSource;
 import dev.lattice.protocol.codec.ContentCodec;
 import dev.lattice.protocol.codec.DeltaCodec;
 import dev.lattice.protocol.codec.MalformedDataException;
+import dev.lattice.protocol.history.Author;
 import dev.lattice.runtime.budget.BudgetException;
 import dev.lattice.runtime.budget.Job;
 import dev.lattice.runtime.storage.KeyValueReader;
@@ -279,6 +280,25 @@ public final class DocumentReader {
             return foundSeq[0] == 0;
         });
         return foundSeq[0];
+    }
+
+    /** Returns the page of authors after {@code afterUser}. */
+    public List<Author> readAuthors(String afterUser) {
+        // A user contains no control character, so this is the least key after that user's.
+        byte[] startKey = keys.createAuthorKey(afterUser + '\0');
+        NavigableMap<byte[], Author> authors = new TreeMap<>(Arrays::compareUnsigned);
+        store.scanRange(startKey, keys.createAuthorEndKey(), stored -> {
+            authors.put(stored.key(), Author.readFrom(StoredFormat.openValue(stored.value())));
+            return authors.size() < Author.PAGE_SIZE;
+        });
+        for (LogRecord record : overlay) {
+            if (record instanceof LogRecord.AuthorName authorName) {
+                authors.put(keys.createAuthorKey(authorName.author().user()), authorName.author());
+            }
+        }
+        return authors.tailMap(startKey).values().stream()
+                .limit(Author.PAGE_SIZE)
+                .toList();
     }
 
     /** Returns the names of the latest {@code maxCount} named versions through {@code lastSeq}. */

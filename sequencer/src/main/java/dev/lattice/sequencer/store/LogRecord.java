@@ -6,6 +6,7 @@ import dev.lattice.protocol.Originals;
 import dev.lattice.protocol.codec.ByteReader;
 import dev.lattice.protocol.codec.ByteWriter;
 import dev.lattice.protocol.codec.MalformedDataException;
+import dev.lattice.protocol.history.Author;
 import dev.lattice.runtime.storage.KeyValueReader.KeyValue;
 import java.util.List;
 
@@ -46,6 +47,7 @@ public sealed interface LogRecord {
                         documentId,
                         new ClientKey(reader.readString(), reader.readString()),
                         ClientRecord.readFrom(reader));
+            case AuthorName.KIND -> new AuthorName(documentId, Author.readFrom(reader));
             case VersionName.KIND -> new VersionName(documentId, reader.readVarint(), reader.readString());
             case ConflictReport.KIND -> new ConflictReport(documentId, StoredMark.readFrom(reader));
             case CheckCompletion.KIND -> new CheckCompletion(documentId, reader.readVarint());
@@ -180,6 +182,18 @@ public sealed interface LogRecord {
                     .writeString(client.user())
                     .writeString(client.clientId());
             finalRecord.writeTo(writer);
+            return writer.toByteArray();
+        }
+    }
+
+    /** Sets the display name of a user. */
+    record AuthorName(String documentId, Author author) implements LogRecord {
+        private static final int KIND = 24;
+
+        @Override
+        public byte[] encode() {
+            ByteWriter writer = startRecord(KIND, documentId, 64);
+            author.writeTo(writer);
             return writer.toByteArray();
         }
     }
