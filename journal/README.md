@@ -76,6 +76,7 @@ time of writing; [docs/](../README.md#documentation) has the current ones.
 | [editor-stale-state](editor-stale-state.md) | Stale view state, and edits that the user did not make |
 | [editor-page-states](editor-page-states.md) | The editor page's origin and token |
 | [editor-review](editor-review.md) | An independent review of the editor with scripted sessions |
+| [editor-intent](editor-intent.md) | Cancellation, focus, moving whole lines, pastes, and names in the history |
 | [editor-frame-cost](editor-frame-cost.md) | Keystroke-to-paint latency with 300 typists |
 
 ## Performance
