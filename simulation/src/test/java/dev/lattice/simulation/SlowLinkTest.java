@@ -22,6 +22,13 @@ class SlowLinkTest {
         scenario.network.limitBandwidth(scenario.editor.getName(), bytesPerSecond, FAST_BYTES_PER_SECOND);
 
         scenario.editor.pasteText(length);
+        // The paste is late only if more entries follow its base than the owner keeps in memory.
+        for (int count = 1; count <= 20; count++) {
+            scenario.run
+                    .context
+                    .getSimulation()
+                    .schedule(Duration.ofMillis(50L * count).toNanos(), () -> scenario.otherEditor.pasteText(1));
+        }
 
         scenario.assertCurrentWithinTransferTime(length, bytesPerSecond);
         assertThat(scenario.countPath("lattice.sequencer.rebases")).isPositive();
