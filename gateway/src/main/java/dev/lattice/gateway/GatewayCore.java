@@ -6,6 +6,7 @@ import dev.lattice.gateway.auth.RevocationList;
 import dev.lattice.gateway.auth.UserQuotas;
 import dev.lattice.gateway.common.TimerWheel;
 import dev.lattice.gateway.routing.ClientRoutes;
+import dev.lattice.gateway.routing.ClusterClock;
 import dev.lattice.gateway.routing.GatewayHealth;
 import dev.lattice.gateway.routing.RequestClient;
 import dev.lattice.gateway.routing.ShardRouter;
@@ -27,6 +28,7 @@ public final class GatewayCore {
     private final TimerWheel wheel;
     private final ShardRouter router;
     private final RequestClient requests;
+    private final ClusterClock clock;
     private final Authenticator authenticator;
     private final UserQuotas quotas;
     private final RevocationList revocations = new RevocationList();
@@ -42,7 +44,8 @@ public final class GatewayCore {
         GatewayIdentity identity = settings.identity();
         router = new ShardRouter(loop, environment.network(), identity, settings.sequencerAddresses());
         requests = new RequestClient(loop, environment.network(), router);
-        authenticator = new Authenticator(loop, environment.tokenExecutor(), settings.tokenVerifier());
+        clock = new ClusterClock(loop, router, environment.metrics().clockSkewMillis::set);
+        authenticator = new Authenticator(loop, clock, environment.tokenExecutor(), settings.tokenVerifier());
         quotas = new UserQuotas(loop, wheel, settings.userLimits());
         uploads = environment.uploads();
         clusterLevel = environment.network().getClusterLevel();
@@ -99,7 +102,7 @@ public final class GatewayCore {
     }
 
     public long getWallClockMillis() {
-        return loop.getWallClockMillis();
+        return clock.getTimeMillis();
     }
 
     public RandomGenerator getRandom() {

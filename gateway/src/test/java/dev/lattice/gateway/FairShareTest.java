@@ -104,6 +104,8 @@ class FairShareTest {
     void chargesSharedSnapshotOnceAndToReaderWhoRemains() {
         IntStream.range(0, 4).forEach(index -> openStalled("heavy", "large-" + index));
         FakeConnection other = startStalledOpen("other", "large-4");
+        // The load is made for whichever token is verified first.
+        fixture.simulation.runUntil(() -> fixture.getGauge("documents") == 5, Duration.ofSeconds(1));
         FakeConnection heavy = startStalledOpen("heavy", "large-4");
         fixture.runMillis(3_000);
         assertThat(heavy.closed).isFalse();

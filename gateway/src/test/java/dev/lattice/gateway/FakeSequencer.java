@@ -230,6 +230,10 @@ public final class FakeSequencer {
                 }
             } else if (message instanceof GatewayMessage.Probe) {
                 link.send(new OwnerMessage.ProbeReply(commitMicros));
+            } else if (message instanceof GatewayMessage.Hello) {
+                link.send(new OwnerMessage.Gateways(List.of(), List.of()));
+            } else if (message instanceof GatewayMessage.ClockQuery query) {
+                link.send(new OwnerMessage.ClockReply(query.queryMillis(), loop.getWallClockMillis()));
             } else if (message instanceof GatewayMessage.Unsubscribe unsubscribe) {
                 subscribers.removeIf(subscriber ->
                         subscriber.link() == link && subscriber.subscriptionId() == unsubscribe.subscriptionId());

@@ -91,17 +91,13 @@ final class GatewayFixture {
     }
 
     String createToken(String user, String documentId, Role role, boolean history, Duration lifetime) {
+        long expiresAtMillis = gatewayProcess.getWallClockMillis() + lifetime.toMillis();
+        return createToken(new Grant(user, "Name of " + user, documentId, role, history, expiresAtMillis, 0, 0));
+    }
+
+    String createToken(Grant grant) {
         String token = "token-" + grants.size();
-        grants.put(
-                token,
-                new Grant(
-                        user,
-                        "Name of " + user,
-                        documentId,
-                        role,
-                        history,
-                        gatewayProcess.getWallClockMillis() + lifetime.toMillis(),
-                        0));
+        grants.put(token, grant);
         return token;
     }
 

@@ -149,7 +149,8 @@ final class StatusReporter {
                 sequencerHealth.listDegradedSequencers(),
                 sequencerHealth.listDegradedGateways(),
                 NodeRelease.CURRENT,
-                sequencerHealth.getGatewayReleases());
+                sequencerHealth.getGatewayReleases(),
+                sequencerHealth.getGatewayClockSkewsMillis());
         environment
                 .metadata()
                 .compareAndSet(MetadataTable.STATUSES, environment.nodeId(), expectedVersion, status, outcome -> {

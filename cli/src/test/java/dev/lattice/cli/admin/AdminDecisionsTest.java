@@ -81,6 +81,7 @@ class AdminDecisionsTest {
                 List.of("b"),
                 List.of("g"),
                 NodeRelease.CURRENT,
+                Map.of(),
                 Map.of());
         nodes.add(new NodeView(new NodeRecord("c", "c", "c", 1, -1), report, Action.ACTIVE, Liveness.STABLE));
 
@@ -159,6 +160,7 @@ class AdminDecisionsTest {
                 List.of(),
                 List.of(),
                 NodeRelease.CURRENT,
+                Map.of(),
                 Map.of());
         nodes.add(new NodeView(new NodeRecord(nodeId, nodeId, nodeId, 1, -1), status, Action.ACTIVE, Liveness.STABLE));
     }

@@ -240,6 +240,7 @@ final class ModelCluster {
                         List.copyOf(degradedNodes),
                         List.of(),
                         NodeRelease.CURRENT,
+                        Map.of(),
                         Map.of()));
     }
 

@@ -1,6 +1,7 @@
 package dev.lattice.gateway.auth;
 
 import dev.lattice.gateway.common.RefusalException;
+import dev.lattice.gateway.routing.ClusterClock;
 import dev.lattice.protocol.ErrorCode;
 import dev.lattice.runtime.BackgroundExecutor;
 import dev.lattice.runtime.EventLoop;
@@ -17,17 +18,21 @@ public final class Authenticator {
     /** Bounds how long a token is accepted after its key has left the key set. */
     private static final long CACHE_LIFETIME_NANOS = TimeUnit.MINUTES.toNanos(5);
 
+    private static final long NOT_BEFORE_TOLERANCE_MILLIS = 60_000;
+
     private record CachedGrant(Grant grant, long verifiedNanos) {}
 
     private final EventLoop loop;
+    private final ClusterClock clock;
     private final BackgroundExecutor executor;
     private final TokenVerifier verifier;
     private final LinkedHashMap<String, CachedGrant> cache = new LinkedHashMap<>();
     private int cachedCharacterCount;
     private int pendingCount;
 
-    public Authenticator(EventLoop loop, BackgroundExecutor executor, TokenVerifier verifier) {
+    public Authenticator(EventLoop loop, ClusterClock clock, BackgroundExecutor executor, TokenVerifier verifier) {
         this.loop = loop;
+        this.clock = clock;
         this.executor = executor;
         this.verifier = verifier;
     }
@@ -61,15 +66,32 @@ public final class Authenticator {
         }
     }
 
+    public long getRemainingMillis(Grant grant) {
+        return grant.expiresAtMillis() - clock.getTimeMillis();
+    }
+
     private void deliverGrant(Grant grant, Consumer<Grant> onGranted, Consumer<RefusalException> onRefused) {
         try {
-            if (grant.expiresAtMillis() <= loop.getWallClockMillis()) {
-                throw new RefusalException(ErrorCode.TOKEN_EXPIRED, "The token has expired");
-            }
+            requireValidNow(grant);
             onGranted.accept(grant);
         } catch (RefusalException refusal) {
             onRefused.accept(refusal);
         }
+    }
+
+    private void requireValidNow(Grant grant) {
+        boolean isExpired = getRemainingMillis(grant) <= 0;
+        if (!isExpired && grant.notBeforeMillis() <= clock.getTimeMillis() + NOT_BEFORE_TOLERANCE_MILLIS) {
+            return;
+        }
+        if (!clock.isVerified()) {
+            throw new RefusalException(
+                    ErrorCode.UNAVAILABLE,
+                    "The token is not valid by the gateway's clock, which no sequencer has confirmed");
+        }
+        throw isExpired
+                ? new RefusalException(ErrorCode.TOKEN_EXPIRED, "The token has expired")
+                : new RefusalException(ErrorCode.INVALID_TOKEN, "Invalid token: claim nbf is in the future");
     }
 
     private void cacheGrant(String token, Grant grant) {

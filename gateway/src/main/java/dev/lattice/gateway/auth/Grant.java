@@ -18,7 +18,8 @@ public record Grant(
         Role role,
         boolean history,
         long expiresAtMillis,
-        long issuedAtMillis) {
+        long issuedAtMillis,
+        long notBeforeMillis) {
     public static final String ALL_DOCUMENTS = Revocation.ALL_DOCUMENTS;
 
     public boolean canReadHistory() {

@@ -20,9 +20,8 @@ import dev.lattice.protocol.Limits;
 import java.net.MalformedURLException;
 import java.net.URI;
 import java.text.ParseException;
-import java.time.Duration;
-import java.time.Instant;
 import java.util.Arrays;
+import java.util.Date;
 import java.util.HashSet;
 import java.util.List;
 import java.util.function.BooleanSupplier;
@@ -33,7 +32,6 @@ import org.slf4j.LoggerFactory;
 
 /** Verifies JWTs against a shared secret or an identity provider's key set. */
 public final class JwtVerifier implements TokenVerifier {
-    private static final Duration NOT_BEFORE_TOLERANCE = Duration.ofSeconds(60);
     private static final Logger LOGGER = LoggerFactory.getLogger(JwtVerifier.class);
 
     private final DefaultJWTProcessor<SecurityContext> processor = new DefaultJWTProcessor<>();
@@ -105,7 +103,7 @@ public final class JwtVerifier implements TokenVerifier {
         }
     }
 
-    /** Expiry is left to the caller, which also checks it for cached tokens and open connections. */
+    /** The times are left to the caller, which has the cluster's clock and also checks them for cached tokens and open connections. */
     private static void checkRegisteredClaims(JWTClaimsSet claims, String issuer, String audience)
             throws BadJWTException {
         if (!issuer.equals(claims.getIssuer())) {
@@ -116,10 +114,6 @@ public final class JwtVerifier implements TokenVerifier {
         }
         if (claims.getExpirationTime() == null) {
             throw new BadJWTException("claim exp is missing");
-        }
-        if (claims.getNotBeforeTime() != null
-                && claims.getNotBeforeTime().toInstant().isAfter(Instant.now().plus(NOT_BEFORE_TOLERANCE))) {
-            throw new BadJWTException("claim nbf is in the future");
         }
     }
 
@@ -134,10 +128,13 @@ public final class JwtVerifier implements TokenVerifier {
                 requireText(TokenClaims.DOCUMENT, claims.getStringClaim(TokenClaims.DOCUMENT)),
                 role,
                 Boolean.TRUE.equals(claims.getBooleanClaim(TokenClaims.HISTORY)),
-                claims.getExpirationTime().toInstant().toEpochMilli(),
-                claims.getIssueTime() == null
-                        ? 0
-                        : claims.getIssueTime().toInstant().toEpochMilli());
+                toEpochMillis(claims.getExpirationTime()),
+                toEpochMillis(claims.getIssueTime()),
+                toEpochMillis(claims.getNotBeforeTime()));
+    }
+
+    private static long toEpochMillis(@Nullable Date time) {
+        return time == null ? 0 : time.toInstant().toEpochMilli();
     }
 
     private static String requireText(String claim, @Nullable String value) throws BadJWTException {

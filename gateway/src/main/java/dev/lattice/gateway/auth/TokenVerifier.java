@@ -4,7 +4,7 @@ package dev.lattice.gateway.auth;
 @FunctionalInterface
 public interface TokenVerifier {
     /**
-     * Returns the token's claims. The caller checks {@link Grant#expiresAtMillis}.
+     * Returns the token's claims. The caller checks {@link Grant#expiresAtMillis} and {@link Grant#notBeforeMillis}.
      *
      * @throws RefusalException {@code INVALID_TOKEN}, or {@code UNAVAILABLE} if the keys cannot be obtained
      */

@@ -4,8 +4,11 @@ import dev.lattice.protocol.ErrorCode;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.TimeGauge;
 import io.micrometer.core.instrument.Timer;
 import java.time.Duration;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.IntStream;
 
@@ -19,6 +22,7 @@ public final class GatewayMetrics {
     public final LongAdder degradedLoops;
     public final LongAdder entryCacheBytes;
     public final LongAdder snapshotCacheBytes;
+    public final AtomicLong clockSkewMillis = new AtomicLong();
     public final Counter submits;
     public final Counter deliveries;
     public final Counter resumes;
@@ -39,6 +43,9 @@ public final class GatewayMetrics {
         degradedLoops = createGauge("degraded", "Event loops that send clients away because this gateway is slow");
         entryCacheBytes = createGauge("cache.entry.bytes", "Cached log entries");
         snapshotCacheBytes = createGauge("cache.snapshot.bytes", "Snapshots that are cached or being sent");
+        TimeGauge.builder(PREFIX + "clock.skew", clockSkewMillis::get, TimeUnit.MILLISECONDS)
+                .description("How far this machine's clock is ahead of the sequencers', or 0 if by less than a second")
+                .register(registry);
         submits = createCounter("submits", "Edits forwarded from WebSocket connections");
         deliveries = createCounter("deliveries", "Entries sent to readers");
         resumes = createCounter("resumes", "Connections that resumed without a snapshot");

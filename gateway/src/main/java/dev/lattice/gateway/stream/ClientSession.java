@@ -463,8 +463,7 @@ final class ClientSession extends TimerWheel.Task implements ConnectionListener,
         newGrant.requireRole(documentId, Role.VIEWER);
         context.revocations().requireNotRevoked(newGrant, documentId);
         grant = newGrant;
-        long lifetimeMillis =
-                Math.min(newGrant.expiresAtMillis() - context.loop().getWallClockMillis(), MAX_TOKEN_LIFETIME_MILLIS);
+        long lifetimeMillis = Math.min(context.authenticator().getRemainingMillis(newGrant), MAX_TOKEN_LIFETIME_MILLIS);
         expiryNanos = context.loop().getNanoTime() + TimeUnit.MILLISECONDS.toNanos(lifetimeMillis);
         context.wheel().schedule(this, expiryNanos);
     }

@@ -57,8 +57,17 @@ class JwtVerifierTest {
                         Role.EDITOR,
                         true,
                         grant.expiresAtMillis(),
-                        grant.expiresAtMillis() - 3_600_000));
+                        grant.expiresAtMillis() - 3_600_000,
+                        0));
         assertThat(grant.expiresAtMillis() - System.currentTimeMillis()).isBetween(3_500_000L, 3_600_000L);
+    }
+
+    @Test
+    void readsNotBeforeTime() throws JOSEException {
+        String token =
+                signWithSecret(createClaims().notBeforeTime(Date.from(Instant.ofEpochSecond(4_000_000_000L))), SECRET);
+
+        assertThat(verifier.verifyToken(token).notBeforeMillis()).isEqualTo(4_000_000_000_000L);
     }
 
     @Test
@@ -69,7 +78,6 @@ class JwtVerifierTest {
                 createClaims().issuer("other"),
                 createClaims().audience("other"),
                 createClaims().expirationTime(null),
-                createClaims().notBeforeTime(Date.from(Instant.now().plusSeconds(600))),
                 createClaims().subject(null),
                 createClaims().subject("a".repeat(257)),
                 createClaims().subject("line\nbreak"),

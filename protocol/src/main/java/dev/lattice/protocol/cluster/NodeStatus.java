@@ -17,6 +17,7 @@ import java.util.Objects;
  * @param degradedSequencers those that it has judged degraded, possibly including itself
  * @param degradedGateways those that the gateways linked to it have judged degraded
  * @param gatewayReleases the release of each gateway that has a link to it, by ID
+ * @param gatewayClockSkewsMillis how far the clocks of those gateways are ahead, for each that is wrong
  */
 public record NodeStatus(
         String nodeId,
@@ -31,12 +32,14 @@ public record NodeStatus(
         List<String> degradedSequencers,
         List<String> degradedGateways,
         NodeRelease release,
-        Map<String, NodeRelease> gatewayReleases) {
+        Map<String, NodeRelease> gatewayReleases,
+        Map<String, Long> gatewayClockSkewsMillis) {
     /** A node of feature level 1 reports no degraded nodes and no releases. */
     public NodeStatus {
         degradedSequencers = Objects.requireNonNullElse(degradedSequencers, List.of());
         degradedGateways = Objects.requireNonNullElse(degradedGateways, List.of());
         release = Objects.requireNonNullElse(release, NodeRelease.INITIAL);
         gatewayReleases = Objects.requireNonNullElse(gatewayReleases, Map.of());
+        gatewayClockSkewsMillis = Objects.requireNonNullElse(gatewayClockSkewsMillis, Map.of());
     }
 }

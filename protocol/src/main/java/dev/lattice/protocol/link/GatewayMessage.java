@@ -34,6 +34,7 @@ public sealed interface GatewayMessage extends TypedMessage {
             // Feature level 1 sends types 6 and 7, which only show that the gateway is alive.
             case Probe.TYPE -> new Probe(HealthReport.readFrom(fields));
             case ProbeReply.TYPE -> new ProbeReply(fields.readVarint());
+            case ClockQuery.TYPE -> new ClockQuery(fields.readInt64(), fields.readInt64());
             default -> null;
         };
     }
@@ -209,6 +210,26 @@ public sealed interface GatewayMessage extends TypedMessage {
         @Override
         public void writeFields(ByteWriter writer) {
             writer.writeVarint(extraMicros);
+        }
+    }
+
+    /**
+     * Asks for the sequencer's wall clock, every 5 s.
+     *
+     * @param queryMillis the gateway's monotonic clock, which the answer echoes
+     * @param skewMillis how far the gateway has found its wall clock ahead of the sequencers', for operators
+     */
+    record ClockQuery(long queryMillis, long skewMillis) implements GatewayMessage {
+        public static final int TYPE = 33;
+
+        @Override
+        public int getType() {
+            return TYPE;
+        }
+
+        @Override
+        public void writeFields(ByteWriter writer) {
+            writer.writeInt64(queryMillis).writeInt64(skewMillis);
         }
     }
 }

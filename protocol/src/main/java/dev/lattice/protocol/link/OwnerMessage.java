@@ -67,6 +67,7 @@ public sealed interface OwnerMessage extends TypedMessage {
             case SchemaRaised.TYPE -> new SchemaRaised(fields.readVarint32(), fields.readVarint32());
             case Frozen.TYPE -> new Frozen(fields.readVarint32());
             case Revocations.TYPE -> new Revocations(fields.readList(Revocation::readFrom));
+            case ClockReply.TYPE -> new ClockReply(fields.readInt64(), fields.readInt64());
             default -> null;
         };
     }
@@ -361,6 +362,21 @@ public sealed interface OwnerMessage extends TypedMessage {
             if (changes != null) {
                 changes.writeTo(writer);
             }
+        }
+    }
+
+    /** Answers a {@link GatewayMessage.ClockQuery}. */
+    record ClockReply(long queryMillis, long wallClockMillis) implements OwnerMessage {
+        public static final int TYPE = 33;
+
+        @Override
+        public int getType() {
+            return TYPE;
+        }
+
+        @Override
+        public void writeFields(ByteWriter writer) {
+            writer.writeInt64(queryMillis).writeInt64(wallClockMillis);
         }
     }
 }

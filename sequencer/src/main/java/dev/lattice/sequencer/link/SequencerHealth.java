@@ -72,6 +72,15 @@ public final class SequencerHealth {
         return releases;
     }
 
+    /** Returns how far the clock of each linked gateway is ahead, by ID. It omits those that are right. */
+    public Map<String, Long> getGatewayClockSkewsMillis() {
+        var skewsMillis = new TreeMap<String, Long>();
+        gateways.values().stream()
+                .filter(gateway -> gateway.clockSkewMillis != 0)
+                .forEach(gateway -> skewsMillis.put(gateway.identity.gatewayId(), gateway.clockSkewMillis));
+        return skewsMillis;
+    }
+
     void start() {
         monitor.start();
     }
@@ -88,6 +97,9 @@ public final class SequencerHealth {
             monitor.handleProbe(gateway, probe.report());
         } else if (message instanceof GatewayMessage.ProbeReply reply) {
             gateway.recordReply(loop.getNanoTime(), reply.extraMicros());
+        } else if (message instanceof GatewayMessage.ClockQuery query) {
+            gateway.clockSkewMillis = query.skewMillis();
+            session.sendMessage(new OwnerMessage.ClockReply(query.queryMillis(), loop.getWallClockMillis()));
         }
     }
 
@@ -133,6 +145,8 @@ public final class SequencerHealth {
 
         /** The gateway decides this, in each probe. */
         boolean observed = true;
+
+        long clockSkewMillis;
 
         Gateway(LiveSession session, GatewayIdentity identity) {
             super(identity.gatewayId(), identity.cell());

@@ -79,7 +79,7 @@ public final class GatewayHost extends Host {
                                 ? new GatewayIdentity(getName(), getCell(), getUrl().toString(), zone)
                                 : new GatewayIdentity(getName()),
                         cluster.getSequencers().stream().map(Host::getName).toList(),
-                        user -> new Grant(user, user, Grant.ALL_DOCUMENTS, Role.EDITOR, false, Long.MAX_VALUE, 0),
+                        user -> new Grant(user, user, Grant.ALL_DOCUMENTS, Role.EDITOR, false, Long.MAX_VALUE, 0, 0),
                         RESUME_SECRET,
                         cluster.getSettings().userLimits()));
         core = newCore;
