@@ -1,7 +1,7 @@
 import { describeFetchFailure } from "../errors.js";
 import { ByteReader } from "../protocol/byte-reader.js";
 import { ByteWriter } from "../protocol/byte-writer.js";
-import type { EncodedMessage } from "../protocol/client-messages.js";
+import { encodePing, type EncodedMessage } from "../protocol/client-messages.js";
 import { FrameSplitter } from "./frame-splitter.js";
 import type { Socket, SocketListener } from "./platform.js";
 
@@ -64,17 +64,20 @@ export class HttpStream implements Socket {
     for (let result = await reader.read(); !result.done; result = await reader.read()) {
       for (const payload of splitter.readPayloads(result.value)) {
         this.#closure.signal.throwIfAborted();
-        if (this.#target === null) this.#handleGreeting(url, new ByteReader(payload));
+        if (this.#target === null) await this.#handleGreeting(url, new ByteReader(payload));
         else this.#listener.handleFrame(payload);
       }
     }
     throw new Error("the response has ended");
   }
 
-  #handleGreeting(streamUrl: string, greeting: ByteReader): void {
+  async #handleGreeting(streamUrl: string, greeting: ByteReader): Promise<void> {
     const key = greeting.readString();
     const url = new URL(`../../stream-messages?route=${encodeURIComponent(greeting.readString())}`, streamUrl);
     this.#target = { url, key };
+    // The browser may send requests on a kept connection, which a TCP load balancer has bound to a failed gateway.
+    this.#queue.push(encodePing());
+    await this.#sendQueue();
     this.#listener.handleOpen();
   }
 
