@@ -87,7 +87,7 @@ class FailoverTest {
         int messageCount = alice.received.messages.size();
         FakeConnection latecomer = fixture.openEditor("bob");
         fixture.first.commitInsert(DOCUMENT, "x");
-        fixture.runMillis(10_000);
+        fixture.runMillis(2_000);
 
         assertThat(alice.received.messages).hasSize(messageCount).last().isEqualTo(new ServerMessage.Move());
         assertThat(latecomer.received.getErrorCode()).isEqualTo("unavailable");
@@ -98,6 +98,25 @@ class FailoverTest {
 
         assertThat(alice.received.getText()).isEqualTo("xhello\n");
         assertThat(fixture.core.isReady()).isTrue();
+    }
+
+    @Test
+    void resubscribesNothingForClientsThatLeftDuringLongPartition() {
+        FakeConnection alice = fixture.openEditor("alice");
+        fixture.network.partitionHosts("gateway", "s1");
+        fixture.runMillis(4_500);
+        int messageCount = alice.received.messages.size();
+        fixture.runMillis(6_500);
+        fixture.first.messages.clear();
+
+        fixture.network.healPartitions();
+        fixture.runMillis(4_000);
+
+        assertThat(alice.received.messages).as("an ERROR and no heartbeat").hasSize(messageCount + 1);
+        assertThat(alice.received.getErrorCode()).isEqualTo("unavailable");
+        assertThat(fixture.core.isReady()).isTrue();
+        assertThat(selectByType(fixture.first.messages, GatewayMessage.Subscribe.class))
+                .isEmpty();
     }
 
     @Test

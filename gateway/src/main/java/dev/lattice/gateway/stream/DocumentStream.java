@@ -19,6 +19,13 @@ import org.jspecify.annotations.Nullable;
 /** One open document on one event loop: its subscription, its head and the sessions that use it. */
 final class DocumentStream extends TimerWheel.Task implements SubscriptionListener {
     private static final long CUT_OFF_NANOS = TimeUnit.SECONDS.toNanos(3);
+
+    /**
+     * After this long without heartbeats every client has left, although a partition may hide that. Their sessions would
+     * make the owners resubscribe and catch up every document once the partition heals.
+     */
+    private static final long ABANDONMENT_NANOS = TimeUnit.SECONDS.toNanos(6);
+
     private static final long OUTAGE_CHECK_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
     /** Keeps the tail for a client that reconnects. */
     private static final long UNUSED_LIFETIME_NANOS = TimeUnit.SECONDS.toNanos(5);
@@ -44,6 +51,7 @@ final class DocumentStream extends TimerWheel.Task implements SubscriptionListen
     private long outageStartNanos = NONE;
     private int poolId;
     private boolean cutOff;
+    private long abandonedFromNanos;
     private boolean frozen;
     private boolean hasHadConflicts;
     private long unusedSinceNanos;
@@ -151,7 +159,9 @@ final class DocumentStream extends TimerWheel.Task implements SubscriptionListen
             fetcher.removeReader(reader);
             reader.close();
         }
-        if (sessions.isEmpty()) {
+        if (sessions.isEmpty() && outageStartNanos != NONE) {
+            close();
+        } else if (sessions.isEmpty()) {
             unusedSinceNanos = context.loop().getNanoTime();
             context.wheel().schedule(this, unusedSinceNanos + UNUSED_LIFETIME_NANOS);
         }
@@ -210,7 +220,10 @@ final class DocumentStream extends TimerWheel.Task implements SubscriptionListen
 
     @Override
     public void onInterrupted() {
-        if (outageStartNanos == NONE) {
+        if (generation != 0 && sessions.isEmpty()) {
+            // A gateway that wakes from a pause would otherwise resubscribe every document that its clients have left.
+            close();
+        } else if (outageStartNanos == NONE) {
             outageStartNanos = context.loop().getNanoTime();
             context.wheel().schedule(this, outageStartNanos + OUTAGE_CHECK_NANOS);
         }
@@ -303,7 +316,7 @@ final class DocumentStream extends TimerWheel.Task implements SubscriptionListen
             checkOutage(nowNanos);
         }
         if (sessions.isEmpty()) {
-            if (cutOff || nowNanos - unusedSinceNanos >= UNUSED_LIFETIME_NANOS) {
+            if (nowNanos - unusedSinceNanos >= UNUSED_LIFETIME_NANOS) {
                 close();
             } else {
                 context.wheel().schedule(this, unusedSinceNanos + UNUSED_LIFETIME_NANOS);
@@ -325,9 +338,12 @@ final class DocumentStream extends TimerWheel.Task implements SubscriptionListen
         }
         boolean wasCutOff = cutOff;
         cutOff = true;
+        if (!wasCutOff) {
+            abandonedFromNanos = nowNanos + ABANDONMENT_NANOS;
+        }
         RefusalException refusal = createCutOffRefusal(documentId);
         for (ClientSession session : List.copyOf(sessions.values())) {
-            if (!session.isOpen()) {
+            if (!session.isOpen() || nowNanos >= abandonedFromNanos) {
                 session.fail(refusal);
             } else if (!wasCutOff) {
                 hub.requestMove(session);
