@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lattice.protocol.FeatureLevel;
 import dev.lattice.simulation.cluster.GatewayHost;
+import dev.lattice.simulation.cluster.Host;
 import dev.lattice.simulation.cluster.SequencerHost;
 import dev.lattice.simulation.fault.Fault;
 import dev.lattice.simulation.fault.SlowFaults;
@@ -16,6 +17,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -197,6 +199,35 @@ class DegradedNodeTest {
         cell.runFor(Duration.ofMinutes(3));
 
         assertThat(cell.context.getPathCounts()).doesNotContainKeys("sequencer.degraded", "lattice.gateway.moves");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"2000, true", "4000, true", "20000, true", "2000, false", "4000, false", "20000, false"})
+    void returnOfLostZoneEvictsNoGatewayAndNoOwner(int outageMillis, boolean isPause) {
+        ClusterRun cell = startRun(outageMillis, 1, 6);
+        List<Host> hosts = Stream.<Host>concat(
+                        cell.cluster.getSequencers().stream(), cell.cluster.getGateways().stream())
+                .toList();
+        List<Host> zone = List.of(hosts.get(0), hosts.get(3), hosts.get(4));
+        for (Host lost : zone) {
+            if (isPause) {
+                lost.pause();
+            } else {
+                hosts.stream()
+                        .filter(host -> !zone.contains(host))
+                        .forEach(host -> cell.cluster.getNetwork().partitionHosts(lost.getName(), host.getName()));
+            }
+        }
+        cell.runFor(Duration.ofMillis(outageMillis));
+
+        zone.forEach(Host::resume);
+        cell.cluster.getNetwork().healPartitions();
+
+        for (int count = 0; count < 300; count++) {
+            cell.runFor(Duration.ofMillis(50));
+            assertThat(cell.cluster.getGateways()).noneMatch(GatewayHost::isDegraded);
+        }
+        assertThat(cell.context.getPathCounts()).doesNotContainKeys("degraded.sequencer-1", "degraded.sequencer-2");
     }
 
     @Test

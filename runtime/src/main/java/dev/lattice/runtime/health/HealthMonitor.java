@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 
 /**
@@ -27,7 +28,7 @@ public final class HealthMonitor {
         /** Returns the key of the nodes with which an observed node of {@code cell} is compared. */
         String getComparisonGroup(String cell);
 
-        /** Returns the nodes of the other role that are silent and may have no link. */
+        /** Returns the nodes of the other role that are outliers because they are silent. They may have no link. */
         Collection<String> listSilentNodes();
 
         /** Called when any of the monitor's lists has changed. */
@@ -117,7 +118,8 @@ public final class HealthMonitor {
         if (includesEdits) {
             editsDueNanos = nowNanos + OutlierDetector.SAMPLES_PER_SECOND * OutlierDetector.SAMPLE_INTERVAL_NANOS;
         }
-        var silentIds = new TreeSet<>(role.listSilentNodes());
+        Collection<String> silentOutliers = role.listSilentNodes();
+        var silentIds = new TreeSet<>(silentOutliers);
         var latenciesByGroup = new TreeMap<String, Map<String, Long>>();
         for (ProbedLink link : links) {
             if (hasStalled || link.isSilent() || !link.isObserved()) {
@@ -142,6 +144,12 @@ public final class HealthMonitor {
                     .computeIfAbsent(group, unused -> new OutlierDetector())
                     .updateOutliers(nowNanos, latencies, degradedObserved));
         });
+        // A node that hears nobody is cut off itself.
+        if (!latenciesByGroup.isEmpty()) {
+            silentIds.retainAll(silentOutliers);
+            silentIds.forEach(
+                    nodeId -> outliers.put(nodeId, TimeUnit.NANOSECONDS.toMillis(OutlierDetector.SILENCE_NANOS)));
+        }
     }
 
     private void updateVerdicts() {

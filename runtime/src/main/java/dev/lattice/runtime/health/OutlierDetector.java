@@ -15,7 +15,7 @@ import java.util.concurrent.TimeUnit;
  * the whole group yields no outlier. {@link DegradedNodes} combines the opinions. See journal/judging-nodes.md.
  */
 public final class OutlierDetector {
-    /** The latency of a node from which nothing has arrived for {@link #SILENCE_NANOS}. */
+    /** The latency of a node from which nothing has arrived for {@link #SILENCE_NANOS}. It keeps its history. */
     static final long SILENT = Long.MAX_VALUE;
 
     /** As long as a lease. Callers count silence in ticks, so that their own pauses do not add to it. */
@@ -88,9 +88,6 @@ public final class OutlierDetector {
             long nowNanos, Map<String, Long> latencyNanosByNode, Collection<String> degradedIds) {
         advanceHistories(nowNanos, latencyNanosByNode.keySet());
         List<String> peerIds = selectPeers(latencyNanosByNode, degradedIds);
-        if (peerIds.isEmpty()) {
-            return Map.of();
-        }
         // If every node is slow, the group is overloaded or the observer is slow, and a first eviction would not help.
         boolean isOverloaded = Collections.disjoint(degradedIds, latencyNanosByNode.keySet())
                 && latencyNanosByNode.values().stream().allMatch(latencyNanos -> latencyNanos >= SLOW_NANOS);
@@ -107,13 +104,11 @@ public final class OutlierDetector {
             }
         });
         var outliers = new TreeMap<String, Long>();
-        latencyNanosByNode.forEach((nodeId, latencyNanos) -> {
-            History history = getHistory(nodeId);
+        histories.forEach((nodeId, history) -> {
             long meanDelayNanos = history.sumDelays(WINDOW_SAMPLE_COUNT / 2, true) / (WINDOW_SAMPLE_COUNT / 2);
             history.isOutlier = meanDelayNanos > 0 && (history.isOutlier || exceedsPeers(history, peerIds));
-            if (latencyNanos == SILENT || history.isOutlier) {
-                outliers.put(
-                        nodeId, TimeUnit.NANOSECONDS.toMillis(latencyNanos == SILENT ? SILENCE_NANOS : meanDelayNanos));
+            if (history.isOutlier) {
+                outliers.put(nodeId, TimeUnit.NANOSECONDS.toMillis(meanDelayNanos));
             }
         });
         return outliers;

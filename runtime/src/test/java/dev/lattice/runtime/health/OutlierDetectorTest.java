@@ -27,8 +27,7 @@ class OutlierDetectorTest {
         "most are slow, 5 400 500, ''",
         "all are slow, 100 120 2000, ''",
         "a single node, 900, ''",
-        "silence does not raise the median, 5 150 silent, b c",
-        "silence counts although all are slow, 300 300 silent, c",
+        "silence does not raise the median, 5 150 silent, b",
         "the observer is cut off, silent silent, ''"
     })
     void findsOutliers(String description, String latenciesMillis, String expectedOutliers) {
@@ -72,8 +71,12 @@ class OutlierDetectorTest {
     }
 
     @Test
-    void reportsSilenceAtOnce() {
-        assertThat(observe(125, "5 5 silent")).containsOnlyKeys("c");
+    void keepsHistoryOfSilentNodeAndReportsItsSecondOutage() {
+        observe(1_375, "5 5 900");
+        observe(625, "5 5 silent");
+        assertThat(observe(3_000, "5 5 5")).isEmpty();
+
+        assertThat(observe(1_375, "5 5 900")).containsOnlyKeys("c");
     }
 
     @Test

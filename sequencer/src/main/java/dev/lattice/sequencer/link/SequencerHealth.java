@@ -192,6 +192,7 @@ public final class SequencerHealth {
             return "";
         }
 
+        /** Clients leave a silent gateway by themselves. A paused one would read the report as it resumes, and evict itself. */
         @Override
         public Collection<String> listSilentNodes() {
             return List.of();

@@ -115,6 +115,7 @@ final class ObservedLog implements ReplicatedLog {
         if (!nodeIds.isEmpty()) {
             context.countPath("sequencer.degraded");
         }
+        nodeIds.forEach(degradedId -> context.countPath("degraded." + degradedId));
         context.traceEvent(nodeId + " judges these sequencers degraded: " + nodeIds);
         log.setDegradedNodes(nodeIds);
     }
