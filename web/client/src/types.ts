@@ -98,11 +98,23 @@ export interface Conflict {
   readonly end: number;
   /** What the passage reads now. */
   readonly text: string;
-  /** Two or more, of which at least one is this user's. */
+  /** The users whose changes met here. */
+  readonly users: readonly string[];
+  /** Empty if the users watched each other's changes, or if this user may not read the wordings. */
   readonly wordings: readonly Wording[];
 }
 
+/** A passage that another user has changed while this user had selected it or was changing it. */
+export interface Overlap {
+  readonly user: string;
+  /** Indexes into the local copy, as it is during the event. */
+  readonly start: number;
+  readonly end: number;
+}
+
 export interface DocumentEvents {
+  /** Draw this user's attention to the passage. If it reads as neither user wrote it, a conflict follows. */
+  overlap: Overlap;
   /** A conflict may have appeared, changed its wordings or been resolved. Call `getConflicts`. */
   conflicts: undefined;
   change: Change;
@@ -190,11 +202,12 @@ export interface LatticeDocument {
   canUndo(): boolean;
   canRedo(): boolean;
 
-  /** Returns the open conflicts that involve this user, in document order. */
+  /** Returns the document's open conflicts, in document order. */
   getConflicts(): Conflict[];
   /**
-   * Ends a conflict for all its users. With `wordingIndex`, the passage becomes that wording, by an edit that is returned
-   * and can be undone; no "change" event is emitted. Returns null without an edit, or if the conflict is no longer open.
+   * Ends a conflict for everyone. With `wordingIndex`, the passage becomes that wording, by an edit that is returned
+   * and whose undo reopens the conflict; no "change" event is emitted. Returns null without an edit, or if the conflict is
+   * no longer open.
    *
    * @throws LatticeError if `submit` would refuse the edit
    */

@@ -1,189 +1,224 @@
+import { Delta } from "../delta/delta.js";
 import type { Edit } from "../delta/edit.js";
+import { getHunks, type Range } from "../delta/hunks.js";
+import { getRunText } from "../delta/runs.js";
+import type { LocalCopy } from "../document/local-copy.js";
+import { FEATURE_LEVELS } from "../protocol/feature-level.js";
+import type { MessageOf } from "../protocol/server-messages.js";
+import { WATCH_MILLIS } from "../sync/originals.js";
 import type { SyncState } from "../sync/sync-state.js";
-import type { Client } from "../types.js";
-import type { DetectorListener } from "./conflict-detector.js";
-import { ConflictExchange, type ConflictBatch, type ExchangeListener } from "./conflict-exchange.js";
-import { transformConflict, type ConflictRecord } from "./conflict-record.js";
+import type { Client, Conflict, Overlap } from "../types.js";
+import { Timer } from "../util/timer.js";
+import { ConflictExchange } from "./conflict-exchange.js";
+import { createMarkId, transformMark, type Mark, type MarkChanges } from "./mark.js";
 
-interface OpenConflict {
-  /** Its indexes refer to the local copy. */
-  record: ConflictRecord;
-  /** Whether this copy detected it. Its record is then at least as recent as the server's. */
-  readonly isOwn: boolean;
-  /** Null if the server's record is current. Otherwise the last own edit that the next report must include. */
-  reportClientSeq: number | null;
-  /** Whether the server has it, so that its absence from a later list means that someone resolved it. */
-  isStored: boolean;
+/** Below feature level 3, only this copy knows the marks that it makes. It keeps the most recent ones. */
+const MAX_LOCAL_MARK_COUNT = 200;
+
+/** What this user's edits have done to a passage, until the owner has seen them. */
+interface OwnChange {
+  readonly originalText: string;
+  /** Whether they have ended the conflict. It is then hidden, unless an undo brings back `originalText`. */
+  isResolution: boolean;
 }
 
-/** Conflicts from the server or from a recovery, which wait until the copy has reached their version. */
-interface Import {
-  readonly firstSeq: number;
-  /** The entries after `firstSeq`. */
-  readonly entries: Edit[];
-  /** For a list, the conflicts that were stored before it was requested. Null for a recovery. */
-  readonly storedIds: readonly string[] | null;
-  batch: ConflictBatch | null;
-}
-
-export interface ConflictListListener {
-  /** The conflicts have changed, other than by moving with the text. */
-  handleChange(): void;
-  handleRemoval(conflictId: string): void;
-}
-
-/** The open conflicts of this user: those that this copy detects, and those that other copies have stored. */
-export class ConflictList implements DetectorListener, ExchangeListener {
+/** The document's open conflicts. The owner opens, ends and reopens them; this copy adds marks and anticipates its own edits. */
+export class ConflictList {
   readonly exchange: ConflictExchange;
   readonly #state: SyncState;
-  readonly #listener: ConflictListListener;
-  readonly #conflicts = new Map<string, OpenConflict>();
-  /** The conflicts that were resolved here, which a list may still contain. */
-  readonly #resolvedIds = new Set<string>();
-  /** Resolutions wait for the edits before them, or the others would lose the notice and keep the text. */
-  #unsentResolutions: { id: string; clientSeq: number }[] = [];
-  readonly #imports = new Set<Import>();
-  #outdatedBatches: ConflictBatch[] = [];
+  readonly #copy: LocalCopy;
+  readonly #onChange: () => void;
+  readonly #marks = new Map<string, Mark>();
+  readonly #localIds = new Set<string>();
+  readonly #ownChanges = new Map<string, OwnChange>();
+  readonly #ownChangeTimer = new Timer(() => this.#forgetOwnChanges());
+  /** The last edit in `#ownChanges`, or 0 once it is saved. */
+  #ownChangeClientSeq = 0;
+  /** These wait until the copy has reached their version. */
+  #queuedChanges: MarkChanges[] = [];
+  /** Ranges of the local copy, which become marks once the edits up to `clientSeq` are saved. */
+  #collisions: (Range & { user: string; clientSeq: number })[] = [];
+  #isChangeQueued = false;
 
+  /** `onChange` is called in a microtask, so that no listener runs in the middle of an edit. */
   constructor(
     client: Pick<Client, "requestJson">,
     documentId: string,
     state: SyncState,
-    listener: ConflictListListener,
+    copy: LocalCopy,
+    onChange: () => void,
   ) {
-    this.exchange = new ConflictExchange(client, documentId, state, this);
+    this.exchange = new ConflictExchange(client, documentId, state, (changes) => {
+      this.#queuedChanges.push(changes);
+      this.#applyQueuedChanges();
+    });
     this.#state = state;
-    this.#listener = listener;
+    this.#copy = copy;
+    this.#onChange = onChange;
+    state.recentEntries.discardListeners.push(() => {
+      for (const mark of this.#marks.values()) state.recentEntries.advanceItem(mark, transformMark);
+    });
   }
 
-  /**
-   * Returns the conflicts in document order. Two copies may each detect one collision, so overlapping records form a
-   * group, with the most recent first.
-   */
-  getGroups(): ConflictRecord[][] {
-    const groups: OpenConflict[][] = [];
-    let groupEnd = -1;
-    for (const conflict of [...this.#conflicts.values()].sort(
-      (left, right) => left.record.start - right.record.start,
-    )) {
-      if (conflict.record.start > groupEnd) groups.push([]);
-      groups.at(-1)!.push(conflict);
-      groupEnd = Math.max(groupEnd, conflict.record.end);
+  getConflicts(): Conflict[] {
+    const conflicts: Conflict[] = [];
+    for (const mark of this.#marks.values()) {
+      const range = this.#getLocalRange(mark);
+      const text = this.#readText(range);
+      const ownChange = this.#ownChanges.get(mark.id);
+      if (ownChange?.isResolution && text !== ownChange.originalText) continue;
+      const wordings = mark.wordings.map(({ user, content: { ops } }) => ({
+        user,
+        content: new Delta(structuredClone([...ops])),
+        text: getRunText(ops),
+      }));
+      conflicts.push({ id: mark.id, ...range, text, users: [...mark.users], wordings });
     }
-    const getRank = ({ isOwn, record }: OpenConflict) => (isOwn ? 2 ** 30 : 0) + record.end - record.start;
-    return groups.map((group) =>
-      group.sort((left, right) => getRank(right) - getRank(left)).map(({ record }) => record),
-    );
+    return conflicts.sort((left, right) => left.start - right.start);
+  }
+
+  addCollision(overlap: Overlap): void {
+    this.#collisions.push({ ...overlap, clientSeq: this.#state.nextClientSeq - 1 });
+    this.#storeCollisions();
+  }
+
+  dismissConflict(id: string): void {
+    this.#marks.delete(id);
+    if (!this.#localIds.delete(id)) this.exchange.dismissMark(id);
+    this.#reportChange();
+  }
+
+  /** `queueEdit` applies this user's `edit` to the local copy, and returns its `clientSeq`. */
+  trackLocalEdit(edit: Edit, queueEdit: () => number): number {
+    const hunks = getHunks(edit);
+    const touched = [...this.#marks.values()].flatMap((mark) => {
+      const range = this.#getLocalRange(mark);
+      const touchingHunks = hunks.filter(({ from, to }) => from <= range.end && to >= range.start);
+      if (touchingHunks.length === 0) return [];
+      const ownChange = this.#ownChanges.get(mark.id) ?? { originalText: this.#readText(range), isResolution: false };
+      this.#ownChanges.set(mark.id, ownChange);
+      ownChange.isResolution ||= touchingHunks.some(({ from, to }) => from <= range.start && range.end <= to);
+      return [{ mark, ownChange }];
+    });
+    const clientSeq = queueEdit();
+    this.transformCollisions(edit);
+    for (const { mark, ownChange } of touched) {
+      const text = this.#readText(this.#getLocalRange(mark));
+      ownChange.isResolution ||= mark.wordings.some(({ content }) => getRunText(content.ops) === text);
+      this.#ownChangeClientSeq = clientSeq;
+      this.#ownChangeTimer.cancel();
+      this.#reportChange();
+    }
+    return clientSeq;
   }
 
   /** `edit` applies to the local copy. */
-  transformConflicts(edit: Edit): void {
-    if (this.#conflicts.size === 0) return;
-    for (const { record } of this.#conflicts.values()) transformConflict(record, edit);
+  transformCollisions(edit: Edit): void {
+    for (const collision of this.#collisions) transformMark(collision, edit);
   }
 
-  /** Records the entry `state.seq`. */
-  handleEntry(logged: Edit): void {
-    if (this.#imports.size === 0) return;
-    for (const { entries } of this.#imports) entries.push(logged);
+  handleMarks({ seq, marks, removedIds }: MessageOf<"marks">): void {
+    const getWordings = (id: string) => this.#marks.get(id)?.wordings ?? [];
+    const changed = marks.map(({ id, start, end, users }) => ({
+      id,
+      seq,
+      start,
+      end,
+      users,
+      wordings: getWordings(id),
+    }));
+    this.exchange.handleChanges({ seq, marks: changed, removedIds });
+    if (marks.some(({ hasWordings, users }) => hasWordings && users.includes(this.#state.user)))
+      this.exchange.requestList();
   }
 
   handleBatchEnd(): void {
-    for (const pending of this.#imports) this.#tryImport(pending);
-    const unsavedClientSeq = this.#state.pendingEdits[0]?.clientSeq ?? Infinity;
-    while (this.#unsentResolutions.length > 0 && this.#unsentResolutions[0]!.clientSeq < unsavedClientSeq) {
-      this.exchange.requestResolution(this.#unsentResolutions.shift()!.id);
+    this.#applyQueuedChanges();
+    this.#storeCollisions();
+    if (this.#ownChangeClientSeq === 0 || this.#ownChangeClientSeq >= this.#state.firstPendingClientSeq) return;
+    this.#ownChangeClientSeq = 0;
+    this.#ownChangeTimer.setDelay(WATCH_MILLIS);
+    if (this.#state.featureLevel >= FEATURE_LEVELS.marks) return;
+    // Below that level, the owner ends no conflict by itself.
+    const openIds = new Set(this.getConflicts().map(({ id }) => id));
+    for (const id of this.#ownChanges.keys()) if (this.#marks.has(id) && !openIds.has(id)) this.dismissConflict(id);
+  }
+
+  handleSnapshot(): void {
+    if (this.#marks.size > 0) this.exchange.requestList();
+    this.exchange.scheduleRequests();
+    this.#queuedChanges = [];
+    this.#localIds.clear();
+    if (this.#marks.size > 0) this.#reportChange();
+    this.#marks.clear();
+    this.forgetPendingEdits();
+  }
+
+  forgetPendingEdits(): void {
+    this.#collisions = [];
+    this.#ownChangeClientSeq = 0;
+    this.#forgetOwnChanges();
+  }
+
+  close(): void {
+    this.#ownChangeTimer.cancel();
+    this.exchange.close();
+  }
+
+  #applyQueuedChanges(): void {
+    const { seq, recentEntries } = this.#state;
+    while (this.#queuedChanges.length > 0 && this.#queuedChanges[0]!.seq <= seq) {
+      const { marks, removedIds, seq: changeSeq } = this.#queuedChanges.shift()!;
+      if (changeSeq < recentEntries.firstSeq) {
+        this.exchange.requestList();
+        continue;
+      }
+      for (const id of removedIds ?? [...this.#marks.keys()]) if (!this.#localIds.has(id)) this.#marks.delete(id);
+      for (const mark of marks) if (!this.exchange.isDismissing(mark.id)) this.#marks.set(mark.id, { ...mark });
+      this.#reportChange();
     }
-    for (const { reportClientSeq } of this.#conflicts.values())
-      if (reportClientSeq !== null) this.exchange.scheduleRequests();
   }
 
-  /** Forgets everything that depends on the replaced content or the rejected edits, and reads the stored conflicts. */
-  reset(): void {
-    const hadConflicts = this.#conflicts.size + this.#unsentResolutions.length + this.#imports.size > 0;
-    for (const { id } of this.#unsentResolutions.splice(0)) this.#resolvedIds.delete(id);
-    this.#conflicts.clear();
-    this.#imports.clear();
-    this.exchange.handleSnapshot();
-    if (!hadConflicts) return;
-    this.exchange.requestList();
-    this.#listener.handleChange();
-  }
-
-  handleDetection(record: ConflictRecord): void {
-    if (this.#resolvedIds.has(record.id)) return;
-    const isStored = this.#conflicts.get(record.id)?.isStored ?? false;
-    this.#conflicts.set(record.id, { record, isOwn: true, reportClientSeq: this.#state.nextClientSeq - 1, isStored });
-    this.#listener.handleChange();
-  }
-
-  handleSettlement(conflictId: string, survivors: readonly ConflictRecord[] = []): void {
-    const group = this.getGroups().find((records) => records.some(({ id }) => id === conflictId));
-    for (const { id } of group ?? []) {
-      if (survivors.some((survivor) => survivor.id === id)) continue;
-      this.#conflicts.delete(id);
-      this.#resolvedIds.add(id);
-      this.#unsentResolutions.push({ id, clientSeq: this.#state.nextClientSeq - 1 });
-      this.#listener.handleChange();
+  #storeCollisions(): void {
+    const state = this.#state;
+    while (this.#collisions.length > 0 && this.#collisions[0]!.clientSeq < state.firstPendingClientSeq) {
+      const { user, ...range } = this.#collisions.shift()!;
+      const [start, end] = [state.toStoredIndex(range.start), state.toStoredIndex(range.end)];
+      const mark = { id: createMarkId(), seq: state.seq, start, end, users: [user], wordings: [] };
+      if (state.featureLevel >= FEATURE_LEVELS.marks) {
+        this.exchange.storeMark(mark);
+      } else if (!this.getConflicts().some((other) => other.start <= range.end && range.start <= other.end)) {
+        this.#marks.set(mark.id, { ...mark, users: [user, state.user] });
+        if (this.#localIds.add(mark.id).size > MAX_LOCAL_MARK_COUNT) this.dismissConflict([...this.#localIds][0]!);
+        this.#reportChange();
+      }
     }
   }
 
-  takeReports(): ConflictBatch[] {
-    const { seq, pendingEdits } = this.#state;
-    const toStoredIndex = (index: number) => pendingEdits.reduceRight((at, { edit }) => edit.revertPosition(at), index);
-    const conflicts: ConflictRecord[] = [];
-    for (const conflict of this.#conflicts.values()) {
-      if (conflict.reportClientSeq === null) continue;
-      const { record } = conflict;
-      conflicts.push({ ...record, start: toStoredIndex(record.start), end: toStoredIndex(record.end) });
-      // The stored passage lacks the pending text, so it is reported again once that is saved.
-      if (conflict.reportClientSeq < (pendingEdits[0]?.clientSeq ?? Infinity)) conflict.reportClientSeq = null;
-    }
-    return [...this.#outdatedBatches.splice(0), { seq, conflicts }];
+  #forgetOwnChanges(): void {
+    if ([...this.#ownChanges.keys()].some((id) => this.#marks.has(id))) this.#reportChange();
+    this.#ownChanges.clear();
   }
 
-  handleStored(conflictId: string): void {
-    const conflict = this.#conflicts.get(conflictId);
-    if (conflict !== undefined) conflict.isStored = true;
+  #getLocalRange(mark: Mark): Range {
+    this.#state.recentEntries.advanceItem(mark, transformMark);
+    const range = { start: mark.start, end: mark.end };
+    for (const { edit } of this.#state.pendingEdits) transformMark(range, edit);
+    // A server of release 0.2.0 does not check a reported range against the content.
+    const length = this.#copy.getLength();
+    return { start: Math.min(range.start, length - 1), end: Math.min(range.end, length) };
   }
 
-  prepareList(): (batch: ConflictBatch | null) => void {
-    return this.prepareImport([...this.#conflicts].filter(([, { isStored }]) => isStored).map(([id]) => id));
+  #readText({ start, end }: Range): string {
+    return getRunText(this.#copy.readRange(start, end));
   }
 
-  /** Retains the entries from now on. Returns the function that takes the conflicts, or null if there are none. */
-  prepareImport(storedIds: readonly string[] | null = null): (batch: ConflictBatch | null) => void {
-    const pending: Import = { firstSeq: this.#state.seq, entries: [], storedIds, batch: null };
-    this.#imports.add(pending);
-    return (batch) => {
-      pending.batch = batch;
-      if (batch === null) this.#imports.delete(pending);
-      else this.#tryImport(pending);
-    };
-  }
-
-  #tryImport(pending: Import): void {
-    const { firstSeq, entries, storedIds, batch } = pending;
-    const isList = storedIds !== null;
-    if (batch === null || batch.seq > this.#state.seq) return;
-    if (!this.#imports.delete(pending) || batch.seq < firstSeq) {
-      // This copy lacks the entries since that version. The server has them, and announces what it stores.
-      if (!isList) this.#outdatedBatches.push(batch);
-      this.exchange.scheduleRequests();
-      return;
-    }
-    const edits = [...entries.slice(batch.seq - firstSeq), ...this.#state.pendingEdits.map(({ edit }) => edit)];
-    for (const record of batch.conflicts.filter(({ id }) => !this.#resolvedIds.has(id))) {
-      for (const edit of edits) transformConflict(record, edit);
-      if (isList && this.#conflicts.get(record.id)?.isOwn) continue;
-      this.#conflicts.set(record.id, { record, isOwn: !isList, reportClientSeq: isList ? null : 0, isStored: isList });
-    }
-    const listedIds = new Set(batch.conflicts.map(({ id }) => id));
-    for (const id of storedIds?.filter((storedId) => !listedIds.has(storedId)) ?? []) {
-      this.#conflicts.delete(id);
-      this.#listener.handleRemoval(id);
-    }
-    if (!isList) this.exchange.scheduleRequests();
-    this.#listener.handleChange();
+  #reportChange(): void {
+    if (this.#isChangeQueued) return;
+    this.#isChangeQueued = true;
+    queueMicrotask(() => {
+      this.#isChangeQueued = false;
+      this.#onChange();
+    });
   }
 }

@@ -30,11 +30,17 @@ export function getHunks(edit: Edit): Hunk[] {
   return hunks;
 }
 
-/** Returns whether the spans of two edits to one base overlap or are adjacent. */
-export function areEditsTouching(left: Edit, right: Edit): boolean {
-  return left.index <= right.index + right.baseLength && right.index <= left.index + left.baseLength;
-}
-
 export function createDeletion(index: number, length: number): Edit {
   return Edit.fromOps(new Delta().retain(index).delete(length).chop().ops);
+}
+
+export interface Range {
+  start: number;
+  end: number;
+}
+
+/** Moves `range` past `edit`. Text that is inserted at either end stays outside it. */
+export function transformRange(range: Range, edit: Edit): void {
+  range.end = edit.transformPosition(range.end);
+  range.start = Math.min(edit.transformPosition(range.start, false), range.end);
 }

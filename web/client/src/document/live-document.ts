@@ -1,4 +1,4 @@
-import { ConflictTracker } from "../conflicts/conflict-tracker.js";
+import { ConflictList } from "../conflicts/conflict-list.js";
 import type { Delta, DeltaLike, Op } from "../delta/delta.js";
 import { Edit } from "../delta/edit.js";
 import { prepareEdit } from "../delta/prepare-edit.js";
@@ -26,7 +26,6 @@ import { SelectionPublisher } from "./selection-publisher.js";
 /** Connects a `Session` to the local copy, undo, presence and the edit store, and reports to the application. */
 export class LiveDocument extends Emitter<Api.DocumentEvents> implements Api.LatticeDocument, SessionListener {
   readonly id: string;
-  readonly conflicts: ConflictTracker;
   role: Api.Role = "viewer";
   frozenSeq: number | null = null;
   error: LatticeError | null = null;
@@ -39,6 +38,7 @@ export class LiveDocument extends Emitter<Api.DocumentEvents> implements Api.Lat
   readonly #state = new SyncState();
   readonly #copy = new LocalCopy(this.#state);
   readonly #session: Session;
+  readonly #conflicts: ConflictList;
   readonly #editor: LocalEditor;
   readonly #selection: SelectionPublisher;
   readonly #participants: ParticipantTracker | null;
@@ -59,12 +59,12 @@ export class LiveDocument extends Emitter<Api.DocumentEvents> implements Api.Lat
   ) {
     super();
     const { presence = true } = options;
-    this.#editor = new LocalEditor(this.#state, this.#copy, options, this);
+    this.#conflicts = new ConflictList(client, id, this.#state, this.#copy, () => this.emit("conflicts", undefined));
+    this.#editor = new LocalEditor(this.#state, this.#copy, this.#conflicts, options, this);
     this.id = id;
     this.#platform = platform;
     this.#settings = settings;
     this.#onClose = onClose;
-    this.conflicts = new ConflictTracker(client, id, this.#state, this.#copy, () => this.emit("conflicts", undefined));
     this.#session = new Session(platform, settings, id, this.#state, this);
     this.#selection = new SelectionPublisher(this.#state, this.#session.stream);
     this.#participants = presence ? new ParticipantTracker(this.#state, (isNew) => this.#reportPresence(isNew)) : null;
@@ -154,7 +154,7 @@ export class LiveDocument extends Emitter<Api.DocumentEvents> implements Api.Lat
   }
 
   getPendingEdits(): Delta[] {
-    return this.#state.pendingEdits.map(({ edit }) => edit.toDelta());
+    return this.#state.getUnsavedEdits().map((edit) => edit.toDelta());
   }
 
   getRecoveredTexts(): string[] {
@@ -179,15 +179,15 @@ export class LiveDocument extends Emitter<Api.DocumentEvents> implements Api.Lat
   }
 
   canUndo(): boolean {
-    return this.#editor.history.peekStep("undo") !== undefined;
+    return this.#editor.history.hasStep("undo");
   }
 
   canRedo(): boolean {
-    return this.#editor.history.peekStep("redo") !== undefined;
+    return this.#editor.history.hasStep("redo");
   }
 
   getConflicts(): Api.Conflict[] {
-    return this.conflicts.getConflicts();
+    return this.#conflicts.getConflicts();
   }
 
   resolveConflict(id: string, wordingIndex?: number): Delta | null {
@@ -200,7 +200,9 @@ export class LiveDocument extends Emitter<Api.DocumentEvents> implements Api.Lat
       isIndexWithin(anchor, length) && isIndexWithin(head, length),
       `anchor=${anchor} and head=${head} must be integers from 0 to the length ${length}`,
     );
-    if (this.error === null) this.#selection.setSelection(anchor, head);
+    if (this.error !== null) return;
+    this.#selection.setSelection(anchor, head);
+    this.#editor.watcher.setSelection(anchor, head);
   }
 
   getParticipants(): Api.Participant[] {
@@ -239,11 +241,15 @@ export class LiveDocument extends Emitter<Api.DocumentEvents> implements Api.Lat
     this.#reportStatus();
   }
 
+  handleOverlap(overlap: Api.Overlap): void {
+    this.emit("overlap", overlap);
+  }
+
   handleSnapshot(runs: readonly Op[], checksum: number): void {
     const replacement = this.#copy.loadSnapshot(runs, checksum);
-    this.#participants?.handleSnapshot();
-    this.#editor.history.clear();
-    this.conflicts.reset();
+    this.#state.recentEntries.reset(this.seq);
+    this.#editor.reset();
+    this.#conflicts.handleSnapshot();
     this.#reportChange("snapshot", replacement, this.#state);
     this.#startRecovery();
     this.#loading?.handleContent(this.#recovery?.waitUntilDone());
@@ -258,6 +264,7 @@ export class LiveDocument extends Emitter<Api.DocumentEvents> implements Api.Lat
   }
 
   handleRemoteEntry(author: Author, logged: Edit, local: Edit): void {
+    this.#state.recentEntries.addEntry(logged);
     const change = this.#editor.applyRemoteEntry(author, logged, local);
     if (change !== local) void this.#recordWriter?.requestWrite();
     this.#participants?.handleEntry(author, logged);
@@ -270,15 +277,19 @@ export class LiveDocument extends Emitter<Api.DocumentEvents> implements Api.Lat
 
   handleOwnEntry(logged: Edit, expected: Edit): void {
     this.#copy.applyOwnEntry(logged, expected);
-    this.conflicts.handleOwnEntry(logged);
-    this.#participants?.handleEntry(null, logged);
+    this.#state.recentEntries.addEntry(logged);
+    this.#editor.handleOwnEntry();
     this.#selection.handleAcknowledgement();
     if (this.#state.pendingEdits.length === 0) void this.#recordWriter?.requestWrite();
   }
 
   handleRejection({ code, message }: LatticeError, edits: readonly Edit[]): void {
-    this.#editor.history.clear();
-    this.conflicts.reset();
+    this.#editor.reset();
+    this.#conflicts.forgetPendingEdits();
+    if (edits.length === 0) {
+      void this.#recordWriter?.requestWrite();
+      return;
+    }
     this.#reportChange("revert", this.#copy.invertEdits(edits), this.#state);
     void this.adoptRejections([createRejection(code, message, edits)]);
   }
@@ -295,7 +306,9 @@ export class LiveDocument extends Emitter<Api.DocumentEvents> implements Api.Lat
       this.connectionError = null;
       this.#selection.requestReport();
     } else if (message.type === "conflictsChanged") {
-      if (message.users.length === 0 || message.users.includes(this.user)) this.conflicts.list.exchange.requestList();
+      if (message.users.length === 0 || message.users.includes(this.user)) this.#conflicts.exchange.requestList();
+    } else if (message.type === "marks") {
+      this.#conflicts.handleMarks(message);
     } else if (message.type === "frozen" && this.frozenSeq === null) {
       this.frozenSeq = message.seq;
       this.emit("frozen", message.seq);
@@ -308,7 +321,8 @@ export class LiveDocument extends Emitter<Api.DocumentEvents> implements Api.Lat
   }
 
   handleBatchEnd(): void {
-    this.conflicts.list.handleBatchEnd();
+    this.#conflicts.handleBatchEnd();
+    this.#editor.watcher.handleBatchEnd();
     this.#participants?.reportChanges();
     this.#reportStatus();
   }
@@ -369,7 +383,8 @@ export class LiveDocument extends Emitter<Api.DocumentEvents> implements Api.Lat
     this.#session.stop(error);
     this.#recovery?.close();
     this.#selection.stop();
-    this.conflicts.list.exchange.close();
+    this.#conflicts.close();
+    this.#editor.watcher.clear();
     this.#participants?.stop();
     this.#loading?.fail(error);
     this.#reportStatus();

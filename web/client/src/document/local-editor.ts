@@ -1,87 +1,105 @@
-import type { LocalEditOrigin } from "../conflicts/conflict-detector.js";
-import type { ConflictTracker } from "../conflicts/conflict-tracker.js";
-import { findUndisplayedInterference } from "../conflicts/editor-rebase.js";
+import type { ConflictList } from "../conflicts/conflict-list.js";
+import { findUndisplayedOverlaps } from "../conflicts/editor-rebase.js";
+import { RestoredRanges } from "../conflicts/restored-ranges.js";
+import { WordWatcher } from "../conflicts/word-watcher.js";
 import { Delta, type DeltaLike } from "../delta/delta.js";
 import { Edit } from "../delta/edit.js";
 import type { Author } from "../protocol/authors.js";
 import { requireArgument } from "../settings.js";
-import type { PendingEdit, SyncState } from "../sync/sync-state.js";
-import type { OpenOptions, SubmitOptions } from "../types.js";
+import type { SyncState } from "../sync/sync-state.js";
+import type { OpenOptions, Overlap, SubmitOptions } from "../types.js";
+import { DEFAULT_UNDO_DEPTH, UndoHistory, type UndoDirection } from "../undo/undo-history.js";
 import { LineFormatKeeper } from "./line-format-keeper.js";
 import type { LocalCopy } from "./local-copy.js";
-import { DEFAULT_UNDO_DEPTH, UndoHistory, type UndoDirection } from "./undo-history.js";
 
-type EditOrigin = LocalEditOrigin & Pick<SubmitOptions, "insertsFirst">;
+interface EditOrigin extends Pick<SubmitOptions, "startsEntry" | "insertsFirst"> {
+  /** Whether the edit is an undo, a redo or a choice of wording, whose text another user may restore too. */
+  readonly isRestoring?: boolean;
+  readonly overlaps?: readonly Overlap[];
+}
 
 export interface LocalEditorListener {
-  readonly conflicts: ConflictTracker;
   /** Whether `validateEdit` accepts any edit now. */
   readonly isEditable: boolean;
   /** Returns the canonical edit for `delta`, or throws if the document refuses it. */
   validateEdit(delta: DeltaLike): Edit;
   /** `edit` has been applied to the local copy and queued. */
   handleLocalEdit(edit: Edit): void;
+  handleOverlap(overlap: Overlap): void;
 }
 
 /** Applies this user's edits, undos and choices of wording to the local copy, and records them for undo and conflicts. */
 export class LocalEditor {
   readonly history: UndoHistory;
   readonly lineFormats: LineFormatKeeper;
+  readonly watcher: WordWatcher;
+  readonly #restored: RestoredRanges;
   readonly #state: SyncState;
   readonly #copy: LocalCopy;
+  readonly #conflicts: ConflictList;
   readonly #listener: LocalEditorListener;
 
-  constructor(state: SyncState, copy: LocalCopy, options: OpenOptions, listener: LocalEditorListener) {
+  constructor(
+    state: SyncState,
+    copy: LocalCopy,
+    conflicts: ConflictList,
+    options: OpenOptions,
+    listener: LocalEditorListener,
+  ) {
     const { undoDepth = DEFAULT_UNDO_DEPTH } = options;
     requireArgument(
       Number.isInteger(undoDepth) && undoDepth >= 0,
       `undoDepth must be a non-negative integer, got ${undoDepth}`,
     );
-    this.history = new UndoHistory(undoDepth);
+    this.history = new UndoHistory(undoDepth, copy.readRange);
     this.lineFormats = new LineFormatKeeper(state, copy);
+    this.watcher = new WordWatcher(state, copy, {
+      handleOverlap: (overlap) => listener.handleOverlap(overlap),
+      handleCollision: (overlap) => conflicts.addCollision(overlap),
+    });
+    this.#restored = new RestoredRanges(copy.readRange);
     this.#state = state;
     this.#copy = copy;
+    this.#conflicts = conflicts;
     this.#listener = listener;
   }
 
   /** Throws if the edit is refused. */
   submitEdit(delta: DeltaLike, options: SubmitOptions): Promise<number> {
-    const { undo = "merge", startsEntry = false, insertsFirst, rebased } = options;
+    const { undo = "merge", startsEntry, insertsFirst, rebased } = options;
     const edit = this.#listener.validateEdit(delta);
-    const interference = rebased && findUndisplayedInterference(rebased);
-    if (undo === "none" || !this.history.isEnabled) this.history.transformSteps(edit);
-    else this.history.recordEdit(edit, edit.invert(this.#copy.readRange), undo);
-    return this.#publishEdit(edit, !startsEntry, { interference, insertsFirst });
+    const overlaps = rebased && findUndisplayedOverlaps(rebased);
+    this.history.recordEdit(edit, undo);
+    return this.#publishEdit(edit, { startsEntry, insertsFirst, overlaps });
   }
 
   applyHistoryStep(direction: UndoDirection): Delta | null {
-    const step = this.history.peekStep(direction);
-    if (step === undefined) return null;
-    const edit = this.#listener.validateEdit({ ops: step.edit.toOps() });
-    this.history.completeStep(direction, edit.invert(this.#copy.readRange));
-    if (edit.isEmpty) return new Delta();
-    void this.#publishEdit(edit, true, { isRestoring: true, interference: step.interference });
+    const application = this.history.applyStep(direction, (edit) => this.#listener.validateEdit({ ops: edit.toOps() }));
+    if (application === null) return null;
+    const { edit, overlaps } = application;
+    if (!edit.isEmpty) void this.#publishEdit(edit, { isRestoring: true, overlaps });
     return edit.toDelta();
   }
 
   resolveConflict(id: string, wordingIndex: number | undefined): Delta | null {
-    const { conflicts } = this.#listener;
-    const conflict = conflicts.getConflicts().find((candidate) => candidate.id === id);
+    const conflict = this.#conflicts.getConflicts().find((candidate) => candidate.id === id);
     if (conflict === undefined) return null;
-    const wording = conflict.wordings[wordingIndex ?? 0];
-    requireArgument(wording !== undefined, `wordingIndex=${wordingIndex} must be below ${conflict.wordings.length}`);
-    const edit =
-      wordingIndex === undefined
-        ? null
-        : this.#listener.validateEdit(conflicts.createResolvingEdit(conflict, wording!.content));
-    conflicts.forgetConflict(id);
-    if (edit?.isEmpty === false) {
-      if (this.history.isEnabled) this.history.recordEdit(edit, edit.invert(this.#copy.readRange), "step");
-      void this.#publishEdit(edit, true, { isRestoring: true });
+    const { start, end, text, wordings } = conflict;
+    const wording = wordingIndex === undefined ? null : wordings[wordingIndex];
+    requireArgument(wording !== undefined, `wordingIndex=${wordingIndex} must be below ${wordings.length}`);
+    if (!wording || wording.text === text) {
+      this.#conflicts.dismissConflict(id);
+      return null;
     }
-    conflicts.list.handleSettlement(id);
-    conflicts.list.handleBatchEnd();
-    return edit?.isEmpty === false ? edit.toDelta() : null;
+    const edit = this.#listener.validateEdit(
+      new Delta()
+        .retain(start)
+        .delete(end - start)
+        .concat(wording.content),
+    );
+    this.history.recordEdit(edit, "step");
+    void this.#publishEdit(edit, { isRestoring: true });
+    return edit.toDelta();
   }
 
   /**
@@ -90,31 +108,45 @@ export class LocalEditor {
    */
   applyRemoteEntry(author: Author, logged: Edit, local: Edit): Edit {
     const repair = this.lineFormats.computeRepair(logged, local);
-    let change = local;
     this.#copy.applyEntry(logged);
-    this.history.transformSteps(local, author.user);
-    const addCorrection = (correction: Edit) => {
-      if (!this.#listener.isEditable) return;
-      this.history.transformSteps(correction);
-      this.#queueEdit(correction, true, { isRestoring: true });
-      change = change.compose(correction);
-    };
-    this.#listener.conflicts.handleRemoteEntry(author, logged, local, (deletion) => {
-      if (repair !== null) Edit.transformPair(deletion.clone(), repair);
-      addCorrection(deletion);
-    });
-    if (repair?.isEmpty === false) addCorrection(repair);
-    return change;
+    this.#followEdit(local, author.user);
+    const duplicates = this.#restored.findDuplicates(local);
+    if (duplicates === null) this.watcher.handleRemoteEntry(author, logged, local);
+    else this.watcher.transformWords(local);
+    if ((duplicates === null && repair === null) || !this.#listener.isEditable) return local;
+    if (duplicates !== null && repair !== null) Edit.transformPair(duplicates.clone(), repair);
+    const correction = Edit.composeAll([duplicates ?? [], repair ?? []].flat());
+    this.#state.addLocalEdit(correction, true, false);
+    this.#followEdit(correction, null);
+    this.watcher.transformWords(correction);
+    return local.compose(correction);
   }
 
-  #publishEdit(edit: Edit, mayCompose: boolean, origin: EditOrigin): Promise<number> {
-    const { saved } = this.#queueEdit(edit, mayCompose, origin);
+  handleOwnEntry(): void {
+    this.#restored.removeRangesBefore(this.#state.firstPendingClientSeq);
+  }
+
+  /** Call when the content was replaced, or pending edits were removed. */
+  reset(): void {
+    this.history.clear();
+    this.watcher.clear();
+    this.#restored.removeRangesBefore(Infinity);
+  }
+
+  #followEdit(edit: Edit, user: string | null): void {
+    this.history.followEdit(edit, user);
+    this.#restored.transformRanges(edit);
+    this.#conflicts.transformCollisions(edit);
+  }
+
+  #publishEdit(edit: Edit, { startsEntry, insertsFirst, isRestoring, overlaps = [] }: EditOrigin): Promise<number> {
+    const queueEdit = () => this.#state.addLocalEdit(edit, !startsEntry, !isRestoring, insertsFirst).clientSeq;
+    this.watcher.trackLocalEdit(edit, () => this.#conflicts.trackLocalEdit(edit, queueEdit));
+    const { clientSeq, saved } = this.#state.pendingEdits.at(-1)!;
+    this.#restored.transformRanges(edit);
+    if (isRestoring) this.#restored.addEdit(edit, clientSeq);
+    for (const overlap of overlaps) this.watcher.reportCollision(overlap);
     this.#listener.handleLocalEdit(edit);
     return saved.promise;
-  }
-
-  #queueEdit(edit: Edit, mayCompose: boolean, origin: EditOrigin): PendingEdit {
-    const addEdit = () => this.#state.addLocalEdit(edit, mayCompose, !origin.isRestoring, origin.insertsFirst);
-    return this.#listener.conflicts.trackLocalEdit(edit, origin, addEdit);
   }
 }

@@ -5,8 +5,6 @@ import type { SyncState } from "../sync/sync-state.js";
 import type { Participant } from "../types.js";
 import { Timer } from "../util/timer.js";
 
-/** A reported selection can be transformed if it is at most this many entries old. */
-const RETAINED_ENTRY_COUNT = 4096;
 /** A little over the interval at which participants repeat their selections. */
 const EXPIRY_CHECK_MILLIS = 21_000;
 /** A participant is forgotten after this many whole check intervals without news. */
@@ -29,15 +27,13 @@ interface TrackedParticipant {
 /**
  * The other clients of a document. One is listed only after a presence update, because the author of an entry may be a script, the
  * recovery of a closed tab, or a client whose departure has overtaken it. An entry costs O(1): it moves only its author's cursor, and the other selections
- * are transformed through the retained entries when somebody reads them.
+ * are transformed through the recent entries when somebody reads them.
  */
 export class ParticipantTracker {
   readonly #state: SyncState;
   readonly #onChange: (hasNewParticipant: boolean) => void;
   readonly #participants = new Map<string, TrackedParticipant>();
   readonly #expiryTimer = new Timer(() => this.#removeSilentParticipants());
-  /** The entries up to `state.seq`. */
-  #entries: Edit[] = [];
   /** The authors of entries up to this seq may have left long ago. */
   #headSeqAtOpen = 0;
   #hasChanged = false;
@@ -46,6 +42,10 @@ export class ParticipantTracker {
   constructor(state: SyncState, onChange: (hasNewParticipant: boolean) => void) {
     this.#state = state;
     this.#onChange = onChange;
+    state.recentEntries.discardListeners.push(() => {
+      for (const participant of this.#participants.values())
+        state.recentEntries.advanceItem(participant, transformSelection);
+    });
   }
 
   handleOpened(headSeq: number): void {
@@ -59,19 +59,10 @@ export class ParticipantTracker {
     this.#expiryTimer.setDelay(EXPIRY_CHECK_MILLIS);
   }
 
-  handleSnapshot(): void {
-    this.#entries = [];
-  }
-
-  /** Records the entry `state.seq`. `author` is null for this client's own. */
-  handleEntry(author: Author | null, logged: Edit): void {
+  /** Call for the remote entry `state.seq`. */
+  handleEntry(author: Author, logged: Edit): void {
     const { seq } = this.#state;
-    this.#entries.push(logged);
-    if (this.#entries.length >= 2 * RETAINED_ENTRY_COUNT) {
-      for (const participant of this.#participants.values()) this.#advanceSelection(participant);
-      this.#entries = this.#entries.slice(RETAINED_ENTRY_COUNT);
-    }
-    if (author === null || logged.isEmpty) return;
+    if (logged.isEmpty) return;
     const known = this.#participants.get(author.key);
     const participant = known ?? (seq > this.#headSeqAtOpen ? this.#addParticipant(author) : undefined);
     if (participant === undefined) return;
@@ -95,7 +86,7 @@ export class ParticipantTracker {
       if (participant === undefined) continue;
       Object.assign(participant, { name, silentCheckCount: 0 });
       // A report from before the participant's last edit would move its cursor back.
-      const minSeq = Math.max(participant.lastEditSeq, this.#state.seq - this.#entries.length);
+      const minSeq = Math.max(participant.lastEditSeq, this.#state.recentEntries.firstSeq);
       if (seq >= minSeq) Object.assign(participant, { seq, anchor, head });
     }
     this.#hasChanged = true;
@@ -117,7 +108,7 @@ export class ParticipantTracker {
         length - 1,
       );
     return [...this.#participants.values()].flatMap((participant) => {
-      this.#advanceSelection(participant);
+      this.#state.recentEntries.advanceItem(participant, transformSelection);
       const { author, name, seq, anchor, head } = participant;
       if (name === null) return [];
       const selection =
@@ -140,20 +131,6 @@ export class ParticipantTracker {
     return participant;
   }
 
-  /** Transforms the selection to `state.seq`, unless it is newer than that or older than the retained entries. */
-  #advanceSelection(participant: TrackedParticipant): void {
-    const entries = this.#entries;
-    const missedCount = this.#state.seq - participant.seq;
-    if (missedCount <= 0 || missedCount > entries.length) return;
-    let { anchor, head } = participant;
-    for (let index = entries.length - missedCount; index < entries.length; index++) {
-      const isCaret = anchor === head;
-      anchor = entries[index]!.transformPosition(anchor);
-      head = isCaret ? anchor : entries[index]!.transformPosition(head);
-    }
-    Object.assign(participant, { seq: this.#state.seq, anchor, head });
-  }
-
   #removeSilentParticipants(): void {
     const previousCount = this.#participants.size;
     for (const [key, participant] of this.#participants) {
@@ -162,4 +139,10 @@ export class ParticipantTracker {
     if (this.#participants.size > 0) this.#expiryTimer.setDelay(EXPIRY_CHECK_MILLIS);
     if (this.#participants.size < previousCount) this.#onChange(false);
   }
+}
+
+function transformSelection(participant: TrackedParticipant, logged: Edit): void {
+  const { anchor, head } = participant;
+  participant.anchor = logged.transformPosition(anchor);
+  participant.head = anchor === head ? participant.anchor : logged.transformPosition(head);
 }

@@ -77,12 +77,10 @@ export class SelectionPublisher {
   }
 
   #sendSelection(): void {
-    const { seq, pendingEdits } = this.#state;
-    const toStoredPosition = (position: number) =>
-      pendingEdits.reduceRight((result, { edit }) => edit.revertPosition(result), position);
+    const state = this.#state;
     const { anchor, head } = this.#selection!;
-    this.#stream.send(encodeSetPresence(seq, toStoredPosition(anchor), toStoredPosition(head)));
-    this.#isReportApproximate = pendingEdits.length > 0;
+    this.#stream.send(encodeSetPresence(state.seq, state.toStoredIndex(anchor), state.toStoredIndex(head)));
+    this.#isReportApproximate = state.pendingEdits.length > 0;
     this.#sentAtMillis = performance.now();
     this.#dueAtMillis = Infinity;
     this.#scheduleReport(this.#sentAtMillis + KEEPALIVE_INTERVAL_MILLIS);

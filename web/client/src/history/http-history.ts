@@ -60,8 +60,9 @@ export class HttpHistory implements Api.DocumentHistory {
     return (await this.#postJson<{ seq: number }>("/restore", { seq, baseSeq }, signal)).seq;
   }
 
-  freezeDocument(seq: number | "latest", { signal }: Api.AbortOptions = {}): Promise<Api.Freeze> {
-    return this.#postJson("/freeze", seq === "latest" ? { latest: true } : { seq }, signal);
+  freezeDocument(seq: number | "latest", { signal, ignoreConflicts }: Api.FreezeOptions = {}): Promise<Api.Freeze> {
+    const version = seq === "latest" ? { latest: true } : { seq };
+    return this.#postJson("/freeze", ignoreConflicts ? { ...version, ignoreConflicts } : version, signal);
   }
 
   async readFreeze({ signal }: Api.AbortOptions = {}): Promise<Api.Freeze | null> {

@@ -76,9 +76,14 @@ export interface DocumentHistory {
    * Permanent. Rejects with the code `seq_mismatch` unless `seq` is the current version. "latest" freezes whichever
    * version is current, including edits that the caller has not seen.
    */
-  freezeDocument(seq: number | "latest", options?: AbortOptions): Promise<Freeze>;
+  freezeDocument(seq: number | "latest", options?: FreezeOptions): Promise<Freeze>;
   /** Resolves with null if the document is not frozen. */
   readFreeze(options?: AbortOptions): Promise<Freeze | null>;
   /** Renders the selected or else the current version, with clause numbers. */
   exportDocument(format: ExportFormat, selector?: VersionSelector): Promise<string>;
+}
+
+export interface FreezeOptions extends AbortOptions {
+  /** Freezes the passages of open conflicts as they read. Default: false, which rejects with the code `open_conflicts`. */
+  ignoreConflicts?: boolean;
 }

@@ -1,5 +1,7 @@
+import type { Edit } from "../delta/edit.js";
 import { INITIAL_SCHEMA_VERSION, SCHEMA_VERSION } from "../delta/schema.js";
 import { ByteWriter } from "./byte-writer.js";
+import { encodeEdit } from "./edit-codec.js";
 import { HIGHEST_FEATURE_LEVEL } from "./feature-level.js";
 
 export const SUBPROTOCOL = "lattice.v1";
@@ -29,8 +31,17 @@ export interface Submission {
   readonly clientSeq: number;
   readonly baseSeq: number;
   readonly attempt: number;
+  /** The encoded edit, followed by `originalsBytes` of originals. */
   readonly delta: Uint8Array;
   readonly isContinuation: boolean;
+  readonly originalsBytes: number;
+}
+
+/** A client's pending edits as they applied to the version `baseSeq`. */
+export interface Original {
+  readonly baseSeq: number;
+  readonly firstClientSeq: number;
+  readonly edits: readonly { readonly edit: Edit; readonly isContinuation: boolean }[];
 }
 
 export interface OpenRequest {
@@ -94,7 +105,14 @@ function writeSubmission(fields: ByteWriter, submission: Submission): ByteWriter
     .writeVarint(submission.baseSeq)
     .writeVarint(submission.attempt)
     .writeBytes(submission.delta)
-    .writeBoolean(submission.isContinuation);
+    .writeBoolean(submission.isContinuation)
+    .writeVarint(submission.originalsBytes);
+}
+
+export function encodeOriginal({ baseSeq, firstClientSeq, edits }: Original): Uint8Array {
+  const writer = new ByteWriter().writeVarint(baseSeq).writeVarint(firstClientSeq).writeVarint(edits.length);
+  for (const { edit, isContinuation } of edits) writer.writeBoolean(isContinuation).writeBytes(encodeEdit(edit, true));
+  return writer.toBytes();
 }
 
 export function encodeSetPresence(seq: number, anchor: number, head: number): EncodedMessage {

@@ -71,13 +71,17 @@ function readAttributes(reader: ByteReader): Attributes {
   return attributes;
 }
 
-export function encodeEdit(edit: Edit): Uint8Array {
+/** With `isOutline`, an insert has only its length in code units. */
+export function encodeEdit(edit: Edit, isOutline = false): Uint8Array {
   const ops = edit.toOps();
   const writer = new ByteWriter().writeVarint(ops.length);
   for (const op of ops) {
     const flags = op.attributes ? HAS_ATTRIBUTES : 0;
     if (op.insert === undefined) {
       writer.writeVarint(getOpLength(op) * LENGTH_UNIT + flags + (op.delete === undefined ? RETAIN : DELETE));
+    } else if (isOutline) {
+      writer.writeVarint(getOpLength(op) * LENGTH_UNIT + INSERT);
+      continue;
     } else {
       const text = encodeUtf8(op.insert as string);
       writer.writeVarint(text.length * LENGTH_UNIT + flags + INSERT).writeRaw(text);

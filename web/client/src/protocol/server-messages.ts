@@ -88,6 +88,12 @@ const DECODERS = {
     part: reader.readBytes(),
   }),
   40: (reader: ByteReader) => ({ type: "conflictsChanged" as const, users: readStrings(reader) }),
+  41: (reader: ByteReader) => ({
+    type: "marks" as const,
+    seq: reader.readVarint(),
+    marks: readList(reader, () => readMark(new ByteReader(reader.readBytes()))),
+    removedIds: readStrings(reader),
+  }),
 };
 
 export type ServerMessage = ReturnType<(typeof DECODERS)[keyof typeof DECODERS]>;
@@ -103,19 +109,28 @@ function readAppendedVarint(reader: ByteReader, defaultValue: number): number {
   return reader.position < reader.limit ? reader.readVarint() : defaultValue;
 }
 
+function readList<Item>(reader: ByteReader, readItem: () => Item): Item[] {
+  const items: Item[] = [];
+  for (let remainingCount = reader.readVarint(); remainingCount > 0; remainingCount--) items.push(readItem());
+  return items;
+}
+
 function readStrings(reader: ByteReader): string[] {
-  const strings: string[] = [];
-  for (let remainingCount = reader.readVarint(); remainingCount > 0; remainingCount--)
-    strings.push(reader.readString());
-  return strings;
+  return readList(reader, () => reader.readString());
+}
+
+function readMark(reader: ByteReader) {
+  return {
+    id: reader.readString(),
+    start: reader.readVarint(),
+    end: reader.readVarint(),
+    users: readStrings(reader),
+    hasWordings: reader.readBoolean(),
+  };
 }
 
 function readPresenceUpdates(reader: ByteReader): PresenceUpdate[] {
-  const updates: PresenceUpdate[] = [];
-  for (let remainingCount = reader.readVarint(); remainingCount > 0; remainingCount--) {
-    updates.push(readPresenceUpdate(new ByteReader(reader.readBytes())));
-  }
-  return updates;
+  return readList(reader, () => readPresenceUpdate(new ByteReader(reader.readBytes())));
 }
 
 function readPresenceUpdate(reader: ByteReader) {

@@ -1,10 +1,9 @@
-import type { Segment } from "../conflicts/segment.js";
 import type { Op } from "../delta/delta.js";
 
 /** What one open document has not saved, as one consistent state. It survives `structuredClone`. */
 export interface StoredEdits {
-  /** Version 1 has no `continuationFlags`, and an SDK that reads only that version must not send these edits. */
-  readonly formatVersion: 1 | 2;
+  /** Version 2 adds `continuationFlags` and 3 adds `originals`. An SDK must not send the edits of a version that it lacks. */
+  readonly formatVersion: 1 | 2 | 3;
   readonly user: string;
   readonly clientId: string;
   readonly generation: number;
@@ -15,8 +14,8 @@ export interface StoredEdits {
   readonly edits: readonly Op[][];
   /** For each of `edits`, the flag with which it is sent and transformed. */
   readonly continuationFlags?: readonly boolean[];
-  /** The lines that `edits` change, with their history, from which a recovery detects conflicts. */
-  readonly segments?: readonly Segment[];
+  /** For each of `edits`, the encoded originals that travel with it. */
+  readonly originals?: readonly Uint8Array[];
   /** The stored lines that `edits` split, join or format, with retains for all other content. */
   readonly baseLines?: readonly Op[];
   readonly rejections: readonly { code: string; message: string; edits: Op[][] }[];

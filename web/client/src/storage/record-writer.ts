@@ -1,4 +1,3 @@
-import type { ConflictTracker } from "../conflicts/conflict-tracker.js";
 import type { Op } from "../delta/delta.js";
 import { createRejection } from "../document/rejection.js";
 import type { LatticeError } from "../errors.js";
@@ -10,7 +9,6 @@ import type { StoreMonitor } from "./store-monitor.js";
 export interface RecordSource {
   readonly id: string;
   readonly error: LatticeError | null;
-  readonly conflicts: ConflictTracker;
   readBaseLines(): Op[] | undefined;
   getRejections(): readonly Rejection[];
 }
@@ -70,18 +68,14 @@ export class RecordWriter {
     // After an error the application offers these edits for copying. Sending them later could double their text.
     if (error !== null && error.code !== "closed" && pendingEdits.length > 0) {
       const caveat = pendingEdits[0]!.sendCount > 0 ? " (edits that were already sent may have been saved)" : "";
-      rejections.push(
-        createRejection(
-          error.code,
-          error.message + caveat,
-          pendingEdits.map(({ edit }) => edit),
-        ),
-      );
+      const edits = this.#state.getUnsavedEdits();
+      if (edits.length > 0) rejections.push(createRejection(error.code, error.message + caveat, edits));
       pendingEdits = [];
     }
     if (pendingEdits.length === 0 && rejections.length === 0) return null;
     return {
-      formatVersion: 2,
+      // A tab with the previous SDK can recover a record without originals.
+      formatVersion: pendingEdits.some(({ originals }) => originals.length > 0) ? 3 : 2,
       user,
       clientId,
       generation,
@@ -90,7 +84,7 @@ export class RecordWriter {
       firstClientSeq: nextClientSeq - pendingEdits.length,
       edits: pendingEdits.map(({ edit }) => edit.toOps()),
       continuationFlags: pendingEdits.map(({ isContinuation }) => isContinuation),
-      segments: this.#source.conflicts.detector.copySegments(),
+      originals: pendingEdits.map(({ originals }) => originals),
       baseLines: this.#source.readBaseLines(),
       rejections: rejections.map(({ code, message, deltas }) => ({
         code,

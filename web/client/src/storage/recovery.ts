@@ -1,5 +1,3 @@
-import type { ConflictTracker } from "../conflicts/conflict-tracker.js";
-import { RecoveredConflicts } from "../conflicts/recovered-conflicts.js";
 import type { Op } from "../delta/delta.js";
 import { Edit } from "../delta/edit.js";
 import { areEditsEqual, containsEdit } from "../delta/remainder.js";
@@ -26,7 +24,6 @@ const PARTLY_SAVED_MESSAGE = "A copy of this browser profile has saved another v
 export interface RecoveryListener {
   readonly id: string;
   readonly user: string;
-  readonly conflicts: ConflictTracker;
   /** Takes over rejections from a record, and resolves with whether they are now stored elsewhere. */
   adoptRejections(rejections: readonly Rejection[]): Promise<boolean>;
   /** `isBusy` or `savedEdits` has changed. */
@@ -120,12 +117,12 @@ export class Recovery {
     try {
       if (this.#isClosed) throw createClosedError();
       // A newer SDK in another tab may have written the record.
-      if (record.formatVersion > 2) return;
+      if (record.formatVersion > 3) return;
       const rejections = record.rejections.map(({ code, message, edits }) =>
         createRejection(code, message, toEdits(edits)),
       );
       const rejection = record.edits.length > 0 ? await this.#saveEdits(record) : null;
-      if (rejection !== null) rejections.push(rejection);
+      if (rejection !== null && rejection.deltas.length > 0) rejections.push(rejection);
       const isDeletable = rejections.length === 0 || (await this.#listener.adoptRejections(rejections));
       keepsLock = !isDeletable || !(await this.#monitor.runOperation("store unsaved edits", () => lock.write(null)));
     } finally {
@@ -139,12 +136,9 @@ export class Recovery {
     const state = restoreState(record);
     // Another copy of the record may hold other revisions, so each edit waits for its predecessor's entry.
     for (const pendingEdit of state.pendingEdits) pendingEdit.isComposed = true;
-    const getPendingEdits = () => state.pendingEdits.map(({ edit }) => edit);
     const outcome = new Deferred<Rejection | null>();
     const savedEdits: Edit[] = [];
-    const conflicts = record.segments && new RecoveredConflicts(state, record.segments);
     let lineFormats = record.baseLines && new RecoveredLineFormats(state, record.baseLines);
-    const adoptConflicts = this.#listener.conflicts.list.prepareImport();
     let headSeqAtOpen: number | undefined;
     const finishSession = (rejection: Rejection | null) => {
       // Stop at once: the log may hold later edits of this client, which the record does not know.
@@ -156,10 +150,7 @@ export class Recovery {
         if (message.type === "opened") headSeqAtOpen ??= message.headSeq;
       },
       prepareRemoteEntry: (logged) => lineFormats?.prepareRemoteEntry(logged),
-      handleRemoteEntry(author, logged, local) {
-        conflicts?.detector.handleRemoteEntry(author, logged, local);
-        lineFormats?.handleRemoteEntry(logged, local);
-      },
+      handleRemoteEntry: (_author, logged, local) => lineFormats?.handleRemoteEntry(logged, local),
       handleOwnEntry(logged, expected) {
         // The repair's indexes do not include what a later revision has added.
         if (areEditsEqual(logged, expected)) lineFormats?.handleOwnEntry(logged);
@@ -167,16 +158,18 @@ export class Recovery {
         const isLast = state.pendingEdits.length === 0;
         // Typing joins only the last edit, so only its entry can be a later revision than the record's.
         if (!(isLast ? containsEdit(logged, expected) : areEditsEqual(logged, expected))) {
-          finishSession(createRejection("partly_saved", PARTLY_SAVED_MESSAGE, [expected, ...getPendingEdits()]));
+          finishSession(createRejection("partly_saved", PARTLY_SAVED_MESSAGE, [expected, ...state.getUnsavedEdits()]));
           return;
         }
-        if (state.seq > headSeqAtOpen!) savedEdits.push(logged);
+        // An empty edit of the record only carries an original.
+        const isEmpty = record.edits.at(-1 - state.pendingEdits.length)!.length === 0;
+        if (state.seq > headSeqAtOpen! && !isEmpty) savedEdits.push(logged);
         if (isLast) finishSession(null);
       },
       handleRejection: ({ code, message }, edits) => finishSession(createRejection(code, message, edits)),
       handleFailure(error) {
         if (error.code === "closed" || TOKEN_ERROR_CODES.includes(error.code)) outcome.reject(error);
-        else outcome.resolve(createRejection(error.code, error.message, getPendingEdits()));
+        else outcome.resolve(createRejection(error.code, error.message, state.getUnsavedEdits()));
       },
     });
     this.#sessions.add(session);
@@ -184,7 +177,6 @@ export class Recovery {
     if (!this.#isDisconnected) session.stream.connect();
     const rejection = await outcome.promise.finally(() => {
       this.#sessions.delete(session);
-      adoptConflicts(conflicts?.collectConflicts() ?? null);
       if (savedEdits.length > 0 && !isRepair) this.savedEdits.push(savedEdits);
       this.#listener.handleRecoveryProgress();
     });
@@ -206,10 +198,15 @@ function restoreState({
   firstClientSeq,
   edits,
   continuationFlags,
+  originals,
 }: StoredEdits): SyncState {
   const state = new SyncState();
   Object.assign(state, { user, clientId, generation, resumeToken, seq: baseSeq, nextClientSeq: firstClientSeq });
-  toEdits(edits).forEach((edit, index) => state.appendPendingEdit(edit, continuationFlags?.[index] ?? false));
+  state.originals.mayAddEdit = false;
+  for (const [index, edit] of toEdits(edits).entries()) {
+    const pendingEdit = state.appendPendingEdit(edit, continuationFlags?.[index] ?? false);
+    pendingEdit.originals = originals?.[index] ?? pendingEdit.originals;
+  }
   return state;
 }
 

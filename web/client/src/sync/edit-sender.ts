@@ -1,6 +1,8 @@
 import { LatticeError } from "../errors.js";
-import { encodeSubmit } from "../protocol/client-messages.js";
+import { ByteWriter } from "../protocol/byte-writer.js";
+import { encodeSubmit, type Submission } from "../protocol/client-messages.js";
 import { encodeEdit } from "../protocol/edit-codec.js";
+import { FEATURE_LEVELS } from "../protocol/feature-level.js";
 import type { MessageOf } from "../protocol/server-messages.js";
 import { Timer } from "../util/timer.js";
 import type { Connection } from "./connection.js";
@@ -60,6 +62,7 @@ export class EditSender {
   start(headSeq: number): void {
     this.#mode = "sending";
     this.#minRoundTripMillis = null;
+    if (this.#upload?.hasOriginals && this.#state.featureLevel < FEATURE_LEVELS.originals) this.#upload = null;
     if (this.#upload?.mayBeHeld && this.#largeEdit === this.#state.pendingEdits[0]) this.#upload.restart();
     else this.#upload = null;
     this.handleReset(headSeq);
@@ -160,12 +163,11 @@ export class EditSender {
   }
 
   #sendWindow(connection: Connection): void {
-    const { pendingEdits, seq: baseSeq } = this.#state;
+    const { pendingEdits } = this.#state;
     while (this.#upload === null && this.#sentCount < Math.min(pendingEdits.length, MAX_IN_FLIGHT_COUNT)) {
       const pendingEdit = pendingEdits[this.#sentCount]!;
       if (this.#sentCount > 0 && !this.#canPipelineEdit(pendingEdit)) return;
-      const { clientSeq, edit, isContinuation } = pendingEdit;
-      const submission = { clientSeq, baseSeq, attempt: this.#attempt, delta: encodeEdit(edit), isContinuation };
+      const submission = this.#createSubmission(pendingEdit);
       if (submission.delta.length <= PART_BYTES) {
         this.#recordTransmission(pendingEdit);
         connection.send(encodeSubmit(submission));
@@ -177,6 +179,14 @@ export class EditSender {
     if (this.#upload === null) return;
     if (this.#sentCount === 0) this.#recordTransmission(pendingEdits[0]!);
     this.#upload.sendParts(connection, this.#attempt);
+  }
+
+  #createSubmission({ clientSeq, edit, isContinuation, originals }: PendingEdit): Submission {
+    const { seq: baseSeq, featureLevel } = this.#state;
+    const originalsBytes = featureLevel < FEATURE_LEVELS.originals ? 0 : originals.length;
+    let delta = encodeEdit(edit);
+    if (originalsBytes > 0) delta = new ByteWriter().writeRaw(delta).writeRaw(originals).toBytes();
+    return { clientSeq, baseSeq, attempt: this.#attempt, delta, isContinuation, originalsBytes };
   }
 
   #canPipelineEdit(pendingEdit: PendingEdit): boolean {

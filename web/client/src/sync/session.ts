@@ -25,9 +25,9 @@ export interface SessionListener {
   /** Called before `logged` acknowledges the oldest pending edit, of which it may be an earlier revision. */
   prepareOwnEntry?(logged: Edit): void;
   handleOwnEntry(logged: Edit, expected: Edit): void;
-  /** `edits` will never be saved. They apply in order to the version `seq`. */
+  /** `edits` will never be saved. They apply in order to the version `seq`, and there may be none. */
   handleRejection(error: LatticeError, edits: readonly Edit[]): void;
-  /** Receives OPENED, HEARTBEAT, PRESENCE, TOKEN_ACCEPTED and FROZEN. */
+  /** Receives OPENED, and every message that is not about the content or its transfer. */
   handleMessage?(message: ServerMessage): void;
   /** A part of a snapshot or of a large page of entries has arrived. */
   handleDownloadProgress?(): void;
@@ -165,6 +165,7 @@ export class Session implements StreamListener {
     }
     state.user = opened.user;
     state.featureLevel = opened.featureLevel;
+    state.originals.handleOpened();
     this.sender.stop();
     this.#snapshot = opened.sendsSnapshot ? { opened, offset: opened.snapshotOffset } : null;
     if (opened.snapshotOffset === 0 && this.#download?.opened) this.#download = null;
@@ -216,13 +217,11 @@ export class Session implements StreamListener {
   #applyRejection({ code, message }: MessageOf<"rejected">): void {
     this.#rejection = null;
     const error = new LatticeError(code, message);
-    const rejectedEdits = this.#state.replaceClientId();
-    for (const pendingEdit of rejectedEdits) pendingEdit.saved.reject(error);
+    const rejectedEdits = this.#state.getUnsavedEdits();
+    for (const pendingEdit of this.#state.pendingEdits) pendingEdit.saved.reject(error);
+    this.#state.replaceClientId();
     // The sender stays stopped until the connection with the new client ID is open.
     this.stream.reopen();
-    this.#listener.handleRejection(
-      error,
-      rejectedEdits.map((pendingEdit) => pendingEdit.edit),
-    );
+    this.#listener.handleRejection(error, rejectedEdits);
   }
 }

@@ -5,12 +5,15 @@ import { LatticeError } from "../errors.js";
 import { FEATURE_LEVELS, INITIAL_FEATURE_LEVEL } from "../protocol/feature-level.js";
 import { Deferred } from "../util/deferred.js";
 import { createRandomId } from "../util/random.js";
+import { Originals } from "./originals.js";
+import { RecentEntries } from "./recent-entries.js";
 import { TypingRun } from "./typing-run.js";
 
 /** Typing is composed while it waits, so only very large edits and `startsEntry` can reach this. */
 const MAX_PENDING_EDIT_COUNT = 1000;
 /** In a longer queue, an edit with `insertsFirst` is composed like any other, and may lose its flag. */
 const MAX_UNCOMPOSED_EDIT_COUNT = 200;
+const NO_ORIGINALS = new Uint8Array(0);
 
 /** A local edit that the stream has not acknowledged. */
 export class PendingEdit {
@@ -23,6 +26,11 @@ export class PendingEdit {
    * the edit store or in a copy of it, and reach the log first.
    */
   isComposed = false;
+  createdAtMillis = performance.now();
+  /** Whether it is in an original, or only carries one. Nothing may then be composed into it. */
+  isCovered = false;
+  /** The encoded originals that travel with it. */
+  originals: Uint8Array = NO_ORIGINALS;
 
   constructor(
     public clientSeq: number,
@@ -46,6 +54,25 @@ export class SyncState {
   nextClientSeq = 1;
   pendingEdits: PendingEdit[] = [];
   readonly typingRun = new TypingRun();
+  readonly originals = new Originals(this);
+  readonly recentEntries = new RecentEntries();
+
+  /** Every edit with a lower `clientSeq` is saved. */
+  get firstPendingClientSeq(): number {
+    return this.nextClientSeq - this.pendingEdits.length;
+  }
+
+  /** Returns the pending edits without those that only carry an original. */
+  getUnsavedEdits(): Edit[] {
+    return this.pendingEdits
+      .filter(({ edit, originals }) => !edit.isEmpty || originals.length === 0)
+      .map(({ edit }) => edit);
+  }
+
+  /** Maps an index of the local copy to the version `seq`. One in pending text maps to where that is inserted. */
+  toStoredIndex(index: number): number {
+    return this.pendingEdits.reduceRight((result, { edit }) => edit.revertPosition(result), index);
+  }
 
   /** Throws unless another local edit fits in the queue. */
   requireCapacity(): void {
@@ -65,7 +92,13 @@ export class SyncState {
       (this.typingRun.recordEdit(edit, isTyped) || insertsFirst) && this.featureLevel >= FEATURE_LEVELS.continuations;
     const last = this.pendingEdits.at(-1);
     const needsOwnFlag = insertsFirst && !last?.isContinuation && this.pendingEdits.length < MAX_UNCOMPOSED_EDIT_COUNT;
-    if (mayCompose && !needsOwnFlag && last?.sendCount === 0 && canCompose(last, edit, isContinuation)) {
+    if (
+      mayCompose &&
+      !needsOwnFlag &&
+      last?.sendCount === 0 &&
+      !last.isCovered &&
+      canCompose(last, edit, isContinuation)
+    ) {
       if (last.edit.insertedLength === 0) last.isContinuation = isContinuation;
       last.edit = last.edit.compose(edit);
       last.isComposed = true;
@@ -90,6 +123,7 @@ export class SyncState {
         `Entry ${this.seq + 1} has this client's clientSeq=${clientSeq}, expected ${oldest?.clientSeq ?? "none"}`,
       );
     }
+    this.originals.prepareOwnEntry(clientSeq);
     this.seq++;
     this.pendingEdits.shift();
     return oldest;
@@ -98,6 +132,7 @@ export class SyncState {
   /** Replaces the oldest pending edit by two that have its effect. No later one may have been sent. */
   splitOldestEdit(first: Edit, second: Edit): void {
     const oldest = this.pendingEdits[0]!;
+    this.originals.clear();
     const firstPart = new PendingEdit(oldest.clientSeq, first, false);
     for (const pendingEdit of this.pendingEdits) pendingEdit.clientSeq++;
     this.nextClientSeq++;
@@ -107,6 +142,7 @@ export class SyncState {
 
   /** Advances past another client's entry, and returns it transformed for the local copy. `logged` is not modified. */
   transformRemoteEdit(logged: Edit): Edit {
+    if (this.pendingEdits.length > 0) this.originals.prepareRemoteEntry();
     this.seq++;
     const local = this.pendingEdits.length === 0 ? logged : logged.clone();
     for (const { edit, isContinuation } of this.pendingEdits) Edit.transformPair(local, edit, isContinuation);
@@ -114,14 +150,13 @@ export class SyncState {
     return local;
   }
 
-  /** Takes a new client ID after a rejection has closed the current one, and returns the edits that it loses. */
-  replaceClientId(): PendingEdit[] {
-    const abandonedEdits = this.pendingEdits;
+  /** Takes a new client ID after a rejection has closed the current one, and drops the pending edits. */
+  replaceClientId(): void {
     this.pendingEdits = [];
     this.typingRun.clear();
+    this.originals.clear();
     this.clientId = createRandomId();
     this.nextClientSeq = 1;
-    return abandonedEdits;
   }
 }
 

@@ -30,6 +30,10 @@ export class Upload {
     return this.#edit.baseSeq;
   }
 
+  get hasOriginals(): boolean {
+    return this.#edit.originalsBytes > 0;
+  }
+
   get isComplete(): boolean {
     return this.#confirmedBytes === this.#edit.delta.length;
   }

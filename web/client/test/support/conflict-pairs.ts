@@ -3,7 +3,7 @@ import { Delta } from "../../src/delta/delta.js";
 import type { LatticeDocument } from "../../src/types.js";
 import { advanceTime, FakeCluster, insertAt } from "./fake-cluster.js";
 
-export const SETTLE_MILLIS = 3000;
+export const SETTLE_MILLIS = 4000;
 
 export async function openPair(text: string | Delta, latencyMillis = 75) {
   const cluster = new FakeCluster(text);
@@ -40,16 +40,4 @@ export function describeConflicts(document: LatticeDocument): Record<string, str
     text,
     ...Object.fromEntries(wordings.map((wording) => [wording.user, wording.text])),
   }));
-}
-
-/** Alice makes her change offline, and reconnects a minute after bob's. */
-export async function mergeOffline(text: string | Delta, aliceChange: string, bobChange: string) {
-  const pair = await openPair(text);
-  pair.alice.disconnect();
-  applyChange(pair.alice, aliceChange);
-  applyChange(pair.bob, bobChange);
-  await advanceTime(60_000);
-  pair.alice.reconnect();
-  await advanceTime(SETTLE_MILLIS);
-  return pair;
 }

@@ -43,7 +43,7 @@ export class FakeCluster implements Platform {
   /** One way. */
   latencyMillis = 5;
   generation = 1;
-  featureLevel = 2;
+  featureLevel = 3;
   connectionCount = 0;
   snapshotCount = 0;
   isReachable: (url: string) => boolean = () => true;

@@ -2,46 +2,68 @@ import { LatticeError } from "../../src/errors.js";
 import { ByteWriter } from "../../src/protocol/byte-writer.js";
 import type { RequestOptions } from "../../src/types.js";
 import type { FakeCluster } from "./fake-cluster.js";
+import { getDeltaText } from "./fake-log.js";
 
-const CONFLICTS_CHANGED = 40;
+const MARKS = 41;
 
-interface Report {
+export interface StoredMark {
   seq: number;
   start: number;
   end: number;
+  users: string[];
+  wordings?: { user: string; content: { ops: { insert: string }[] } }[];
 }
 
-/** The conflict routes of the HTTP API. Unlike the server, it lists every user's conflicts. */
+/** The conflict routes and MARKS. Unlike the owner, it neither finds, widens, joins nor ends a conflict. */
 export class FakeConflicts {
-  readonly reports = new Map<string, Report>();
+  readonly marks = new Map<string, StoredMark>();
+  /** The method of each request. */
+  readonly requests: string[] = [];
   isAvailable = true;
-  readonly #resolvedIds = new Set<string>();
 
   constructor(private readonly cluster: FakeCluster) {}
 
   async handleRequest(path: string, { method = "GET", body }: RequestOptions = {}): Promise<unknown> {
     await new Promise((resolve) => setTimeout(resolve, this.cluster.latencyMillis));
     if (!this.isAvailable) throw new LatticeError("unavailable", "Fake outage");
-    if (method === "GET") return this.#listConflicts();
+    this.requests.push(method);
+    if (method === "GET") return { seq: this.cluster.log.seq, conflicts: this.#listConflicts() };
     const id = /conflicts\/(\d+)/.exec(path)![1]!;
-    if (method === "DELETE") this.#resolvedIds.add(id);
-    if (this.#resolvedIds.has(id)) this.reports.delete(id);
-    else this.reports.set(id, JSON.parse(JSON.stringify(body)) as Report);
-    for (const connection of this.cluster.connections) {
-      connection.sendMessage(CONFLICTS_CHANGED, new ByteWriter().writeVarint(0));
-    }
+    this.setMark(id, method === "PUT" ? (body as StoredMark) : null);
     return { id };
   }
 
-  #listConflicts(): object {
-    const { entries, seq: headSeq } = this.cluster.log;
-    const conflicts = [...this.reports].map(([id, { seq, ...report }]) => {
-      for (const { delta } of entries.slice(seq)) {
-        report.end = delta.transformPosition(report.end, true);
-        report.start = Math.min(delta.transformPosition(report.start, false), report.end);
+  /** Stores or ends a conflict, and announces that. */
+  setMark(id: string, mark: StoredMark | null): void {
+    const fields = new ByteWriter().writeVarint(mark?.seq ?? this.cluster.log.seq);
+    if (mark === null) {
+      this.marks.delete(id);
+      fields.writeVarint(0).writeVarint(1).writeString(id);
+    } else {
+      this.marks.set(id, mark);
+      const encoded = new ByteWriter().writeString(id).writeVarint(mark.start).writeVarint(mark.end);
+      mark.users.reduce((writer, user) => writer.writeString(user), encoded.writeVarint(mark.users.length));
+      fields
+        .writeVarint(1)
+        .writeBytes(encoded.writeBoolean(mark.wordings !== undefined).toBytes())
+        .writeVarint(0);
+    }
+    for (const connection of this.cluster.connections) connection.sendMessage(MARKS, fields);
+  }
+
+  /** Returns the current text of each distinct marked passage. */
+  listMarkedTexts(): string[] {
+    const content = this.cluster.log.getContent();
+    return [...new Set(this.#listConflicts().map(({ start, end }) => getDeltaText(content.slice(start, end))))];
+  }
+
+  #listConflicts() {
+    return [...this.marks].map(([id, { seq, ...mark }]) => {
+      for (const { delta } of this.cluster.log.entries.slice(seq)) {
+        mark.end = delta.transformPosition(mark.end, true);
+        mark.start = Math.min(delta.transformPosition(mark.start, false), mark.end);
       }
-      return { id, ...report };
+      return { id, wordings: [], ...mark };
     });
-    return { seq: headSeq, conflicts };
   }
 }

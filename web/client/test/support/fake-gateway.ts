@@ -214,10 +214,12 @@ export class FakeConnection implements Socket {
     attempt,
     delta: encodedDelta,
     isContinuation,
+    originalsBytes,
   }: ReturnType<typeof readSubmit>): void {
     const { user, clientId } = this;
     const delta = new Delta(readEdit(new ByteReader(encodedDelta)).toOps());
     const submission: Submission = { user, clientId, clientSeq, baseSeq, attempt, delta, isContinuation };
+    if (originalsBytes > 0) submission.originals = encodedDelta.subarray(-originalsBytes);
     this.cluster.submissions.push(submission);
     if (this.cluster.ignoresSubmissions) return;
     const outcome = this.cluster.log.submitEdit(submission);

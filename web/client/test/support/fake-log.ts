@@ -13,6 +13,7 @@ export interface Submission extends LogEntry {
   baseSeq: number;
   attempt: number;
   isContinuation?: boolean;
+  originals?: Uint8Array;
 }
 
 interface ClientRecord {

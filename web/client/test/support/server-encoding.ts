@@ -29,6 +29,7 @@ export function readSubmit(reader: ByteReader) {
     attempt: reader.readVarint(),
     delta: reader.readBytes(),
     isContinuation: reader.readBoolean(),
+    originalsBytes: reader.readVarint(),
   };
 }
 

@@ -1,6 +1,7 @@
 import { expect, it } from "vitest";
 import { Delta } from "../../src/delta/delta.js";
 import { advanceTime, FakeCluster, insertAt, useFakeTimers } from "../support/fake-cluster.js";
+import { RandomEdits } from "../support/random-edits.js";
 
 useFakeTimers();
 
@@ -138,3 +139,91 @@ it("keeps only undoDepth steps", async () => {
   while (document.canUndo()) document.undo();
   expect(document.getText()).toBe("a\n");
 });
+
+it.for([
+  { inserted: "10", expected: "within 10100 days\n" },
+  { inserted: "1000", expected: "within 1000100 days\n" },
+  { inserted: "100,000", expected: "within 100,000100 days\n" },
+  { inserted: "100", expected: "within 100 days\n" },
+])("restores 100 beside another user's $inserted unless that is the same word", async ({ inserted, expected }) => {
+  const cluster = new FakeCluster("within 100 days\n");
+  const document = await cluster.openDocument();
+  void document.submit(deleteAt(7, 3));
+  await advanceTime(20);
+  cluster.appendRemoteEdit(insertAt(7, inserted));
+  await advanceTime(20);
+  document.undo();
+  expect(document.getText()).toBe(expected);
+});
+
+it("restores text once that two steps deleted, after another user has restored all of it", async () => {
+  const cluster = new FakeCluster("for 24 months.\n");
+  const document = await cluster.openDocument();
+  for (const length of [3, 6]) void document.submit(deleteAt(4, length), { undo: "step" });
+  await advanceTime(20);
+  cluster.appendRemoteEdit(insertAt(4, "24 months"));
+  await advanceTime(20);
+  while (document.canUndo()) document.undo();
+  expect(document.getText()).toBe("for 24 months.\n");
+});
+
+it.for([1, 2, 3])("passes through every earlier version and back, with seed %i", async (seed) => {
+  const random = new RandomEdits(seed);
+  const document = await new FakeCluster("The buyer\nshall pay\n250 now.\n".repeat(seed)).openDocument();
+  const versions = [document.getContents()];
+  const addVersion = () => {
+    if (versions.at(-1)!.diff(document.getContents()).ops.length > 0) versions.push(document.getContents());
+  };
+  for (let stepCount = 0; stepCount < 300; stepCount++) {
+    if (random.drawInteger(8) === 0 && document.canUndo()) {
+      document.undo();
+      versions.pop();
+      expect(document.getContents()).toEqual(versions.at(-1));
+    }
+    // The marker makes each step change the content.
+    void document.submit(insertAt(0, "#"), { undo: "step" });
+    for (let count = random.drawInteger(3); count > 0; count--) {
+      void document.submit(new Delta().retain(1).concat(random.drawEdit(document.getText(1))), { undo: "extend" });
+    }
+    addVersion();
+  }
+  for (const expected of versions.toReversed().slice(1))
+    expect([document.undo() !== null, document.getContents()]).toEqual([true, expected]);
+  for (const expected of versions.slice(1))
+    expect([document.redo() !== null, document.getContents()]).toEqual([true, expected]);
+});
+
+it.for([1, 2, 3, 4, 5, 6])(
+  "undoes all of its own characters and none of another user's, with seed %i",
+  async (seed) => {
+    const random = new RandomEdits(seed);
+    // Every character is distinct, so no insert is a duplicate.
+    let codePoint = 0x4e00;
+    const createText = (length: number) => String.fromCharCode(...Array.from({ length }, () => codePoint++));
+    const cluster = new FakeCluster(`${createText(50)}\n`);
+    const document = await cluster.openDocument();
+    const expected = new Set(document.getText());
+    for (let editCount = 0; editCount < 600; editCount++) {
+      const text = document.getText();
+      const index = random.drawInteger(text.length);
+      const [inserted, deleted] = [
+        createText(random.drawInteger(4)),
+        text.slice(0, -1).slice(index, index + random.drawInteger(4)),
+      ];
+      const delta = insertAt(index, inserted).delete(deleted.length).chop();
+      if (random.drawInteger(2) === 0) {
+        void document.submit(delta, { undo: random.drawItem(["step", "extend"] as const) });
+      } else {
+        cluster.appendRemoteEdit(delta);
+        for (const character of inserted) expected.add(character);
+        for (const character of deleted) expected.delete(character);
+      }
+      await advanceTime(20);
+    }
+    const finalText = document.getText();
+    while (document.canUndo()) document.undo();
+    expect(Array.from(document.getText()).sort()).toEqual([...expected].sort());
+    while (document.canRedo()) document.redo();
+    expect(document.getText()).toBe(finalText);
+  },
+);

@@ -1,12 +1,14 @@
-import type { Conflict, LatticeDocument } from "@lattice-docs/client";
+import type { Conflict } from "@lattice-docs/client";
 import { TextSelection } from "prosemirror-state";
 import type { EditorContext } from "../app/context.js";
 import { createButton, createElement, throttleCalls } from "../app/dom.js";
 import { convertIndexToPosition } from "../binding/conversion.js";
-import { getParticipantName } from "../presence/participant-color.js";
+import { describeUsers, getUserName } from "./user-names.js";
 
 const CONTEXT_LENGTH = 40;
 const REFRESH_INTERVAL_MILLIS = 250;
+/** A conflict cannot be resolved sooner after it appears, because that click was meant for what the panel showed before. */
+const MIN_DISPLAY_MILLIS = 800;
 
 /**
  * Shows one open conflict at a time: its passage, and each user's wording. The panel floats over a corner of the window
@@ -25,10 +27,16 @@ class ConflictPanel {
   readonly #context: EditorContext;
   readonly #title = createElement("strong", { role: "alert" });
   readonly #passage = createElement("p", { className: "conflict-passage" });
+  readonly #users = createElement("p", { className: "conflict-users" });
+  readonly #keepButton = createButton("Keep as it reads", () => this.#resolveConflict(undefined));
   readonly #wordings = createElement("div", {});
   readonly #nextButton = createButton("Next", () => this.#showNext());
   #conflict: Conflict | undefined;
   #conflictIndex = 0;
+  #knownIds = new Set<string>();
+  #displayedId: string | undefined;
+  /** Runs until the displayed conflict may be resolved. */
+  #displayTimerId: number | undefined;
 
   constructor(context: EditorContext) {
     this.#context = context;
@@ -36,13 +44,14 @@ class ConflictPanel {
       "div",
       { className: "conflict-actions" },
       createButton("Show in text", () => this.#revealPassage()),
-      createButton("Keep as it reads", () => this.#resolveConflict(undefined)),
+      this.#keepButton,
       this.#nextButton,
     );
-    this.element.append(this.#title, this.#passage, this.#wordings, actions);
+    this.element.append(this.#title, this.#passage, this.#users, this.#wordings, actions);
     const { liveDocument, binding } = context;
     const scheduleRender = throttleCalls(() => this.#render(), REFRESH_INTERVAL_MILLIS);
-    for (const name of ["conflicts", "role", "frozen", "error"] as const) liveDocument.on(name, () => this.#render());
+    for (const name of ["role", "frozen", "error"] as const) liveDocument.on(name, () => this.#render());
+    liveDocument.on("conflicts", scheduleRender);
     binding.onUpdate(() => {
       if (this.#conflict !== undefined) scheduleRender();
     });
@@ -52,12 +61,24 @@ class ConflictPanel {
   #render(): void {
     const { liveDocument, binding } = this.#context;
     const conflicts = liveDocument.getConflicts();
+    const isOwn = (conflict: Conflict | undefined) => conflict?.users.includes(liveDocument.user) === true;
+    // A new conflict of this user's replaces one between others.
+    const isNewOwn = (conflict: Conflict) =>
+      isOwn(conflict) && !isOwn(this.#conflict) && !this.#knownIds.has(conflict.id);
+    this.#conflict = conflicts.find(isNewOwn) ?? this.#conflict;
+    this.#knownIds = new Set(conflicts.map(({ id }) => id));
     const knownIndex = conflicts.findIndex(({ id }) => id === this.#conflict?.id);
     this.#conflictIndex =
       knownIndex >= 0 ? knownIndex : Math.max(Math.min(this.#conflictIndex, conflicts.length - 1), 0);
     const conflict = (this.#conflict = conflicts[this.#conflictIndex]);
     this.element.hidden = conflict === undefined;
+    if (conflict?.id !== this.#displayedId) this.#startDisplayTimer();
+    this.#displayedId = conflict?.id;
     if (conflict === undefined) return;
+    const isResolvable = binding.view.editable && this.#displayTimerId === undefined;
+    this.#keepButton.disabled = !isResolvable;
+    this.#users.hidden = conflict.wordings.length > 0;
+    if (!this.#users.hidden) setText(this.#users, `${describeUsers(liveDocument, conflict.users)}.`);
     const counter = conflicts.length > 1 ? ` (${this.#conflictIndex + 1} of ${conflicts.length})` : "";
     setText(this.#title, `Conflicting changes${counter}`);
     this.#nextButton.hidden = conflicts.length < 2;
@@ -76,8 +97,16 @@ class ConflictPanel {
       const row = rows[index] ?? this.#wordings.appendChild(this.#createWordingRow(index));
       setText(row.querySelector("span")!, `${getUserName(liveDocument, user)} ${text === "" ? "deleted it" : "wrote"}`);
       setText(row.querySelector("q")!, text);
-      row.querySelector("button")!.disabled = !binding.view.editable;
+      row.querySelector("button")!.disabled = !isResolvable;
     }
+  }
+
+  #startDisplayTimer(): void {
+    clearTimeout(this.#displayTimerId);
+    this.#displayTimerId = window.setTimeout(() => {
+      this.#displayTimerId = undefined;
+      this.#render();
+    }, MIN_DISPLAY_MILLIS);
   }
 
   #createWordingRow(index: number): HTMLElement {
@@ -89,6 +118,7 @@ class ConflictPanel {
   #resolveConflict(wordingIndex: number | undefined): void {
     const { binding } = this.#context;
     if (this.#conflict !== undefined) binding.resolveConflict(this.#conflict.id, wordingIndex);
+    this.#render();
     binding.view.focus();
   }
 
@@ -107,12 +137,6 @@ class ConflictPanel {
     view.focus();
     view.dispatch(transaction.setSelection(selection).scrollIntoView());
   }
-}
-
-function getUserName(liveDocument: LatticeDocument, user: string): string {
-  if (user === liveDocument.user) return "You";
-  const participant = liveDocument.getParticipants().find((candidate) => candidate.user === user);
-  return participant === undefined ? user : getParticipantName(participant);
 }
 
 /** Leaves equal text alone, which a screen reader would otherwise announce again. */

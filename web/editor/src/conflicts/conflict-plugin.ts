@@ -1,17 +1,21 @@
-import type { LatticeDocument } from "@lattice-docs/client";
-import { Plugin } from "prosemirror-state";
-import { Decoration, DecorationSet } from "prosemirror-view";
+import type { LatticeDocument, Overlap } from "@lattice-docs/client";
+import type { Node } from "prosemirror-model";
+import { type EditorState, Plugin, type PluginView } from "prosemirror-state";
+import { Decoration, DecorationSet, type EditorView } from "prosemirror-view";
 import { convertIndexToPosition } from "../binding/conversion.js";
+import { getUserName } from "./user-names.js";
 
-function formatRanges(decorations: readonly Decoration[]): string {
-  return decorations
-    .filter(({ from, to }) => from < to)
-    .map(({ from, to }) => `${from}-${to}`)
-    .sort()
-    .join();
+const OVERLAP_DISPLAY_MILLIS = 4000;
+
+/** A decoration of an overlap has the time at which it ends. One of a conflict has none. */
+interface DecorationSpec {
+  readonly endsAtMillis?: number;
 }
 
-/** Highlights the passage of each open conflict with the class `lattice-conflict`. */
+/**
+ * Highlights the passage of each open conflict with the class `lattice-conflict`. The last passage that another user has
+ * changed while this user was changing it gets `lattice-overlap` for a few seconds, with that user's name in `data-label`.
+ */
 export function createConflictPlugin(liveDocument: LatticeDocument): Plugin {
   const plugin: Plugin<DecorationSet> = new Plugin<DecorationSet>({
     state: {
@@ -21,43 +25,113 @@ export function createConflictPlugin(liveDocument: LatticeDocument): Plugin {
         decorations.map(transaction.mapping, transaction.doc),
     },
     props: { decorations: (state) => plugin.getState(state) },
-    view(view) {
-      let frameRequestId: number | null = null;
-      const updateDecorations = () => {
-        frameRequestId = null;
-        // Redrawing a line can end a composition in it.
-        if (view.composing) {
-          scheduleUpdate();
-          return;
-        }
-        // The update would otherwise restore a selection that the browser has moved and not yet reported.
-        if (view.hasFocus()) view.dom.ownerDocument.dispatchEvent(new Event("selectionchange"));
-        const { doc, tr: transaction } = view.state;
-        const decorations = liveDocument.getConflicts().map(({ start, end }) =>
-          Decoration.inline(convertIndexToPosition(doc, start), convertIndexToPosition(doc, end), {
-            class: "lattice-conflict",
-          }),
-        );
-        // Mapping has usually moved the decorations already, and a second update would double the cost of a frame.
-        if (formatRanges(decorations) === formatRanges(plugin.getState(view.state)!.find())) return;
-        view.dispatch(transaction.setMeta(plugin, DecorationSet.create(doc, decorations)));
-      };
-      const scheduleUpdate = () => {
-        frameRequestId ??= requestAnimationFrame(updateDecorations);
-      };
-      const unsubscribe = liveDocument.on("conflicts", scheduleUpdate);
-      if (liveDocument.getConflicts().length > 0) scheduleUpdate();
-      return {
-        // The SDK's indexes are ahead of the screen while remote edits await rendering, so each edit corrects them.
-        update(_view, previous) {
-          if (previous.doc !== view.state.doc && plugin.getState(previous) !== DecorationSet.empty) scheduleUpdate();
-        },
-        destroy() {
-          unsubscribe();
-          if (frameRequestId !== null) cancelAnimationFrame(frameRequestId);
-        },
-      };
-    },
+    view: (view) => new ConflictHighlighter(view, liveDocument, plugin),
   });
   return plugin;
+}
+
+class ConflictHighlighter implements PluginView {
+  readonly #view: EditorView;
+  readonly #liveDocument: LatticeDocument;
+  readonly #plugin: Plugin<DecorationSet>;
+  readonly #unsubscribers: (() => void)[];
+  /** An overlap that is not yet displayed. Its indexes refer to the SDK's copy. */
+  #overlap: Overlap | null = null;
+  #hasConflicts = false;
+  #frameRequestId: number | null = null;
+  #expiryTimerId: number | undefined;
+
+  constructor(view: EditorView, liveDocument: LatticeDocument, plugin: Plugin<DecorationSet>) {
+    this.#view = view;
+    this.#liveDocument = liveDocument;
+    this.#plugin = plugin;
+    this.#unsubscribers = [
+      liveDocument.on("conflicts", () => this.#scheduleUpdate()),
+      liveDocument.on("overlap", (overlap) => {
+        this.#overlap = overlap;
+        this.#scheduleUpdate();
+      }),
+      liveDocument.on("change", (change) => {
+        if (this.#overlap === null) return;
+        const { user, start, end } = this.#overlap;
+        this.#overlap = { user, start: change.transformPosition(start), end: change.transformPosition(end) };
+      }),
+    ];
+    if (liveDocument.getConflicts().length > 0) this.#scheduleUpdate();
+  }
+
+  /** The SDK's indexes are ahead of the screen while remote edits await rendering, so each edit corrects them. */
+  update(view: EditorView, previous: EditorState): void {
+    if (previous.doc !== view.state.doc && this.#hasConflicts) this.#scheduleUpdate();
+  }
+
+  destroy(): void {
+    for (const unsubscribe of this.#unsubscribers) unsubscribe();
+    clearTimeout(this.#expiryTimerId);
+    if (this.#frameRequestId !== null) cancelAnimationFrame(this.#frameRequestId);
+  }
+
+  #scheduleUpdate(): void {
+    this.#frameRequestId ??= requestAnimationFrame(() => {
+      this.#frameRequestId = null;
+      // Redrawing a line can end a composition in it.
+      if (this.#view.composing) this.#scheduleUpdate();
+      else this.#updateDecorations();
+    });
+  }
+
+  #updateDecorations(): void {
+    const view = this.#view;
+    // The update would otherwise restore a selection that the browser has moved and not yet reported.
+    if (view.hasFocus()) view.dom.ownerDocument.dispatchEvent(new Event("selectionchange"));
+    const { doc, tr: transaction } = view.state;
+    const current = this.#plugin.getState(view.state)!.find();
+    const conflicts = this.#liveDocument.getConflicts();
+    this.#hasConflicts = conflicts.length > 0;
+    const decorations = conflicts.map((conflict) =>
+      Decoration.inline(...convertRange(doc, conflict), { class: "lattice-conflict" }),
+    );
+    if (this.#overlap !== null) decorations.push(...this.#createOverlapDecorations(doc, this.#overlap));
+    else
+      decorations.push(
+        ...current.filter(({ spec }) => ((spec as DecorationSpec).endsAtMillis ?? 0) > performance.now()),
+      );
+    this.#overlap = null;
+    // Mapping has usually moved the decorations already, and a second update would double the cost of a frame.
+    if (formatDecorations(decorations) === formatDecorations(current)) return;
+    view.dispatch(transaction.setMeta(this.#plugin, DecorationSet.create(doc, decorations)));
+  }
+
+  #createOverlapDecorations(doc: Node, overlap: Overlap): Decoration[] {
+    const [from, to] = convertRange(doc, overlap);
+    const spec = { endsAtMillis: performance.now() + OVERLAP_DISPLAY_MILLIS, inclusiveEnd: true };
+    const label = `${getUserName(this.#liveDocument, overlap.user)} also changed this`;
+    clearTimeout(this.#expiryTimerId);
+    this.#expiryTimerId = window.setTimeout(() => this.#scheduleUpdate(), OVERLAP_DISPLAY_MILLIS + 1);
+    // Formats split a passage into several elements, of which only the first gets the label.
+    const firstText = doc.resolve(from).nodeAfter?.text ?? "";
+    const labelEnd = Math.min(from + (Array.from(firstText.slice(0, 2))[0]?.length ?? 1), to);
+    return [
+      Decoration.inline(from, to, { class: "lattice-overlap" }, spec),
+      Decoration.inline(from, labelEnd, { "data-label": label }, { ...spec, inclusiveEnd: false }),
+    ];
+  }
+}
+
+/** An empty passage is shown by the words on both sides of it. */
+function convertRange(doc: Node, { start, end }: Pick<Overlap, "start" | "end">): [from: number, to: number] {
+  const [from, to] = [convertIndexToPosition(doc, start), convertIndexToPosition(doc, end)];
+  if (from < to) return [from, to];
+  const { nodeBefore, nodeAfter } = doc.resolve(from);
+  const before = /\S*\s?$/u.exec(nodeBefore?.text?.slice(-20) ?? "")![0];
+  const after = /^\s?\S*/u.exec(nodeAfter?.text?.slice(0, 20) ?? "")![0];
+  return [from - before.length, to + after.length];
+}
+
+function formatDecorations(decorations: readonly Decoration[]): string {
+  return decorations
+    .filter(({ from, to }) => from < to)
+    .map(({ from, to, spec }) => `${from}-${to}-${(spec as DecorationSpec).endsAtMillis}`)
+    .sort()
+    .join();
 }

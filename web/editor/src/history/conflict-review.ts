@@ -1,8 +1,18 @@
-import { type Client, type DeltaLike, getInsertedText, Delta, LatticeError } from "@lattice-docs/client";
+import {
+  type Client,
+  type DeltaLike,
+  getInsertedText,
+  Delta,
+  type LatticeDocument,
+  LatticeError,
+} from "@lattice-docs/client";
 import { createElement } from "../app/dom.js";
+import { describeUsers, getUserName } from "../conflicts/user-names.js";
 
 interface StoredConflict {
   readonly id: string;
+  /** A gateway of release 0.2.0 lists none, and always has wordings. */
+  readonly users?: readonly string[];
   readonly wordings: readonly { readonly user: string; readonly content: DeltaLike }[];
 }
 
@@ -10,32 +20,33 @@ interface StoredConflict {
 export class ConflictReview {
   readonly element: HTMLElement;
   readonly #client: Client;
-  readonly #documentId: string;
+  readonly #liveDocument: LatticeDocument;
   readonly #list = createElement("ul", { className: "freeze-changes", tabIndex: 0, ariaLabel: "Open conflicts" });
   readonly #acceptance = createElement("input", { type: "checkbox" });
   #displayedIds: string[] = [];
 
-  constructor(client: Client, documentId: string) {
+  constructor(client: Client, liveDocument: LatticeDocument) {
     this.#client = client;
-    this.#documentId = documentId;
+    this.#liveDocument = liveDocument;
     const label = createElement("label", {}, this.#acceptance, " Freeze these passages as they now read");
     this.element = createElement("div", { hidden: true }, this.#list, label);
   }
 
-  /** Displays the open conflicts, and rejects unless the user has accepted each of them. */
-  async requireAcceptance(): Promise<void> {
+  /** Displays the open conflicts, and rejects unless the user has accepted each of them. Returns whether there are any. */
+  async requireAcceptance(): Promise<boolean> {
     const conflicts = await this.#readConflicts();
     if (conflicts.some(({ id }) => !this.#displayedIds.includes(id))) this.#acceptance.checked = false;
     this.#displayedIds = conflicts.map(({ id }) => id);
-    this.#list.replaceChildren(...conflicts.map(renderConflict));
+    this.#list.replaceChildren(...conflicts.map((conflict) => renderConflict(conflict, this.#liveDocument)));
     this.element.hidden = conflicts.length === 0;
     if (conflicts.length > 0 && !this.#acceptance.checked) {
       throw new Error("Not frozen: conflicting changes are unresolved. Ask their authors to choose a wording.");
     }
+    return conflicts.length > 0;
   }
 
   async #readConflicts(): Promise<StoredConflict[]> {
-    const path = `/v1/documents/${this.#documentId}/conflicts?all=true`;
+    const path = `/v1/documents/${this.#liveDocument.id}/conflicts?all=true`;
     try {
       return (await this.#client.requestJson<{ conflicts: StoredConflict[] }>(path)).conflicts;
     } catch (error) {
@@ -46,10 +57,16 @@ export class ConflictReview {
   }
 }
 
-function renderConflict({ wordings }: StoredConflict): HTMLElement {
+function renderConflict({ id, users = [], wordings }: StoredConflict, liveDocument: LatticeDocument): HTMLElement {
   const descriptions = wordings.map(({ user, content }) => {
     const text = getInsertedText([new Delta([...content.ops])]);
-    return text === "" ? `${user} deleted it` : `${user} wrote “${text.trim()}”`;
+    return `${getUserName(liveDocument, user)} ${text === "" ? "deleted it" : `wrote “${text.trim()}”`}`;
   });
+  if (wordings.length === 0) descriptions.push(describeUsers(liveDocument, users));
+  const passage = liveDocument
+    .getConflicts()
+    .find((conflict) => conflict.id === id)
+    ?.text.trim();
+  if (passage) descriptions.push(`it now reads “${passage}”`);
   return createElement("li", {}, descriptions.join("; "));
 }

@@ -1,4 +1,4 @@
-import type { DocumentHistory } from "@lattice-docs/client";
+import { type DocumentHistory, LatticeError } from "@lattice-docs/client";
 import { sendCancellableWrite } from "../app/cancellable-write.js";
 import type { EditorContext } from "../app/context.js";
 import { showDialog } from "../app/dialog.js";
@@ -10,7 +10,7 @@ import { isSeqMismatch } from "./version-dialogs.js";
 /** Freezes `seq`. If the document has changed since, the dialog displays those changes and then offers the version that has them. */
 export function showFreezeDialog(history: DocumentHistory, context: EditorContext, seq: number): void {
   const { client, liveDocument, notices, binding } = context;
-  const conflictReview = new ConflictReview(client, liveDocument.id);
+  const conflictReview = new ConflictReview(client, liveDocument);
   let reviewedSeq = seq;
   const summary = createElement("p");
   const changes = createElement("div", { className: "freeze-changes", tabIndex: 0, ariaLabel: "Later changes" });
@@ -43,16 +43,18 @@ export function showFreezeDialog(history: DocumentHistory, context: EditorContex
     const version = includesLatest.checked ? "latest" : reviewedSeq;
     // Otherwise the frozen version could lack text that is on this user's screen.
     await liveDocument.waitUntilSaved();
-    await conflictReview.requireAcceptance();
+    const ignoreConflicts = await conflictReview.requireAcceptance();
     try {
       await sendCancellableWrite({
         history,
         notices,
         signal,
         outcomeHint: "If it does, the status changes to “Frozen for signing”.",
-        sendRequest: () => history.freezeDocument(version, { signal }),
+        sendRequest: () => history.freezeDocument(version, { signal, ignoreConflicts }),
       });
     } catch (cause) {
+      // The freeze waits for the owner's checks, which may find a conflict that the list lacked.
+      if (cause instanceof LatticeError && cause.code === "open_conflicts") await conflictReview.requireAcceptance();
       if (!isSeqMismatch(cause)) throw cause;
       await showLaterChanges();
       throw new Error(`Not frozen: the document changed after version ${seq}. Review the changes, then freeze again.`, {

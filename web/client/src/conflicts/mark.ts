@@ -1,0 +1,42 @@
+import type { DeltaLike } from "../delta/delta.js";
+import type { Edit } from "../delta/edit.js";
+import { getHunks, type Range } from "../delta/hunks.js";
+
+/** An open conflict, with its range in the stored version `seq`. */
+export interface Mark extends Range {
+  readonly id: string;
+  seq: number;
+  readonly users: readonly string[];
+  readonly wordings: readonly { readonly user: string; readonly content: DeltaLike }[];
+}
+
+/** Marks that are new, changed or open again in version `seq`, and those that have ended. */
+export interface MarkChanges {
+  readonly seq: number;
+  readonly marks: readonly Mark[];
+  /** Null for a whole list, which ends every other mark. */
+  readonly removedIds: readonly string[] | null;
+}
+
+/** Returns a random integer from 1 to 2^53, in decimal. */
+export function createMarkId(): string {
+  return String((crypto.getRandomValues(new BigUint64Array(1))[0]! >> 11n) + 1n);
+}
+
+/** Moves `range` past `edit` as the owner does, by the rule under "Marks" in docs/protocol.md. */
+export function transformMark(range: Range, edit: Edit): void {
+  const { start, end } = range;
+  if (edit.index > end) return;
+  if (edit.index + edit.baseLength < start) {
+    range.start += edit.lengthChange;
+    range.end += edit.lengthChange;
+    return;
+  }
+  range.end = edit.transformPosition(end, start < end);
+  range.start = Math.min(edit.transformPosition(start, start === end), range.end);
+  for (const { from, to, text, resultIndex } of getHunks(edit)) {
+    if (text === "" || Math.max(from, start) >= Math.min(to, end)) continue;
+    range.start = Math.min(range.start, resultIndex);
+    range.end = Math.max(range.end, resultIndex + text.length);
+  }
+}

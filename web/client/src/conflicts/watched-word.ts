@@ -1,0 +1,114 @@
+import type { Edit, RangeReader } from "../delta/edit.js";
+import { transformRange, type Hunk, type Range } from "../delta/hunks.js";
+import { getRunText } from "../delta/runs.js";
+import { endsWithWord, hasWord, measureWordExtents, startsWithWord } from "../delta/words.js";
+
+const MAX_WORD_LENGTH = 32;
+
+/** Returns the range of the whole words that `hunk` changes, after its edit. `readBase` reads the content before it. */
+export function findChangedWords({ from, to, text, resultIndex }: Hunk, readBase: RangeReader, length: number): Range {
+  const start = Math.max(from - MAX_WORD_LENGTH, 0);
+  const context = getRunText(readBase(start, Math.min(to + MAX_WORD_LENGTH, length)));
+  const [before, after] = [context.slice(0, from - start), context.slice(to - start)];
+  const inserted = measureWordExtents(before, text, after);
+  const deleted = measureWordExtents(before, context.slice(from - start, to - start), after);
+  return {
+    start: Math.max(resultIndex - Math.max(inserted[0], deleted[0]), 0),
+    end: resultIndex + text.length + Math.max(inserted[1], deleted[1]),
+  };
+}
+
+export function deletesWordsOrEmptyLine({ from, to }: Hunk, readBase: RangeReader): boolean {
+  const text = getRunText(readBase(Math.max(from - 1, 0), to));
+  return text === "\n\n" || (startsWithWord(text.slice(from - to)) && endsWithWord(text));
+}
+
+/** A word that this user has just changed or had selected, and what other users have done to it since. */
+export class WatchedWord implements Range {
+  /** The last user who changed the word, or who typed within one character of it. */
+  otherUser: string | null = null;
+  /** Whether another user has changed the word. */
+  isTouched = false;
+  isReported = false;
+  /** Whether this user deleted text that it had not just typed, and whether another user did. */
+  hasOwnDeletion = false;
+  hasOtherDeletion = false;
+  /** False if this user only deleted text that has a space or punctuation at an end, which no neighbor can extend. */
+  isJoinable = true;
+  /** The length of the other users' text in the word. */
+  otherLength = 0;
+  /** Whether another user's change arrived while this user's was pending. */
+  isConcurrent = false;
+  /** Whether this user changed the word again after that arrived, too soon to have read it. */
+  isContinued = false;
+
+  /** @param own the text that this user has inserted, which may be empty */
+  constructor(
+    public start: number,
+    public end: number,
+    readonly own: Range,
+    public clientSeq: number,
+    public changedAtMillis: number,
+  ) {}
+
+  transform(edit: Edit): void {
+    transformRange(this, edit);
+    transformRange(this.own, edit);
+  }
+
+  /** Returns how many code units of this word `hunk` deletes, other than this user's own. */
+  countDeletedLength({ from, to }: Hunk): number {
+    const countOverlap = ({ start, end }: Range) => Math.max(Math.min(end, to) - Math.max(start, from), 0);
+    return countOverlap(this) - countOverlap(this.own);
+  }
+
+  /** Returns whether the text of `hunk` becomes part of this word. */
+  joinsText({ from, to, text }: Hunk): boolean {
+    if (text === "" || from > this.end || to < this.start) return false;
+    if (from < this.end && to > this.start) return true;
+    if (!this.isJoinable && this.start === this.end) return false;
+    return (from === this.end && startsWithWord(text)) || (to === this.start && endsWithWord(text));
+  }
+
+  includeRange({ start, end }: Range): void {
+    this.start = Math.min(this.start, start);
+    this.end = Math.max(this.end, end);
+  }
+
+  /** Takes over an `earlier` state of this word. */
+  includeWord(earlier: WatchedWord): void {
+    this.includeRange(earlier);
+    if (earlier.own.start < earlier.own.end) {
+      this.own.start = Math.min(this.own.start, earlier.own.start);
+      this.own.end = Math.max(this.own.end, earlier.own.end);
+    }
+    this.otherUser ??= earlier.otherUser;
+    this.otherLength += earlier.otherLength;
+    this.isContinued ||= earlier.otherUser !== null;
+    for (const flag of ["isTouched", "isReported", "hasOwnDeletion", "hasOtherDeletion", "isConcurrent"] as const) {
+      this[flag] ||= earlier[flag];
+    }
+  }
+
+  /** Returns whether the word now reads as none of its users wrote it. */
+  hasCollided(readCopy: RangeReader, length: number): boolean {
+    if (!this.isConcurrent && !this.isContinued) return false;
+    if (this.hasOwnDeletion && (this.otherLength > 0 || this.hasOtherDeletion)) return true;
+    const readText = (start: number, end: number) => getRunText(readCopy(Math.max(start, 0), Math.min(end, length)));
+    const ownText = readText(this.own.start, this.own.end).trim();
+    if (!hasWord(ownText)) return false;
+    if (this.hasOtherDeletion && this.isConcurrent) return true;
+    if ((this.otherLength > 0 || this.hasOtherDeletion) && /^[\p{N}.,'’]+$/u.test(readText(this.start, this.end)))
+      return true;
+    // Both inserted the same words. Nothing else may touch them, because two typists can begin a word alike.
+    const margin = ownText.length + 2;
+    const parts = ` ${readText(this.own.start - margin, this.own.end + margin)} `.split(ownText);
+    return parts.some(
+      (part, index) =>
+        index + 2 < parts.length &&
+        parts[index + 1]!.trim() === "" &&
+        !endsWithWord(part) &&
+        !startsWithWord(parts[index + 2]!),
+    );
+  }
+}

@@ -1,0 +1,232 @@
+import type { Edit } from "../delta/edit.js";
+import { getHunks, transformRange, type Hunk, type Range } from "../delta/hunks.js";
+import { getRunText } from "../delta/runs.js";
+import { startsWithWord } from "../delta/words.js";
+import type { LocalCopy } from "../document/local-copy.js";
+import type { Author } from "../protocol/authors.js";
+import { FEATURE_LEVELS } from "../protocol/feature-level.js";
+import { WATCH_MILLIS } from "../sync/originals.js";
+import type { SyncState } from "../sync/sync-state.js";
+import type { Overlap } from "../types.js";
+import { Timer } from "../util/timer.js";
+import { deletesWordsOrEmptyLine, findChangedWords, WatchedWord } from "./watched-word.js";
+
+const MAX_WORD_COUNT = 8;
+
+export interface WatcherListener {
+  /** Another user has changed a word that this user has selected or just changed. */
+  handleOverlap(overlap: Overlap): void;
+  /** The passage reads as neither user wrote it. */
+  handleCollision(overlap: Overlap): void;
+}
+
+/** Compares each remote entry with the few words that this user has selected or just changed, in constant time. */
+export class WordWatcher {
+  readonly #state: SyncState;
+  readonly #copy: LocalCopy;
+  readonly #listener: WatcherListener;
+  readonly #timer = new Timer(() => this.#settleWords());
+  /** When each client last inserted text. A Backspace soon afterwards corrects its own typing. */
+  readonly #typedAtMillis = new WeakMap<Author | WordWatcher, number>();
+  /** From the least recently changed. */
+  #words: WatchedWord[] = [];
+  #selection: Range | null = null;
+  /** The clock, which is read once for each series of entries. */
+  #nowMillis: number | null = null;
+
+  constructor(state: SyncState, copy: LocalCopy, listener: WatcherListener) {
+    this.#state = state;
+    this.#copy = copy;
+    this.#listener = listener;
+  }
+
+  setSelection(anchor: number, head: number): void {
+    this.#selection = anchor === head ? null : { start: Math.min(anchor, head), end: Math.max(anchor, head) };
+  }
+
+  /** `queueEdit` applies this user's `edit` to the local copy, and returns its `clientSeq`. */
+  trackLocalEdit(edit: Edit, queueEdit: () => number): void {
+    const nowMillis = performance.now();
+    const length = this.#copy.getLength();
+    const hunks = getHunks(edit).slice(0, MAX_WORD_COUNT);
+    const added = hunks.map((hunk) => {
+      const { start, end } = findChangedWords(hunk, this.#copy.readRange, length);
+      const own = { start: hunk.resultIndex, end: hunk.resultIndex + hunk.text.length };
+      const word = new WatchedWord(start, end, own, 0, nowMillis);
+      word.hasOwnDeletion = hunk.from < hunk.to && !this.#isCorrection(this, hunk, nowMillis);
+      word.isJoinable = hunk.text !== "" || deletesWordsOrEmptyLine(hunk, this.#copy.readRange);
+      for (const earlier of [...this.#words]) this.#prepareWord(earlier, hunk);
+      return word;
+    });
+    if (edit.insertedLength > 0) this.#typedAtMillis.set(this, nowMillis);
+    const clientSeq = queueEdit();
+    this.transformWords(edit);
+    for (const word of added) {
+      word.clientSeq = clientSeq;
+      this.#addWord(word);
+    }
+  }
+
+  /** Call after the local copy has applied the entry, which is `local` for that copy. */
+  handleRemoteEntry(author: Author, logged: Edit, local: Edit): void {
+    const nowMillis = (this.#nowMillis ??= performance.now());
+    const editEnd = local.index + local.baseLength;
+    let isNear = this.#selection !== null && local.index <= this.#selection.end && editEnd >= this.#selection.start;
+    for (const word of this.#words) isNear ||= local.index <= word.end + 1 && editEnd >= word.start - 1;
+    if (isNear) this.#compareEntry(author, local, logged.deletedLength > local.deletedLength, nowMillis);
+    else this.transformWords(local);
+    if (local.insertedLength > 0) this.#typedAtMillis.set(author, nowMillis);
+  }
+
+  /** Reports a collision that an undo or an editor has found, widened to whole words. */
+  reportCollision({ user, start, end }: Overlap): void {
+    const length = this.#copy.getLength();
+    const [from, to] = [Math.min(start, length), Math.min(end, length)];
+    const text = getRunText(this.#copy.readRange(from, to));
+    const overlap = { user, ...findChangedWords({ from, to, text, resultIndex: from }, this.#copy.readRange, length) };
+    this.#listener.handleCollision(overlap);
+    queueMicrotask(() => this.#listener.handleOverlap(overlap));
+  }
+
+  transformWords(edit: Edit): void {
+    for (const word of this.#words) word.transform(edit);
+    if (this.#selection !== null) transformRange(this.#selection, edit);
+  }
+
+  handleBatchEnd(): void {
+    this.#nowMillis = null;
+    for (const word of this.#words) {
+      if (!word.isTouched || word.isReported) continue;
+      word.isReported = true;
+      this.#listener.handleOverlap({ user: word.otherUser!, start: word.start, end: word.end });
+    }
+  }
+
+  clear(): void {
+    this.#timer.cancel();
+    this.#words = [];
+    this.#selection = null;
+  }
+
+  /** Adjusts `word` before this user's `hunk`. */
+  #prepareWord(word: WatchedWord, hunk: Hunk): void {
+    const { from, to, text } = hunk;
+    if (from < to && from <= word.start && word.end <= to) {
+      // Whoever deletes the whole word has seen it.
+      Object.assign(word, { otherLength: 0, hasOtherDeletion: false });
+    } else if (from === to && from === word.own.end && from < word.end && !startsWithWord(text)) {
+      // A typist has ended its word, which had run into the following text.
+      if (word.hasCollided(this.#copy.readRange, this.#copy.getLength())) this.#settleWord(word);
+      Object.assign(word, { end: from, otherLength: 0 });
+    } else {
+      word.otherLength = Math.max(word.otherLength - word.countDeletedLength(hunk), 0);
+    }
+  }
+
+  #addWord(word: WatchedWord): void {
+    const isJoined = ({ start, end }: Range) =>
+      start === end || word.start === word.end
+        ? start <= word.end && word.start <= end
+        : start < word.end && word.start < end;
+    const joined = this.#words.filter(isJoined);
+    for (const earlier of joined) word.includeWord(earlier);
+    this.#words = [...this.#words.filter((earlier) => !joined.includes(earlier)), word];
+    if (this.#words.length > MAX_WORD_COUNT) this.#settleWord(this.#words[0]!);
+    this.#timer.setDeadline(this.#words[0]!.changedAtMillis + WATCH_MILLIS);
+  }
+
+  /** @param hasSharedDeletion whether a pending edit has deleted some of the text that the entry deletes */
+  #compareEntry(author: Author, local: Edit, hasSharedDeletion: boolean, nowMillis: number): void {
+    const hunks = getHunks(local);
+    const extents: [WatchedWord, Range][] = [];
+    for (const [hunkIndex, hunk] of hunks.entries()) {
+      const { from, to, text, resultIndex } = hunk;
+      const isCorrection = this.#isCorrection(author, hunk, nowMillis);
+      for (const word of this.#words) {
+        if (from > word.end + 1 || to < word.start - 1) continue;
+        const deletedLength = word.countDeletedLength(hunk);
+        const joinsText = word.joinsText(hunk) || (word.hasOwnDeletion && this.#isInsidePendingDeletion(hunk));
+        if (text === "" && (to <= word.start || from >= word.end)) continue;
+        word.otherUser = author.user;
+        word.isTouched ||= joinsText || (from < word.end && to > word.start);
+        word.isConcurrent ||= this.#isWatchedAndPending(word, nowMillis);
+        // A deletion that includes this user's own leaves what the other user wrote.
+        const includesOwnChange = hasSharedDeletion && word.own.start === word.own.end;
+        word.hasOtherDeletion ||= deletedLength > word.otherLength && !isCorrection && !includesOwnChange;
+        word.otherLength = Math.max(word.otherLength - deletedLength, 0) + (joinsText ? text.length : 0);
+        if (joinsText) extents.push([word, { start: resultIndex, end: resultIndex + text.length }]);
+      }
+      const enclosed = this.#findEnclosedWord(hunk, hunks[hunkIndex + 1]);
+      if (enclosed !== undefined && this.#isWatchedAndPending(enclosed, nowMillis)) {
+        Object.assign(enclosed, {
+          otherUser: author.user,
+          isTouched: true,
+          isConcurrent: true,
+          hasOtherDeletion: true,
+        });
+        extents.push([enclosed, { start: resultIndex, end: hunks[hunkIndex + 1]!.resultIndex }]);
+      }
+    }
+    const selection = this.#selection;
+    const selectedHunk = selection && hunks.find(({ from, to }) => from < selection.end && to > selection.start);
+    this.transformWords(local);
+    for (const [word, range] of extents) word.includeRange(range);
+    if (selectedHunk) this.#watchSelection(author.user, selectedHunk, nowMillis);
+  }
+
+  #isInsidePendingDeletion({ text, resultIndex }: Hunk): boolean {
+    const isDeletedAt = (index: number) => this.#state.toStoredIndex(index + 1) - this.#state.toStoredIndex(index) > 1;
+    return text !== "" && isDeletedAt(resultIndex) && isDeletedAt(resultIndex + text.length);
+  }
+
+  /** Returns the first word of this user's text that `first` and `second`, two deletions of one entry, leave between them. */
+  #findEnclosedWord(first: Hunk, second: Hunk | undefined): WatchedWord | undefined {
+    if (second === undefined || first.from === first.to || second.from === second.to) return undefined;
+    if (!this.#words.some(({ own }) => own.end === second.from)) return undefined;
+    return this.#words.find(({ own }) => own.start === first.to);
+  }
+
+  /** If this user now types where its selection was, it replaces the text that the other user has replaced. */
+  #watchSelection(otherUser: string, { from, to, text, resultIndex }: Hunk, nowMillis: number): void {
+    const word = new WatchedWord(
+      resultIndex,
+      resultIndex + text.length,
+      { start: resultIndex, end: resultIndex },
+      0,
+      nowMillis,
+    );
+    Object.assign(word, { otherUser, isTouched: true, hasOwnDeletion: from < to, otherLength: text.length });
+    this.#selection = null;
+    this.#addWord(word);
+  }
+
+  #isCorrection(typist: Author | WordWatcher, { from, to, text }: Hunk, nowMillis: number): boolean {
+    const typedAtMillis = this.#typedAtMillis.get(typist) ?? -Infinity;
+    return to - from === 1 && text === "" && nowMillis - typedAtMillis < WATCH_MILLIS;
+  }
+
+  /** The owner checks an edit that is pending for longer, if the cluster's feature level allows it. */
+  #isWatchedAndPending(word: WatchedWord, nowMillis: number): boolean {
+    const isCheckedByOwner =
+      this.#state.featureLevel >= FEATURE_LEVELS.originals && nowMillis - word.changedAtMillis > WATCH_MILLIS;
+    return word.clientSeq >= this.#state.firstPendingClientSeq && !isCheckedByOwner;
+  }
+
+  /** Settles the words that have not changed for a while. Their wording is only known now. */
+  #settleWords(): void {
+    const nowMillis = performance.now();
+    for (const word of this.#words) {
+      const isRecent = nowMillis - word.changedAtMillis < WATCH_MILLIS;
+      if (!isRecent && word.clientSeq < this.#state.firstPendingClientSeq) this.#settleWord(word);
+    }
+    if (this.#words.length === 0) return;
+    const dueAtMillis = this.#words[0]!.changedAtMillis + WATCH_MILLIS;
+    this.#timer.setDeadline(dueAtMillis > nowMillis ? dueAtMillis : nowMillis + WATCH_MILLIS / 2);
+  }
+
+  #settleWord(word: WatchedWord): void {
+    this.#words = this.#words.filter((other) => other !== word);
+    if (!word.hasCollided(this.#copy.readRange, this.#copy.getLength())) return;
+    this.#listener.handleCollision({ user: word.otherUser!, start: word.start, end: word.end });
+  }
+}

@@ -1,0 +1,69 @@
+import { Edit } from "../delta/edit.js";
+import { encodeOriginal, type Original } from "../protocol/client-messages.js";
+import { ByteWriter } from "../protocol/byte-writer.js";
+import { FEATURE_LEVELS } from "../protocol/feature-level.js";
+import type { SyncState } from "./sync-state.js";
+
+/** A user watches an edit for this long. The owner checks one that is pending for longer. */
+export const WATCH_MILLIS = 2000;
+const MAX_CARRIER_COUNT = 8;
+const MAX_ORIGINALS_BYTES = 4 << 20;
+
+/** Copies the pending edits before remote entries transform them, by the rules under "Originals" in docs/protocol.md. */
+export class Originals {
+  /** False in a recovery, which must make no new edit under its client ID. */
+  mayAddEdit = true;
+  readonly #state: SyncState;
+  #held: (Original & { lateAtMillis: number }) | null = null;
+
+  constructor(state: SyncState) {
+    this.#state = state;
+  }
+
+  /** Makes every pending edit late. */
+  handleOpened(): void {
+    for (const pendingEdit of this.#state.pendingEdits) pendingEdit.createdAtMillis = -Infinity;
+    if (this.#held !== null) this.#held.lateAtMillis = -Infinity;
+  }
+
+  prepareRemoteEntry(): void {
+    this.#reportIfLate();
+    const { pendingEdits, seq, featureLevel } = this.#state;
+    if (this.#held !== null || featureLevel < FEATURE_LEVELS.originals) return;
+    const uncovered = pendingEdits.find(({ isCovered }) => !isCovered);
+    if (!uncovered || pendingEdits.filter(({ originals }) => originals.length > 0).length >= MAX_CARRIER_COUNT) return;
+    for (const pendingEdit of pendingEdits) pendingEdit.isCovered = true;
+    this.#held = {
+      baseSeq: seq,
+      firstClientSeq: pendingEdits[0]!.clientSeq,
+      edits: pendingEdits.map(({ edit, isContinuation }) => ({ edit: edit.clone(), isContinuation })),
+      lateAtMillis: uncovered.createdAtMillis + WATCH_MILLIS,
+    };
+    this.#reportIfLate();
+  }
+
+  prepareOwnEntry(clientSeq: number): void {
+    this.#reportIfLate();
+    if (this.#held !== null && clientSeq === this.#held.firstClientSeq + this.#held.edits.length - 1) this.#held = null;
+  }
+
+  /** Call when the pending edits are renumbered or lost. */
+  clear(): void {
+    this.#held = null;
+    for (const pendingEdit of this.#state.pendingEdits) pendingEdit.originals = new Uint8Array(0);
+  }
+
+  #reportIfLate(): void {
+    if (this.#held === null || performance.now() <= this.#held.lateAtMillis) return;
+    const bytes = encodeOriginal(this.#held);
+    this.#held = null;
+    if (bytes.length > MAX_ORIGINALS_BYTES) return;
+    let carrier = this.#state.pendingEdits.at(-1)!;
+    if (carrier.sendCount > 0 && this.mayAddEdit) {
+      carrier = this.#state.appendPendingEdit(Edit.fromOps([]), false);
+      carrier.isCovered = true;
+    }
+    if (carrier.originals.length + bytes.length > MAX_ORIGINALS_BYTES) return;
+    carrier.originals = new ByteWriter().writeRaw(carrier.originals).writeRaw(bytes).toBytes();
+  }
+}

@@ -1,0 +1,142 @@
+// Applies edits of the local copy to its spans. No edit visits a span that it does not touch.
+import { Delta, type Attributes } from "../delta/delta.js";
+import { getOpLength, type Edit, type RangeReader } from "../delta/edit.js";
+import { endsWithWord, startsWithWord } from "../delta/words.js";
+import type { SpanList } from "./span-list.js";
+import { countSpan, createPlainSpan, isPlain, type Interference, type Span, type Step } from "./span.js";
+
+/** Adds `edit` to `step`. `readBase` reads the content before it. */
+export function recordEdit(list: SpanList, step: Step, edit: Edit, readBase: RangeReader): void {
+  let [index, baseIndex] = [edit.index, edit.index];
+  for (const op of getOpsWithDeletesFirst(edit)) {
+    const length = getOpLength(op);
+    if (op.insert !== undefined) {
+      const span = { ...createPlainSpan(length), toggles: [step] };
+      list.insertSpan(list.splitAtIndex(index), span);
+      countSpan(span, 1);
+    } else if (op.delete !== undefined) {
+      let start = baseIndex;
+      for (const span of list.isolateRange(index, index + length)) {
+        deleteSpan(list, step, span, readBase(start, (start += span.length)));
+      }
+    } else if (op.attributes !== undefined) {
+      let start = index;
+      for (const run of readBase(baseIndex, baseIndex + length)) {
+        const next = Delta.AttributeMap.invert(op.attributes, run.attributes);
+        addFormatChange(list, step, start, (start += getOpLength(run)), next, op.attributes);
+      }
+    }
+    if (op.delete === undefined) index += length;
+    if (op.insert === undefined) baseIndex += length;
+  }
+  list.compactIfNeeded();
+}
+
+/** Follows an edit that no step reverts, by `user` or else this copy. */
+export function followEdit(list: SpanList, edit: Edit, user: string | null, tick: number): void {
+  const span = list.spans[list.findSpanIndex(edit.index)]!;
+  if (edit.index + edit.baseLength < list.foundStart + span.length && isPlain(span)) {
+    list.resizeSpan(span, edit.lengthChange);
+    return;
+  }
+  let index = edit.index;
+  for (const op of getOpsWithDeletesFirst(edit)) {
+    const length = getOpLength(op);
+    if (op.insert !== undefined)
+      followInsert(list, index, op.insert as string, { user, tick, hasDeletedContext: false });
+    else if (op.delete !== undefined)
+      followDelete(list, index, index + length, { user, tick, hasDeletedContext: true });
+    else if (op.attributes !== undefined) followFormat(list, index, index + length, op.attributes);
+    if (op.delete === undefined) index += length;
+  }
+  list.compactIfNeeded();
+}
+
+/** A canonical replacement inserts first, which would hide that its text takes the index of the deleted text. */
+function getOpsWithDeletesFirst({ ops, insertedLength, deletedLength }: Edit): Edit["ops"] {
+  if (insertedLength === 0 || deletedLength === 0) return ops;
+  const reordered = [...ops];
+  for (let opIndex = reordered.length - 1; opIndex > 0; opIndex--) {
+    const [previous, op] = [reordered[opIndex - 1]!, reordered[opIndex]!];
+    if (op.delete !== undefined && previous.insert !== undefined) reordered.splice(opIndex - 1, 2, op, previous);
+  }
+  return reordered;
+}
+
+function deleteSpan(list: SpanList, step: Step, span: Span, deletedRuns: Span["deletedRuns"]): void {
+  countSpan(span, -1);
+  list.resizeSpan(span, -span.length);
+  if (span.toggles.includes(step)) {
+    list.removeSpan(list.spans.indexOf(span));
+    return;
+  }
+  Object.assign(span, { deletedRuns, toggles: [...span.toggles, step], interference: null });
+  countSpan(span, 1);
+}
+
+function addFormatChange(
+  list: SpanList,
+  step: Step,
+  start: number,
+  end: number,
+  next: Attributes,
+  set: Attributes,
+): void {
+  if (Object.keys(next).length === 0) return;
+  const change = { step, next, current: filterKeys(set, (key) => key in next) };
+  for (const span of list.isolateRange(start, end)) {
+    span.formats = [...span.formats, change];
+    step.size += span.length;
+  }
+}
+
+function followInsert(list: SpanList, index: number, text: string, interference: Interference): void {
+  let spanIndex = list.findSpanIndex(index);
+  const offset = index - list.foundStart;
+  const found = list.spans[spanIndex]!;
+  if (found.deletedRuns === null && offset > 0) {
+    if (offset < found.length) list.splitSpan(spanIndex, offset);
+    spanIndex++;
+  }
+  // The text belongs in `right` if that is a tombstone, and otherwise between the two.
+  const [left, right] = [list.spans[spanIndex - 1], list.spans[spanIndex]!];
+  const isInside = left?.toggles.some((step) => right.toggles.includes(step)) === true;
+  if (left?.deletedRuns === null && (isInside || startsWithWord(text))) left.interference = interference;
+  if (right.deletedRuns !== null || isInside || endsWithWord(text)) right.interference = interference;
+  if (right.deletedRuns !== null || isPlain(right)) list.resizeSpan(right, text.length);
+  else if (left !== undefined && isPlain(left)) list.resizeSpan(left, text.length);
+  else list.insertSpan(spanIndex, createPlainSpan(text.length));
+}
+
+function followDelete(list: SpanList, start: number, end: number, interference: Interference): void {
+  let spanIndex = list.findSpanIndex(start + 1);
+  for (let spanStart = list.foundStart; spanStart < end;) {
+    const span = list.spans[spanIndex]!;
+    const spanEnd = spanStart + span.length;
+    if (span.deletedRuns !== null && spanEnd < end) span.interference = interference;
+    countSpan(span, -1);
+    list.resizeSpan(span, Math.max(start, spanStart) - Math.min(end, spanEnd));
+    countSpan(span, 1);
+    if (span.length === 0 && span.deletedRuns === null) list.removeSpan(spanIndex);
+    else spanIndex++;
+    spanStart = spanEnd;
+  }
+}
+
+/** No step reverts an attribute that another edit has set since. */
+function followFormat(list: SpanList, start: number, end: number, attributes: Attributes): void {
+  const firstIndex = list.findSpanIndex(start + 1);
+  if (list.spans.slice(firstIndex, list.findSpanIndex(end) + 1).every(({ formats }) => formats.length === 0)) return;
+  const omitKeys = (values: Attributes) => filterKeys(values, (key) => !(key in attributes));
+  for (const span of list.isolateRange(start, end)) {
+    countSpan(span, -1);
+    span.formats = span.formats
+      .map(({ step, next, current }) => ({ step, next: omitKeys(next), current: omitKeys(current) }))
+      .filter(({ next }) => Object.keys(next).length > 0);
+    countSpan(span, 1);
+  }
+}
+
+function filterKeys(attributes: Attributes, predicate: (key: string) => boolean): Attributes {
+  return Object.fromEntries(Object.entries(attributes).filter(([key]) => predicate(key)));
+}

@@ -1,0 +1,124 @@
+import type { Edit, RangeReader } from "../delta/edit.js";
+import { followEdit, recordEdit } from "./span-edits.js";
+import { SpanList } from "./span-list.js";
+import { countSpan, Step } from "./span.js";
+import { computeStepApplication, type StepApplication } from "./step-application.js";
+
+export const DEFAULT_UNDO_DEPTH = 1000;
+/** A run of typing ends after this long without a keystroke. */
+export const TYPING_PAUSE_MILLIS = 2000;
+
+export type UndoDirection = "undo" | "redo";
+
+/** The step that further edits may join, with the range of the local copy that it covers. */
+interface OpenStep {
+  readonly step: Step;
+  start: number;
+  end: number;
+  hasInserted: boolean;
+  lastEditMillis: number;
+}
+
+/**
+ * This user's undo and redo steps. They are kept as spans of the local copy instead of inverse edits, so that another edit
+ * changes only the spans that it touches, however many steps there are. See journal/sdk-entry-cost.md.
+ */
+export class UndoHistory {
+  readonly #depth: number;
+  readonly #readCopy: RangeReader;
+  #stacks: Record<UndoDirection, Step[]> = { undo: [], redo: [] };
+  /** Null without steps. */
+  #list: SpanList | null = null;
+  #openStep: OpenStep | null = null;
+  #tick = 0;
+
+  constructor(depth: number, readCopy: RangeReader) {
+    this.#depth = depth;
+    this.#readCopy = readCopy;
+  }
+
+  /** Call before the local copy applies `edit`. `grouping` is as in `SubmitOptions.undo`. */
+  recordEdit(edit: Edit, grouping: "merge" | "extend" | "step" | "none"): void {
+    if (grouping === "none" || this.#depth === 0) {
+      this.followEdit(edit, null);
+      return;
+    }
+    if (edit.lengthChange === 0 && edit.invert(this.#readCopy).isEmpty) return;
+    const { undo, redo } = this.#stacks;
+    const nowMillis = performance.now();
+    let open = this.#openStep;
+    if (!open || !(grouping === "extend" || (grouping === "merge" && continuesRun(open, edit, nowMillis)))) {
+      open = {
+        step: new Step(++this.#tick),
+        start: edit.index,
+        end: edit.index,
+        hasInserted: false,
+        lastEditMillis: 0,
+      };
+      undo.push(open.step);
+    }
+    for (const step of [...redo.splice(0), ...undo.splice(0, undo.length - this.#depth)]) step.isDiscarded = true;
+    recordEdit((this.#list ??= new SpanList()), open.step, edit, this.#readCopy);
+    open.start = Math.min(open.start, edit.index);
+    open.end = Math.max(open.end, edit.index + edit.baseLength) + edit.lengthChange;
+    open.hasInserted ||= edit.insertedLength > 0;
+    open.lastEditMillis = nowMillis;
+    this.#openStep = open;
+  }
+
+  /** Adjusts the steps for an edit that must not be undone, by `user` or else this copy. */
+  followEdit(edit: Edit, user: string | null): void {
+    if (this.#list === null) return;
+    followEdit(this.#list, edit, user, this.#tick);
+    const open = this.#openStep;
+    if (open === null) return;
+    open.start = edit.transformPosition(open.start);
+    open.end = edit.transformPosition(open.end, false);
+  }
+
+  /** Discards the steps that other users' edits have left without effect, and returns whether one remains. */
+  hasStep(direction: UndoDirection): boolean {
+    const stack = this.#stacks[direction];
+    while (stack.at(-1)?.size === 0) {
+      if (stack.pop() === this.#openStep?.step) this.#openStep = null;
+    }
+    return stack.length > 0;
+  }
+
+  /**
+   * Applies the next step, unless `validateEdit` throws, and moves it to the opposite stack. Its edit is empty if another
+   * one has restored its text: its user may not have seen that, and does not expect an earlier step to be undone instead.
+   */
+  applyStep(direction: UndoDirection, validateEdit: (edit: Edit) => void): StepApplication | null {
+    if (!this.hasStep(direction)) return null;
+    const list = this.#list!;
+    const step = this.#stacks[direction].at(-1)!;
+    const application = computeStepApplication(list.spans, step, this.#readCopy);
+    validateEdit(application.edit);
+    for (const span of list.spans) countSpan(span, -1);
+    for (const span of application.spans) countSpan(span, 1);
+    list.replaceSpans(application.spans);
+    step.tick = ++this.#tick;
+    this.#stacks[direction === "undo" ? "redo" : "undo"].push(this.#stacks[direction].pop()!);
+    this.#openStep = null;
+    return application;
+  }
+
+  clear(): void {
+    this.#stacks = { undo: [], redo: [] };
+    this.#list = this.#openStep = null;
+  }
+}
+
+/** A run stays at one index, and ends before a newline and before the first insert after deletions. */
+function continuesRun(
+  { step, start, end, hasInserted, lastEditMillis }: OpenStep,
+  edit: Edit,
+  nowMillis: number,
+): boolean {
+  if (nowMillis - lastEditMillis >= TYPING_PAUSE_MILLIS) return false;
+  if (step.size === 0) return true;
+  if (edit.index > end || edit.index + edit.baseLength < start) return false;
+  if (edit.insertedLength === 0) return true;
+  return hasInserted && !edit.ops.some(({ insert }) => (insert as string | undefined)?.includes("\n"));
+}
