@@ -5,6 +5,7 @@ import { Delta } from "../src/delta/delta.js";
 import { Edit } from "../src/delta/edit.js";
 import { Rope } from "../src/rope/rope.js";
 import { RandomEdits } from "../test/support/random-edits.js";
+import { ClosingCall, ROUND_MILLIS, type CallOptions } from "./closing-call.js";
 import { createContent, openCopy, recordTyping, saveEdit, type Copy } from "./recorded-stream.js";
 
 const LARGE_LENGTH = 1_000_000;
@@ -109,6 +110,35 @@ async function measureCatchUp(pendingEditCount: number, insertsPerEdit: number):
   return `${elapsedMillis.toFixed(0)} ms, event loop blocked for at most ${(eventLoopDelay.max / 1e6).toFixed(0)} ms`;
 }
 
+/** The clock advances by a round at a time, so that 30 minutes take seconds. Only the calls into the SDK are timed. */
+async function measureClosingCall(options: CallOptions): Promise<string> {
+  let nowMillis = performance.now();
+  performance.now = () => nowMillis;
+  const call = await ClosingCall.open(options);
+  const roundCount = 60_000 / ROUND_MILLIS;
+  const reports: string[] = [];
+  for (let minute = 1; minute <= 30; minute++) {
+    let elapsedNanos = 0n;
+    for (let round = 0; round < roundCount; round++, nowMillis += ROUND_MILLIS) {
+      call.runRound((sdkCall) => {
+        const startNanos = process.hrtime.bigint();
+        sdkCall();
+        elapsedNanos += process.hrtime.bigint() - startNanos;
+      });
+      await yieldToEventLoop();
+    }
+    if (![2, 5, 15, 30].includes(minute)) continue;
+    gc!();
+    const micros = Number(elapsedNanos) / 1000 / roundCount / options.typistCount;
+    reports.push(
+      `minute ${minute}: ${micros.toFixed(1)} µs per entry, ${(process.memoryUsage().heapUsed / 1e6).toFixed(1)} MB`,
+    );
+  }
+  call.copy.document.close();
+  Reflect.deleteProperty(performance, "now");
+  return reports.join("; ");
+}
+
 const CASES: Record<string, () => Promise<string>> = {
   "100 copies of a room of 1,500 typists": () => measureEntryCost(false),
   "100 copies of that room in formatted text": () => measureEntryCost(true),
@@ -119,6 +149,8 @@ const CASES: Record<string, () => Promise<string>> = {
   "5,000 edits/s on 1,000,000 characters without cursors": () => measureEditorLoad(false),
   "100,000 entries behind with 9 small pending edits": () => measureCatchUp(9, 1),
   "100,000 entries behind with one pending edit of 200 inserts": () => measureCatchUp(1, 200),
+  "A closing call of 300 typists": () => measureClosingCall({ typistCount: 300, clausesLength: 3000 }),
+  "A closing call of 12 typists at one index": () => measureClosingCall({ typistCount: 12, clausesLength: 0 }),
 };
 for (const [name, measure] of Object.entries(CASES)) {
   if (name.includes(process.argv[2] ?? "")) console.log(`${name}: ${await measure()}`);

@@ -6,6 +6,7 @@ import { nodePlatform } from "../src/platform/node-platform.js";
 import type { SocketListener } from "../src/platform/platform.js";
 import { ByteWriter } from "../src/protocol/byte-writer.js";
 import { encodeEdit } from "../src/protocol/edit-codec.js";
+import { HIGHEST_FEATURE_LEVEL } from "../src/protocol/feature-level.js";
 import type { LatticeDocument, OpenOptions } from "../src/types.js";
 import { createRandomId } from "../src/util/random.js";
 import { computeChecksum, type LogEntry } from "../test/support/fake-log.js";
@@ -78,11 +79,19 @@ export async function openCopy(content: Delta, options: OpenOptions, headSeq = 1
     return { send: () => undefined, close: () => undefined };
   };
   const client = new BaseClient({ urls: ["http://gateway.test"], token: "token" }, { ...nodePlatform, openSocket });
+  client.requestJson = <Body>() => Promise.resolve({} as Body);
   const opening = client.openDocument("contract", options);
   const receiveFrame = (frame: Uint8Array) => listeners[0]!.handleFrame(frame);
 
   const opened = new ByteWriter().writeString("reader").writeString("editor").writeVarint(3_600_000).writeVarint(1);
-  receiveFrame(Buffer.from(encodeMessage(16, opened.writeVarint(headSeq).writeString("").writeBoolean(true))));
+  receiveFrame(
+    Buffer.from(
+      encodeMessage(
+        16,
+        opened.writeVarint(headSeq).writeString("").writeBoolean(true).writeVarint(HIGHEST_FEATURE_LEVEL),
+      ),
+    ),
+  );
   const bytes = encodeEdit(Edit.fromOps(content.ops));
   const snapshot = writeUint32(new ByteWriter().writeVarint(1), computeChecksum(content)).writeVarint(bytes.length);
   receiveFrame(Buffer.from(encodeMessage(17, snapshot.writeBytes(bytes))));

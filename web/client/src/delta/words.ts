@@ -1,25 +1,22 @@
-/** Letters and digits, with the separators inside a number. In scripts without spaces, each character stands alone. */
-const WORD = /(?:(?![\p{sc=Han}\p{sc=Hiragana}\p{sc=Katakana}])[\p{L}\p{M}\p{N}]|(?<=\p{N})[.,'’](?=\p{N}))+/gu;
+/** A letter, a digit or a separator inside a number. In scripts without spaces, each character stands alone. */
+const WORD_CHARACTER = /(?![\p{sc=Han}\p{sc=Hiragana}\p{sc=Katakana}])[\p{L}\p{M}\p{N}]|(?<=\p{N})[.,'’](?=\p{N})/u;
+const WORD_CHARACTER_AT_INDEX = new RegExp(WORD_CHARACTER, "uy");
 
-/** Returns the word of `text` that includes the code unit at `offset`, as `[start, end)`. */
-export function findWordAt(text: string, offset: number): [start: number, end: number] | null {
-  for (const { 0: word, index } of text.matchAll(WORD)) {
-    if (index > offset) break;
-    if (offset < index + word.length) return [index, index + word.length];
-  }
-  return null;
+function isInWord(text: string, offset: number): boolean {
+  WORD_CHARACTER_AT_INDEX.lastIndex = offset;
+  return offset >= 0 && WORD_CHARACTER_AT_INDEX.test(text);
 }
 
 export function hasWord(text: string): boolean {
-  return text.search(WORD) >= 0;
+  return WORD_CHARACTER.test(text);
 }
 
 export function startsWithWord(text: string): boolean {
-  return hasWord(text.slice(0, 1));
+  return isInWord(text, 0);
 }
 
 export function endsWithWord(text: string): boolean {
-  return hasWord(text.slice(-1));
+  return isInWord(text, text.length - 1);
 }
 
 /**
@@ -41,20 +38,18 @@ export function selectDuplicate(restoredText: string, otherText: string): [start
 }
 
 function hasWholeWordsAt(text: string, part: string, offset: number): boolean {
-  // Two code units on each side decide whether a separator is inside a number.
-  const isBoundary = (index: number) => {
-    const start = Math.max(index - 2, 0);
-    const word = findWordAt(text.slice(start, index + 2), index - start);
-    return word === null || word[0] === index - start;
-  };
+  const isBoundary = (index: number) => !isInWord(text, index - 1) || !isInWord(text, index);
   return text.startsWith(part, offset) && isBoundary(offset) && isBoundary(offset + part.length) && hasWord(part);
 }
 
 /** Returns how far the first and the last word of `text` extend into the text `before` and `after` it. */
 export function measureWordExtents(before: string, text: string, after: string): [before: number, after: number] {
   if (text === "") return [0, 0];
-  const firstWord = findWordAt(before + (text + after).slice(0, 2), before.length);
-  const ending = (before + text).slice(-2);
-  const lastWord = findWordAt(ending + after, ending.length - 1);
-  return [firstWord ? before.length - firstWord[0] : 0, lastWord ? lastWord[1] - ending.length : 0];
+  const context = before + text + after;
+  const measureExtent = (edgeOffset: number, step: number) => {
+    let length = 0;
+    while (isInWord(context, edgeOffset + step * length)) length++;
+    return Math.max(length - 1, 0);
+  };
+  return [measureExtent(before.length, -1), measureExtent(before.length + text.length - 1, 1)];
 }

@@ -21,10 +21,8 @@ export class LineFormatKeeper {
 
   /** Returns what a recovery of the pending edits needs for its repair. See `StoredEdits.baseLines`. */
   readBaseLines(): Op[] | undefined {
-    if (!this.isEnabled) return undefined;
-    const edit = Edit.composeAll(this.#state.pendingEdits.map((pendingEdit) => pendingEdit.edit));
-    const base = this.#copy.getStoredContent();
-    return changesLines(edit, base.readRange) ? readChangedLines(base, edit) : undefined;
+    const edit = this.isEnabled ? this.#composeLineEdits() : null;
+    return edit === null ? undefined : readChangedLines(this.#copy.getStoredContent(), edit);
   }
 
   /** Call before the pending edits are transformed past `logged`. */
@@ -35,7 +33,8 @@ export class LineFormatKeeper {
     const { length, readRange } = this.#copy.getStoredContent();
     // The copy reports an entry that reaches past its end.
     if (logged.index + logged.baseLength > length || !changesLines(logged, readRange)) return;
-    this.#localEdits = pendingEdits.map(({ edit }) => edit.clone());
+    // A repair reads whole lines, and is only needed if both sides change them.
+    if (this.#composeLineEdits() !== null) this.#localEdits = pendingEdits.map(({ edit }) => edit.clone());
   }
 
   /** Call after that transformation, and before the copy applies `logged`. The result applies after `local`. */
@@ -54,5 +53,11 @@ export class LineFormatKeeper {
     );
     if (setsLocalValue) this.#lastChoiceClientSeq = nextClientSeq;
     return edit.isEmpty ? null : edit;
+  }
+
+  /** Returns the pending edits as one, or null if they neither split, join nor format lines. */
+  #composeLineEdits(): Edit | null {
+    const edit = Edit.composeAll(this.#state.pendingEdits.map((pendingEdit) => pendingEdit.edit));
+    return changesLines(edit, this.#copy.getStoredContent().readRange) ? edit : null;
   }
 }

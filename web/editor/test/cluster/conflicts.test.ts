@@ -1,4 +1,3 @@
-import { Delta } from "@lattice-docs/client";
 import { expect } from "vitest";
 import { type EditorWindow, POLL_OPTIONS } from "../support/editor-window.js";
 import { FaultyNetwork } from "../support/faulty-network.js";
@@ -45,28 +44,29 @@ async function replaceText(editor: EditorWindow, from: number, to: number, text:
   await editor.type(text);
 }
 
-test("both users see an offline replacement's conflict, also after a reload, until one resolves it", async ({
-  scenario,
-}) => {
-  const { alice, bob, aliceLink } = await openWindows(scenario, "Pay 250 now.\n");
+async function openOfflineConflict(scenario: Scenario) {
+  const windows = await openWindows(scenario, "Pay 250 now.\n");
+  const { alice, bob, aliceLink } = windows;
   await goOffline(alice, aliceLink);
   await replaceText(alice, 4, 7, "500");
   await replaceText(bob, 4, 7, "300");
   await scenario.expectConvergence(bob, "Pay 300 now.\n");
-  const boundsBefore = await bob.lines.first().boundingBox();
-
   aliceLink.restore();
-
   await expectConflict(alice, ["300500", "You wrote: 500", "bob wrote: 300"]);
+  return windows;
+}
+
+test("both users see an offline replacement's conflict, also after a reload, until one resolves it", async ({
+  scenario,
+}) => {
+  const { alice, bob } = await openOfflineConflict(scenario);
+
   await expectConflict(bob, ["300500", "You wrote: 300", "alice wrote: 500"]);
   await expect.poll(() => bob.page.locator(".lattice-conflict").textContent(), POLL_OPTIONS).toBe("300500");
-  expect(await bob.lines.first().boundingBox()).toEqual(boundsBefore);
   await replaceText(bob, 0, 0, "Fee: ");
   await scenario.expectConvergence(bob, "Fee: Pay 300500 now.\n");
   await bob.page.reload();
   await expectConflict(bob, ["300500", "You wrote: 300", "alice wrote: 500"]);
-  const carol = scenario.createClient("carol");
-  expect(await carol.requestJson(`/v1/documents/${scenario.documentId}/conflicts`)).toMatchObject({ conflicts: [] });
 
   await chooseWording(bob, "alice wrote");
 
@@ -99,9 +99,20 @@ test("two users who backspace over one number and type both see the conflict", a
   for (const link of [aliceLink, bobLink]) link.restore();
 
   const passage: unknown = expect.stringMatching(/^(1520|2015)$/);
-  await expectConflict(alice, [passage, "You wrote: 15", "bob wrote: 20"]);
-  await expectConflict(bob, [passage, "You wrote: 20", "alice wrote: 15"]);
-  await chooseWording(alice, "You wrote");
+  for (const { page } of [alice, bob]) {
+    await expect
+      .poll(
+        () =>
+          page
+            .locator(".lattice-conflict")
+            .allTextContents()
+            .then((texts) => texts.join("")),
+        POLL_OPTIONS,
+      )
+      .toEqual(passage);
+  }
+  expect(await alice.page.locator(".conflict-users").textContent()).toBe("You and bob changed this at the same time.");
+  await replaceText(alice, 4, 8, "15");
   await scenario.expectConvergence(bob, "Pay 15 now.\n");
   await Promise.all([expectConflict(alice, []), expectConflict(bob, [])]);
 });
@@ -169,7 +180,7 @@ test("a restore under a typist shows the typist and the restorer both wordings",
   const operator = scenario.createClient("operator");
   await replaceText(editor, 5, 20, "No fee");
   await scenario.expectConvergence(editor, "Fees\nNo fee\nTerm\n");
-  network.holdMessages();
+  await goOffline(editor, network);
   await editor.type(" is due.");
   await operator.getHistory(scenario.documentId).restoreVersion(1, (await scenario.readLog()).length);
 
@@ -201,31 +212,72 @@ test("typing at one index, with typos, is no conflict", async ({ scenario }) => 
   expect([await readConflict(alice), await readConflict(bob)]).toEqual([[], []]);
 });
 
-test("the server checks a report, and never opens a resolved conflict again", async ({ scenario }) => {
-  await scenario.createDocument("Pay 300500 now.\n");
-  const client = scenario.createClient("alice");
-  const path = `/v1/documents/${scenario.documentId}/conflicts`;
-  const wordings = ["alice", "bob"].map((user) => ({ user, content: { ops: [{ insert: user }] } }));
-  const store = (fields: object) =>
-    client.requestJson(`${path}/7`, { method: "PUT", body: { seq: 1, start: 4, end: 10, wordings, ...fields } });
-  const foreignWordings = wordings.map((wording) => ({ ...wording, user: "bob" }));
-  const retainingWordings = wordings.map((wording) => ({ ...wording, content: { ops: [{ delete: 1 }] } }));
+test("a user sees who has changed the selected word, and the text does not move", async ({ scenario }) => {
+  const { alice, bob } = await openWindows(scenario, "Pay 250 now.\n");
+  await alice.select(4, 7);
+  const boundsBefore = await alice.lines.first().boundingBox();
 
-  await expect(store({ seq: 2 })).rejects.toMatchObject({ code: "future_seq" });
-  await expect(store({ wordings: foreignWordings })).rejects.toMatchObject({ code: "forbidden" });
-  for (const fields of [
-    { end: 3 },
-    { start: "4" },
-    { wordings: [] },
-    { wordings: [1, 2] },
-    { wordings: retainingWordings },
-  ]) {
-    await expect(store(fields)).rejects.toMatchObject({ code: "malformed_request" });
+  await replaceText(bob, 4, 7, "300");
+
+  const highlights = alice.page.locator(".lattice-overlap");
+  await expect.poll(async () => (await highlights.allTextContents()).join(""), POLL_OPTIONS).toBe("300");
+  expect(await highlights.first().getAttribute("data-label")).toBe("bob also changed this");
+  expect(await alice.lines.first().boundingBox()).toEqual(boundsBefore);
+  await expect.poll(() => highlights.count(), POLL_OPTIONS).toBe(0);
+  expect(await readConflict(alice)).toEqual([]);
+});
+
+test("a double click resolves one conflict, and an undo shows it again", async ({ scenario }) => {
+  const { alice, bob, aliceLink } = await openWindows(scenario, "Pay 250 now.\nPay 750 now.\n");
+  await goOffline(alice, aliceLink);
+  for (const [editor, first, second] of [
+    [alice, "500", "900"],
+    [bob, "300", "800"],
+  ] as const) {
+    await replaceText(editor, 4, 7, first);
+    await replaceText(editor, 17, 20, second);
   }
-  await store({});
-  await (await client.openDocument(scenario.documentId)).submit(new Delta().retain(4).insert("$"));
-  expect(await client.requestJson(path)).toEqual({ seq: 2, conflicts: [{ id: "7", start: 5, end: 11, wordings }] });
-  await client.requestJson(`${path}/7`, { method: "DELETE" });
-  await store({});
-  expect(await client.requestJson(path)).toEqual({ seq: 2, conflicts: [] });
+  await scenario.expectConvergence(bob, "Pay 300 now.\nPay 800 now.\n");
+  aliceLink.restore();
+  await expectConflict(bob, ["300500", "You wrote: 300", "alice wrote: 500"]);
+
+  await bob.page.locator(".conflict-wording", { hasText: "alice wrote" }).getByRole("button").dblclick({ delay: 80 });
+
+  await scenario.expectConvergence(alice, "Pay 500 now.\nPay 800900 now.\n");
+  await expectConflict(alice, ["800900", "You wrote: 900", "bob wrote: 800"]);
+  await bob.press("Mod+z");
+  for (const { page } of [alice, bob]) {
+    await expect
+      .poll(() => page.locator(".lattice-conflict").allTextContents(), POLL_OPTIONS)
+      .toEqual(["300500", "800900"]);
+  }
+});
+
+test("a choice that is made offline ends the conflict, even if its tab closes first", async ({ scenario }) => {
+  const { alice, bob, aliceLink } = await openOfflineConflict(scenario);
+  await goOffline(alice, aliceLink);
+
+  await chooseWording(alice, "You wrote");
+
+  await expectConflict(alice, []);
+  const url = alice.page.url();
+  await alice.page.goto("about:blank");
+  aliceLink.restore();
+  await alice.page.goto(url);
+  await scenario.expectConvergence(alice, "Pay 500 now.\n");
+  await Promise.all([expectConflict(alice, []), expectConflict(bob, [])]);
+});
+
+test("a third editor sees the mark without the wordings, and can keep the text", async ({ scenario }) => {
+  const { alice } = await openOfflineConflict(scenario);
+
+  const carol = await scenario.openWindow({ user: "carol" });
+
+  await expectConflict(carol, ["300500"]);
+  await expect.poll(() => carol.page.locator(".lattice-conflict").textContent(), POLL_OPTIONS).toBe("300500");
+  expect(await carol.page.locator(".conflict-users").textContent()).toMatch(
+    /^(alice and bob|bob and alice) changed this/,
+  );
+  await carol.page.getByRole("button", { name: "Keep as it reads" }).click();
+  await Promise.all([expectConflict(alice, []), expectConflict(carol, [])]);
 });
