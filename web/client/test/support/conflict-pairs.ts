@@ -1,7 +1,7 @@
 import { expect } from "vitest";
 import { Delta } from "../../src/delta/delta.js";
 import type { LatticeDocument } from "../../src/types.js";
-import { advanceTime, FakeCluster, insertAt } from "./fake-cluster.js";
+import { FakeCluster, insertAt } from "./fake-cluster.js";
 
 export const SETTLE_MILLIS = 4000;
 
