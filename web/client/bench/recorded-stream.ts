@@ -1,4 +1,5 @@
 // Feeds encoded frames to the SDK without a network, so that a measurement covers only the SDK.
+import { setImmediate as yieldToEventLoop } from "node:timers/promises";
 import { BaseClient } from "../src/base-client.js";
 import { Delta } from "../src/delta/delta.js";
 import { Edit } from "../src/delta/edit.js";
@@ -82,6 +83,8 @@ export async function openCopy(content: Delta, options: OpenOptions, headSeq = 1
   client.requestJson = <Body>() => Promise.resolve({} as Body);
   const opening = client.openDocument("contract", options);
   const receiveFrame = (frame: Uint8Array) => listeners[0]!.handleFrame(frame);
+  listeners[0]!.handleOpen();
+  await yieldToEventLoop();
 
   const opened = new ByteWriter().writeString("reader").writeString("editor").writeVarint(3_600_000).writeVarint(1);
   receiveFrame(

@@ -24,7 +24,7 @@ interface OwnChange {
 
 /** The document's open conflicts. The owner opens, ends and reopens them; this copy adds marks and anticipates its own edits. */
 export class ConflictList {
-  readonly exchange: ConflictExchange;
+  readonly #exchange: ConflictExchange;
   readonly #state: SyncState;
   readonly #copy: LocalCopy;
   readonly #onChange: () => void;
@@ -48,16 +48,13 @@ export class ConflictList {
     copy: LocalCopy,
     onChange: () => void,
   ) {
-    this.exchange = new ConflictExchange(client, documentId, state, (changes) => {
+    this.#exchange = new ConflictExchange(client, documentId, state, (changes) => {
       this.#queuedChanges.push(changes);
       this.#applyQueuedChanges();
     });
     this.#state = state;
     this.#copy = copy;
     this.#onChange = onChange;
-    state.recentEntries.discardListeners.push(() => {
-      for (const mark of this.#marks.values()) state.recentEntries.advanceItem(mark, transformMark);
-    });
   }
 
   getConflicts(): Conflict[] {
@@ -84,7 +81,7 @@ export class ConflictList {
 
   dismissConflict(id: string): void {
     this.#marks.delete(id);
-    if (!this.#localIds.delete(id)) this.exchange.dismissMark(id);
+    if (!this.#localIds.delete(id)) this.#exchange.dismissMark(id);
     this.#reportChange();
   }
 
@@ -117,7 +114,13 @@ export class ConflictList {
     for (const collision of this.#collisions) transformMark(collision, edit);
   }
 
+  handleConflictsChanged({ users }: MessageOf<"conflictsChanged">): void {
+    this.#state.recentEntries.addReader(this.#advanceMarks);
+    if (users.length === 0 || users.includes(this.#state.user)) this.#exchange.requestList();
+  }
+
   handleMarks({ seq, marks, removedIds }: MessageOf<"marks">): void {
+    this.#state.recentEntries.addReader(this.#advanceMarks);
     const getWordings = (id: string) => this.#marks.get(id)?.wordings ?? [];
     const changed = marks.map(({ id, start, end, users }) => ({
       id,
@@ -127,9 +130,9 @@ export class ConflictList {
       users,
       wordings: getWordings(id),
     }));
-    this.exchange.handleChanges({ seq, marks: changed, removedIds });
+    this.#exchange.handleChanges({ seq, marks: changed, removedIds });
     if (marks.some(({ hasWordings, users }) => hasWordings && users.includes(this.#state.user)))
-      this.exchange.requestList();
+      this.#exchange.requestList();
   }
 
   handleBatchEnd(): void {
@@ -145,8 +148,8 @@ export class ConflictList {
   }
 
   handleSnapshot(): void {
-    if (this.#marks.size > 0) this.exchange.requestList();
-    this.exchange.scheduleRequests();
+    if (this.#marks.size > 0) this.#exchange.requestList();
+    this.#exchange.scheduleRequests();
     this.#queuedChanges = [];
     this.#localIds.clear();
     if (this.#marks.size > 0) this.#reportChange();
@@ -162,19 +165,23 @@ export class ConflictList {
 
   close(): void {
     this.#ownChangeTimer.cancel();
-    this.exchange.close();
+    this.#exchange.close();
   }
+
+  readonly #advanceMarks = () => {
+    for (const mark of this.#marks.values()) this.#state.recentEntries.advanceItem(mark, transformMark);
+  };
 
   #applyQueuedChanges(): void {
     const { seq, recentEntries } = this.#state;
     while (this.#queuedChanges.length > 0 && this.#queuedChanges[0]!.seq <= seq) {
       const { marks, removedIds, seq: changeSeq } = this.#queuedChanges.shift()!;
       if (changeSeq < recentEntries.firstSeq) {
-        this.exchange.requestList();
+        this.#exchange.requestList();
         continue;
       }
       for (const id of removedIds ?? [...this.#marks.keys()]) if (!this.#localIds.has(id)) this.#marks.delete(id);
-      for (const mark of marks) if (!this.exchange.isDismissing(mark.id)) this.#marks.set(mark.id, { ...mark });
+      for (const mark of marks) if (!this.#exchange.isDismissing(mark.id)) this.#marks.set(mark.id, { ...mark });
       this.#reportChange();
     }
   }
@@ -186,8 +193,9 @@ export class ConflictList {
       const [start, end] = [state.toStoredIndex(range.start), state.toStoredIndex(range.end)];
       const mark = { id: createMarkId(), seq: state.seq, start, end, users: [user], wordings: [] };
       if (state.featureLevel >= FEATURE_LEVELS.marks) {
-        this.exchange.storeMark(mark);
+        this.#exchange.storeMark(mark);
       } else if (!this.getConflicts().some((other) => other.start <= range.end && range.start <= other.end)) {
+        state.recentEntries.addReader(this.#advanceMarks);
         this.#marks.set(mark.id, { ...mark, users: [user, state.user] });
         if (this.#localIds.add(mark.id).size > MAX_LOCAL_MARK_COUNT) this.dismissConflict([...this.#localIds][0]!);
         this.#reportChange();

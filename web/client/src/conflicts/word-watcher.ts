@@ -12,6 +12,8 @@ import { Timer } from "../util/timer.js";
 import { deletesWordsOrEmptyLine, findChangedWords, WatchedWord } from "./watched-word.js";
 
 const MAX_WORD_COUNT = 8;
+/** Other typists matter only this close to a watched word or the selection. */
+const TYPIST_DISTANCE = 64;
 
 export interface WatcherListener {
   /** Another user has changed a word that this user has selected or just changed. */
@@ -26,7 +28,7 @@ export class WordWatcher {
   readonly #copy: LocalCopy;
   readonly #listener: WatcherListener;
   readonly #timer = new Timer(() => this.#settleWords());
-  /** When each client last inserted text. A Backspace soon afterwards corrects its own typing. */
+  /** When each nearby client last inserted text. A Backspace soon afterwards corrects its own typing. */
   readonly #typedAtMillis = new WeakMap<Author | WordWatcher, number>();
   /** From the least recently changed. */
   #words: WatchedWord[] = [];
@@ -41,7 +43,7 @@ export class WordWatcher {
   }
 
   setSelection(anchor: number, head: number): void {
-    this.#selection = anchor === head ? null : { start: Math.min(anchor, head), end: Math.max(anchor, head) };
+    this.#selection = { start: Math.min(anchor, head), end: Math.max(anchor, head) };
   }
 
   /** `queueEdit` applies this user's `edit` to the local copy, and returns its `clientSeq`. */
@@ -69,12 +71,12 @@ export class WordWatcher {
 
   /** Call after the local copy has applied the entry, which is `local` for that copy. */
   handleRemoteEntry(author: Author, logged: Edit, local: Edit): void {
+    let distance = this.#selection === null ? Infinity : measureDistance(local, this.#selection);
+    for (const word of this.#words) distance = Math.min(distance, measureDistance(local, word));
+    if (distance > 1) this.transformWords(local);
+    if (distance > TYPIST_DISTANCE) return;
     const nowMillis = (this.#nowMillis ??= performance.now());
-    const editEnd = local.index + local.baseLength;
-    let isNear = this.#selection !== null && local.index <= this.#selection.end && editEnd >= this.#selection.start;
-    for (const word of this.#words) isNear ||= local.index <= word.end + 1 && editEnd >= word.start - 1;
-    if (isNear) this.#compareEntry(author, local, logged.deletedLength > local.deletedLength, nowMillis);
-    else this.transformWords(local);
+    if (distance <= 1) this.#compareEntry(author, local, logged.deletedLength > local.deletedLength, nowMillis);
     if (local.insertedLength > 0) this.#typedAtMillis.set(author, nowMillis);
   }
 
@@ -145,7 +147,9 @@ export class WordWatcher {
       for (const word of this.#words) {
         if (from > word.end + 1 || to < word.start - 1) continue;
         const deletedLength = word.countDeletedLength(hunk);
-        const joinsText = word.joinsText(hunk) || (word.hasOwnDeletion && this.#isInsidePendingDeletion(hunk));
+        const joinsText =
+          word.joinsText(hunk) ||
+          (word.hasOwnDeletion && (this.#replacesNeighbor(word, hunk) || this.#isInsidePendingDeletion(hunk)));
         if (text === "" && (to <= word.start || from >= word.end)) continue;
         word.otherUser = author.user;
         word.isTouched ||= joinsText || (from < word.end && to > word.start);
@@ -168,10 +172,20 @@ export class WordWatcher {
       }
     }
     const selection = this.#selection;
-    const selectedHunk = selection && hunks.find(({ from, to }) => from < selection.end && to > selection.start);
+    const selectedHunk =
+      selection &&
+      selection.start < selection.end &&
+      hunks.find(({ from, to }) => from < selection.end && to > selection.start);
     this.transformWords(local);
     for (const [word, range] of extents) word.includeRange(range);
     if (selectedHunk) this.#watchSelection(author.user, selectedHunk, nowMillis);
+  }
+
+  /** Returns whether `hunk`, which is within one character of `word`, replaces the next word of its line. */
+  #replacesNeighbor({ own, start, end }: WatchedWord, { from, to, text, resultIndex }: Hunk): boolean {
+    if (own.start === own.end || from === to || text === "" || (from <= end && to >= start)) return false;
+    const gapIndex = from > end ? resultIndex - 1 : resultIndex + text.length;
+    return getRunText(this.#copy.readRange(gapIndex, gapIndex + 1)) !== "\n";
   }
 
   #isInsidePendingDeletion({ text, resultIndex }: Hunk): boolean {
@@ -229,4 +243,9 @@ export class WordWatcher {
     if (!word.hasCollided(this.#copy.readRange, this.#copy.getLength())) return;
     this.#listener.handleCollision({ user: word.otherUser!, start: word.start, end: word.end });
   }
+}
+
+/** Returns 0 or less if `edit` touches `range`. */
+function measureDistance({ index, baseLength }: Edit, { start, end }: Range): number {
+  return Math.max(index - end, start - index - baseLength);
 }

@@ -306,7 +306,7 @@ export class LiveDocument extends Emitter<Api.DocumentEvents> implements Api.Lat
       this.connectionError = null;
       this.#selection.requestReport();
     } else if (message.type === "conflictsChanged") {
-      if (message.users.length === 0 || message.users.includes(this.user)) this.#conflicts.exchange.requestList();
+      this.#conflicts.handleConflictsChanged(message);
     } else if (message.type === "marks") {
       this.#conflicts.handleMarks(message);
     } else if (message.type === "frozen" && this.frozenSeq === null) {

@@ -42,7 +42,7 @@ export class ParticipantTracker {
   constructor(state: SyncState, onChange: (hasNewParticipant: boolean) => void) {
     this.#state = state;
     this.#onChange = onChange;
-    state.recentEntries.discardListeners.push(() => {
+    state.recentEntries.addReader(() => {
       for (const participant of this.#participants.values())
         state.recentEntries.advanceItem(participant, transformSelection);
     });

@@ -7,11 +7,15 @@ const RETAINED_ENTRY_COUNT = 4096;
  * when somebody reads them, or before the entries are discarded.
  */
 export class RecentEntries {
-  /** Called before the older half of the entries is discarded. */
-  readonly discardListeners: (() => void)[] = [];
   /** The version that the first retained entry applies to. */
   firstSeq = 0;
   #entries: Edit[] = [];
+  readonly #readers = new Set<() => void>();
+
+  /** Entries are retained only once there is a reader. `advanceItems` is called before the older half is discarded. */
+  addReader(advanceItems: () => void): void {
+    this.#readers.add(advanceItems);
+  }
 
   reset(seq: number): void {
     this.firstSeq = seq;
@@ -19,8 +23,12 @@ export class RecentEntries {
   }
 
   addEntry(logged: Edit): void {
+    if (this.#readers.size === 0) {
+      this.firstSeq++;
+      return;
+    }
     if (this.#entries.push(logged) < 2 * RETAINED_ENTRY_COUNT) return;
-    for (const listener of this.discardListeners) listener();
+    for (const advanceItems of this.#readers) advanceItems();
     this.#entries = this.#entries.slice(RETAINED_ENTRY_COUNT);
     this.firstSeq += RETAINED_ENTRY_COUNT;
   }

@@ -30,6 +30,8 @@ describe("two changes at once", () => {
     { first: "[250|500]", second: "[250|300]", expected: "500300" },
     { first: "[250|300]", second: "[250|300]", expected: "300300" },
     { first: "[2|3]60,", second: "2[60|75],", expected: "375,000" },
+    { first: "[24|12]", second: "[months|weeks]", expected: "12 weeks" },
+    { first: "[months|weeks]", second: "[24|12]", expected: "12 weeks" },
     { first: "250[|0]", second: "[250|300]", expected: "3000" },
     { first: "[250|300]", second: "250[|0]", expected: "3000" },
     { first: "[2|]50", second: "25[0|] ", expected: "5" },

@@ -1,6 +1,6 @@
 import { Delta } from "@lattice-docs/client";
 import fc from "fast-check";
-import { expect } from "vitest";
+import { expect, vi } from "vitest";
 import sampleContract from "../../sample-contract.json" with { type: "json" };
 import { type EditorWindow, POLL_OPTIONS } from "../support/editor-window.js";
 import { test } from "../support/scenario.js";
@@ -30,14 +30,11 @@ test("two windows under random keys end with the markup of a freshly opened wind
     }),
   );
 
-  const readMarkup = async (editor: EditorWindow) => {
-    // Random keys cause conflicts, which only their users see highlighted. This ends one, if there is any.
-    await editor.page.getByText("Keep as it reads").dispatchEvent("click");
-    return (await editor.getMarkup()).replace(' data-caret=""', "");
-  };
-  const expectedMarkup = await readMarkup(await scenario.openWindow({ user: "bob" }));
+  const readMarkup = async (editor: EditorWindow) => (await editor.getMarkup()).replace(' data-caret=""', "");
+  const reference = await scenario.openWindow({ user: "bob" });
   for (const editor of editors) {
-    await expect.poll(() => readMarkup(editor), POLL_OPTIONS).toBe(expectedMarkup);
+    // Random keys cause conflicts, whose highlights reach every window within seconds.
+    await vi.waitFor(async () => expect(await readMarkup(editor)).toBe(await readMarkup(reference)), POLL_OPTIONS);
     expect(await editor.page.getByText("was not made").count()).toBe(0);
   }
 });
