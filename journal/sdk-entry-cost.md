@@ -1,77 +1,62 @@
-# The SDK's cost per received entry
+# The SDK's cost per entry in a closing call
 
-## Problem
+## The problem
 
-In the peer harness, a room of 1,500 typists delivers 800,000 entries/s to each of 14 Node.js processes, which leaves about
-1 µs per entry. `Delta.compose` on a 100 KB document takes 270 µs. A browser needs the same headroom for rendering.
+In a room of 300 typists who share a few clauses, the SDK of 0.2.0 saturated its process within a minute. Clients fell up to 15,000 entries behind and ended with up to
+98 unsaved edits, where 0.1.0 on the same servers held a p99 of 17 ms. With twelve clients at one index, CPU per keystroke rose from 17 to 50 ms in 30 s, against 0.5 ms.
+No benchmark saw it: `lattice bench` typed with the Java client, and peer-bench's typists stay apart.
 
-## Design before the first measurement
+Two parts did work for each entry that grew with the history of the clause:
 
-These went in together, so their separate gains are unknown.
+- The [conflict detector](conflict-detection.md) recorded the origin of every character in the lines that its user had changed.
+- Undo kept up to 1,000 inverse edits and transformed every entry past each. Others' typing splits an inverse into ever more hunks, and 0.2.0 rebuilt all of them whenever an entry fell within its span.
 
-- An `Edit` is its leading retain plus shared, immutable components. Edits that do not touch are transformed by changing one
-  integer. An edit inside a gap of a long one changes one component. The rest goes to `quill-delta`.
-- Authors are cached by their encoded bytes, and a one-character edit uses preallocated components.
-- The `Delta` of a change event is built on first access.
-- An entry moves only its author's cursor. The other cursors are transformed when somebody reads them.
+## Method
 
-## Rope leaves
+`npm run bench --workspace client -- "closing call"` replays a call to one copy with the default options, on a clock that advances by rounds. Every typist, the copy's own user included, makes five
+edits a second. In the shared case they work in 3,000 characters, move often, and delete and format six characters at a time. Only calls into the SDK are timed, so sockets are excluded.
+Earlier releases ran the same replay through their own `BaseClient`. All rows are one run, side by side on a 32-core machine at a load of 40 to 50, so differences under 50% are noise.
 
-The first rope had string leaves. I estimated 0.2 to 0.3 µs per edit for them. The whole entry measured 2.9 to 3.4 µs, with 53%
-of the profile in the rope and 11% in the collector. The probable cause is cache misses, because 100 copies share a process and
-each edit reads one string and allocates another; I did not read hardware counters.
+| µs per entry | 300 typists, minute 2 | 5 | 15 | 30 | 12 at one index, minute 2 | 30 | 100,000 entries behind 200 pending inserts |
+|---|---|---|---|---|---|---|---|
+| 0.1.0 | 6.6 | 6.7 | 6.2 | 9.2 | 10.3 | 2.6 | 2.4 s |
+| 0.2.0 | No result in 110 s | | | | 149 | Not run | 9.0 s |
+| 0.2.0 without the detector | 6.3 | 12.0 | 35.4 | 32.3 | 7.4 | 1.9 | 6.5 s |
+| Spans for undo, and watched words | 4.5 | 4.6 | 3.3 | 5.1 | 9.4 | 3.1 | 1.3 s |
 
-`npm run bench --workspace client`, first case, two runs each, on a shared machine at load average 24:
+The heap after a collection was 9.0 MB in minute 2, and 9.7 MB in minutes 15 and 30: it stops growing once the undo history is full. At one index, minute 2 is still compilation, and
+a twelfth of the entries are the copy's own keystrokes, which cost more than in 0.1.0 because each finds its word.
 
-| Leaf | Longest leaf | Fan-out | µs per entry |
-|---|---|---|---|
-| String | 512 | 16 | 2.85, 3.12 |
-| String | 1,024 | 128 | 2.60, 2.86 |
-| `Uint16Array`, edited in place | 512 | 16 | 1.66, 1.76 |
-| The same | 512 | 64 | 1.65, 1.68 |
-| The same | 1,024 | 16 | 1.46, 1.54 |
-| The same | 1,024 | 128 | 1.37, 1.42 |
-| **The same** | **2,048** | **64** | **1.20, 1.35** |
-| The same | 4,096 | 32 | 1.26, 1.30 |
+`entry-cost.test.ts` runs the same replay under V8's precise coverage, and counts executed blocks instead of time: 571 per entry in the first minute and 596 in the tenth with 30 typists, and 571 and 500 at one index.
 
-Editing in place gained 1.3 µs by itself, and the flatter tree 0.4 µs more. A leaf stays a string until its first edit, and its
-array is sized to its text, so idle and heavily formatted documents do not pay 4 KB per leaf. That final form measured 1.3 and
-1.5 µs, the latter at load average 52. The aim of 1 µs was missed on this machine. The string leaves are in commit df0c2a2.
+## Undo
 
-I did not try deferring the rope update until somebody reads the text: the harness times application to the local copy.
+Deleting the detector alone leaves a cost that grows fivefold in 15 minutes.
 
-## The rope holds only logged edits
+| Option | Why not, or why |
+|---|---|
+| The stack of 0.1.0, with a cheaper test for touching edits | Not built. Still one step per entry and undo level, and no record of who interfered |
+| Keep the entries, and transform only at an undo | Not built. A call has 2.7 million entries, and the first undo would pay for all |
+| One composed edit between each two steps | Not built. Bounded, but by 1,000 steps times 300 cursors, and composing costs more than transforming |
+| **Spans of the local copy, tagged with the steps that change them** | Chosen |
 
-The local copy is read through the pending edits instead of being stored. Reverting rejected edits then needs no saved inverse,
-which would be wrong once another user has deleted the same text, and the checksum is comparable while edits are pending.
+Own text is a span, deleted text is a tombstone that holds it, and everything else is a plain span that has only a length. A Fenwick tree over blocks of 16 spans finds an index, so an entry costs O(log n) and visits only
+the spans that it touches. There are at most as many spans as characters in the retained steps, whatever the others do. A block that reaches 64 spans rebuilds the list, which also frees discarded steps. An undo reads all
+spans once, and flips the step's own, so the same object becomes the redo step.
 
-## Left as it is
+A tombstone also covers what others insert at its index. That is the only text that an undo compares, by whole words, to avoid restoring something twice. 0.2.0 compared substrings, and so dropped `100` beside `10`.
 
-Catching up behind a pending edit of 200 inserts costs 32 µs per entry, mostly to scan and copy its 400 components, once for the
-edit and once for its undo step. Catch-up yields every 8 ms, so this delays saving but does not block the page.
+## Changes that both users watch
 
-## Edits that change the tree, and the cost of correctness fixes
+The owner compares real versions for late edits. For the others, the SDK keeps the last eight words that its user changed, and the selection. An entry further than one character from all of them only moves them.
 
-A review found that `flatMap` in `rope/branch.ts` took half of an edit's time. The benchmark could not show it: its typists
-nearly always extend a leaf. Two new cases split a run with each edit, in 1,000,000 formatted characters. CPU time in µs
-per edit, one run each at a load average of about 70:
+- **A word is judged 2 s after its last keystroke.** Earlier, `10` to `15` and `20` is only two Backspaces, and two typists who both begin with "the" look like `the the`. The price is that a tab which closes within those 2 s stores no mark.
+- **A Backspace by someone who has just typed is a correction,** not a replacement. That one rule stands in for the origin of each character.
+- **The first version remembered when every author had typed.** With 100 copies of a room of 1,500 in one process, that map cost 1.48 µs per entry against 1.06 for 0.1.0. Recording only typists within 64 characters gave 1.17 against 1.15.
+- **Wrong guess: any insert beside a deletion collides.** That marked a new clause before a deleted one. It now needs deleted words on that side, or an insert strictly inside the pending deletion.
+- Moves are not recognized here: the paste comes seconds after the cut, when the other user has seen the clause go.
 
-| Change | Inserts in italics | Format changes |
-|---|---|---|
-| Before | 163 | 165 |
-| A loop instead of `flatMap` | 76 | 80 |
-| The leaves of one branch are replaced in place, without rebuilding the levels above | 29 | 27 |
+## What else an entry costs
 
-Ordinary keystrokes gain nothing from either: 1.6 µs per entry with 100 copies, before and after. Some 60% of that is in
-the rope. I guessed that moving the rest of a leaf was the cost, but a gap buffer measured 1.63 and 1.80 µs against 1.68 and
-1.69, and was not kept. Mapping a position without building a `Delta`, and `isEmpty` without reading the components, had no
-gain above the noise: 0.25 cores at 5,000 edits/s with 1,000 undo steps and 300 cursors, before and after.
-
-The benchmark had stopped with the status "offline". Nothing acknowledged its own edits, so the sender left the gateway
-after three timeouts. The undo steps are now acknowledged, and a catch-up announces its head, as a gateway does.
-
-Once repaired, the catch-up of 100,000 entries behind one edit of 200 inserts did not finish in 100 s. For an edit with
-more than eight hunks, the conflict detector read everything between the first and the last, here 12,000 segments, and
-scanned them for most entries. It now reads only the hunks' lines, in one pass, and the case takes 20 s on the same busy
-machine. That is still six times the 3.2 s from before the detector: an entry near a pending change costs time in
-proportion to all segments.
+Selections and marks keep the version that they refer to, and follow the last entries only when they are read or those entries are discarded. That is linear in their number, which the server bounds, and constant in time.
+The repair of line formats reads whole lines, so it now runs only if the pending edits change lines too. Its gain was not measured by itself.
