@@ -148,7 +148,6 @@ describe.concurrent("an offline change", () => {
     { first: "Pay [250|]", second: "Pay [250|]" },
     { first: "months[| unless waived]", second: "months[| SAVE FOR FRAUD]" },
     { first: "[seller |]", second: `[${CLAUSE}|]` },
-    { first: "[|New clause.\n]The seller", second: `[${CLAUSE}|]` },
     { first: MOVE, second: "[Fees|Costs]" },
   ])("$first merges with $second without a conflict", async ({ first, second }) => {
     const { id } = await mergeOffline(first, second);

@@ -54,7 +54,9 @@ class ConflictHighlighter implements PluginView {
       liveDocument.on("change", (change) => {
         if (this.#overlap === null) return;
         const { user, start, end } = this.#overlap;
-        this.#overlap = { user, start: change.transformPosition(start), end: change.transformPosition(end) };
+        // As in the decoration, text that is typed at the end joins the passage.
+        const nextStart = change.transformPosition(start);
+        this.#overlap = { user, start: nextStart, end: Math.max(change.transformPosition(end + 1) - 1, nextStart) };
       }),
     ];
     if (liveDocument.getConflicts().length > 0) this.#scheduleUpdate();

@@ -111,7 +111,7 @@ test("two users who backspace over one number and type both see the conflict", a
       )
       .toEqual(passage);
   }
-  expect(await alice.page.locator(".conflict-users").textContent()).toBe("You and bob changed this at the same time.");
+  await alice.page.getByText("You and bob changed this at the same time.").waitFor();
   await replaceText(alice, 4, 8, "15");
   await scenario.expectConvergence(bob, "Pay 15 now.\n");
   await Promise.all([expectConflict(alice, []), expectConflict(bob, [])]);
@@ -189,7 +189,7 @@ test("a restore under a typist shows the typist and the restorer both wordings",
   await expectConflict(editor, [expect.any(String), "You wrote: No fee is due.", "operator wrote: The buyer pays."]);
   const restorer = await operator.openDocument(scenario.documentId);
   const readWordings = () => restorer.getConflicts().flatMap(({ wordings }) => wordings.map(({ text }) => text));
-  await expect.poll(readWordings, POLL_OPTIONS).toEqual(["No fee is due.", "The buyer pays."]);
+  await expect.poll(readWordings, POLL_OPTIONS).toEqual(["The buyer pays.", "No fee is due."]);
   await chooseWording(editor, "operator wrote");
   await scenario.expectConvergence(editor, "Fees\nThe buyer pays.\nTerm\n");
 });

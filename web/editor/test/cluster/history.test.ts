@@ -238,7 +238,7 @@ test("a freeze lists other users' open conflicts, and proceeds only once they ar
 
   await clickButton(page, "Freeze");
 
-  await page.getByText("carol wrote “500”; bob wrote “300”").waitFor();
+  await page.getByText("bob wrote “300”; carol wrote “500”; it now reads “300500”").waitFor();
   expect(await scenario.createClient("victor").getHistory(scenario.documentId).readFreeze()).toBeNull();
   const allConflicts = scenario
     .createClient("alice")
