@@ -78,7 +78,8 @@ class ConflictPanel {
     const isResolvable = binding.view.editable && this.#displayTimerId === undefined;
     this.#keepButton.disabled = !isResolvable;
     this.#users.hidden = conflict.wordings.length > 0;
-    if (!this.#users.hidden) setText(this.#users, `${describeUsers(liveDocument, conflict.users)}.`);
+    if (!this.#users.hidden)
+      setText(this.#users, `${describeUsers(conflict.users.map((user) => getUserName(liveDocument, user)))}.`);
     const counter = conflicts.length > 1 ? ` (${this.#conflictIndex + 1} of ${conflicts.length})` : "";
     setText(this.#title, `Conflicting changes${counter}`);
     this.#nextButton.hidden = conflicts.length < 2;

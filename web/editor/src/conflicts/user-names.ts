@@ -8,10 +8,9 @@ export function getUserName(liveDocument: LatticeDocument, user: string): string
 }
 
 /** Describes a conflict whose wordings are unknown. */
-export function describeUsers(liveDocument: LatticeDocument, users: readonly string[]): string {
-  const ownFirst = users.toSorted(
-    (left, right) => Number(right === liveDocument.user) - Number(left === liveDocument.user),
+export function describeUsers(userNames: readonly string[]): string {
+  const names = new Intl.ListFormat("en").format(
+    userNames.toSorted((left, right) => Number(right === "You") - Number(left === "You")),
   );
-  const names = new Intl.ListFormat("en").format(ownFirst.map((user) => getUserName(liveDocument, user)));
   return `${names} changed this at the same time`;
 }

@@ -7,7 +7,8 @@ import {
   LatticeError,
 } from "@lattice-docs/client";
 import { createElement } from "../app/dom.js";
-import { describeUsers, getUserName } from "../conflicts/user-names.js";
+import { describeUsers } from "../conflicts/user-names.js";
+import { readNameLookup } from "./author-names.js";
 
 interface StoredConflict {
   readonly id: string;
@@ -35,9 +36,14 @@ export class ConflictReview {
   /** Displays the open conflicts, and rejects unless the user has accepted each of them. Returns whether there are any. */
   async requireAcceptance(): Promise<boolean> {
     const conflicts = await this.#readConflicts();
+    const getName =
+      conflicts.length > 0 ? await readNameLookup(this.#client.getHistory(this.#liveDocument.id)) : String;
+    const texts = new Map(this.#liveDocument.getConflicts().map(({ id, text }) => [id, text.trim()]));
     if (conflicts.some(({ id }) => !this.#displayedIds.includes(id))) this.#acceptance.checked = false;
     this.#displayedIds = conflicts.map(({ id }) => id);
-    this.#list.replaceChildren(...conflicts.map((conflict) => renderConflict(conflict, this.#liveDocument)));
+    this.#list.replaceChildren(
+      ...conflicts.map((conflict) => renderConflict(conflict, texts.get(conflict.id), getName)),
+    );
     this.element.hidden = conflicts.length === 0;
     if (conflicts.length > 0 && !this.#acceptance.checked) {
       throw new Error("Not frozen: conflicting changes are unresolved. Ask their authors to choose a wording.");
@@ -57,16 +63,16 @@ export class ConflictReview {
   }
 }
 
-function renderConflict({ id, users = [], wordings }: StoredConflict, liveDocument: LatticeDocument): HTMLElement {
+function renderConflict(
+  { users = [], wordings }: StoredConflict,
+  passage: string | undefined,
+  getName: (user: string) => string,
+): HTMLElement {
   const descriptions = wordings.map(({ user, content }) => {
     const text = getInsertedText([new Delta([...content.ops])]);
-    return `${getUserName(liveDocument, user)} ${text === "" ? "deleted it" : `wrote “${text.trim()}”`}`;
+    return `${getName(user)} ${text === "" ? "deleted it" : `wrote “${text.trim()}”`}`;
   });
-  if (wordings.length === 0) descriptions.push(describeUsers(liveDocument, users));
-  const passage = liveDocument
-    .getConflicts()
-    .find((conflict) => conflict.id === id)
-    ?.text.trim();
+  if (wordings.length === 0) descriptions.push(describeUsers(users.map(getName)));
   if (passage) descriptions.push(`it now reads “${passage}”`);
   return createElement("li", {}, descriptions.join("; "));
 }

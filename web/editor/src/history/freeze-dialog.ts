@@ -3,6 +3,7 @@ import { sendCancellableWrite } from "../app/cancellable-write.js";
 import type { EditorContext } from "../app/context.js";
 import { showDialog } from "../app/dialog.js";
 import { createElement } from "../app/dom.js";
+import { readNamedRedline } from "./author-names.js";
 import { ConflictReview } from "./conflict-review.js";
 import { renderPassages } from "./redline-view.js";
 import { isSeqMismatch } from "./version-dialogs.js";
@@ -31,7 +32,7 @@ export function showFreezeDialog(history: DocumentHistory, context: EditorContex
     summary.textContent = `This freezes ${version}. Nobody can edit the document afterwards, and this cannot be undone.`;
   };
   const showLaterChanges = async () => {
-    const { to, passages } = await history.readRedline(seq);
+    const { to, passages } = await readNamedRedline(history, seq);
     const redline = renderPassages(passages);
     redline.replaceChildren(...[...redline.children].filter((row) => row.querySelector("ins, del, mark")));
     changes.replaceChildren(redline.hasChildNodes() ? redline : "The edits cancel each other out.");
