@@ -16,10 +16,9 @@
     <neverBlock>true</neverBlock>
     <appender-ref ref="json"/>
   </appender>
-  <appender name="followerErrors" class="dev.lattice.cli.node.FollowerErrorAppender"/>
-  <logger name="org.apache.zookeeper" level="ERROR"/>
-  <logger name="org.apache.zookeeper.server.quorum.LearnerHandler" additivity="false">
-    <appender-ref ref="followerErrors"/>
+  <appender name="connectionLosses" class="dev.lattice.cli.node.ConnectionLossAppender"/>
+  <logger name="org.apache.zookeeper" level="ERROR" additivity="false">
+    <appender-ref ref="connectionLosses"/>
   </logger>
   <root level="${LATTICE_LOG_LEVEL:-INFO}">
     <appender-ref ref="queue"/>

@@ -12,10 +12,12 @@ import ch.qos.logback.core.joran.spi.JoranException;
 import ch.qos.logback.core.read.ListAppender;
 import java.io.EOFException;
 import java.io.IOException;
+import java.net.SocketException;
+import org.apache.zookeeper.ClientCnxnSocketNetty;
 import org.apache.zookeeper.server.quorum.LearnerHandler;
 import org.junit.jupiter.api.Test;
 
-class FollowerErrorAppenderTest {
+class ConnectionLossAppenderTest {
     @Test
     void nodeLogsStackTraceOnlyForErrorsOtherThanLostConnection() throws JoranException {
         var context = new LoggerContext();
@@ -29,10 +31,12 @@ class FollowerErrorAppenderTest {
         rootLogger.addAppender(output);
 
         context.getLogger(LearnerHandler.class).error("Unexpected exception", new EOFException());
+        context.getLogger(ClientCnxnSocketNetty.class)
+                .error("Unexpected throwable", new SocketException("Connection reset"));
         context.getLogger(LearnerHandler.class).error("Unexpected exception", new IOException("Input/output error"));
 
         assertThat(output.list)
                 .extracting(ILoggingEvent::getLevel, event -> event.getThrowableProxy() != null)
-                .containsExactly(tuple(Level.WARN, false), tuple(Level.ERROR, true));
+                .containsExactly(tuple(Level.WARN, false), tuple(Level.WARN, false), tuple(Level.ERROR, true));
     }
 }

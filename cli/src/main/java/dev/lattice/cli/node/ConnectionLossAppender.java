@@ -5,23 +5,25 @@ import ch.qos.logback.classic.LoggerContext;
 import ch.qos.logback.classic.spi.ILoggingEvent;
 import ch.qos.logback.classic.spi.ThrowableProxy;
 import ch.qos.logback.core.UnsynchronizedAppenderBase;
+import io.netty.channel.unix.Errors.NativeIoException;
 import java.io.EOFException;
 import java.net.SocketException;
 import java.net.SocketTimeoutException;
+import java.nio.channels.ClosedChannelException;
 
 /**
- * Receives the errors of a ZooKeeper leader's connections to its followers. A lost connection is part of every restart and
+ * Receives ZooKeeper's errors. A lost connection is part of every start, restart and
  * election, so it becomes one warning without a stack trace. Other errors reach the root logger unchanged.
  */
-public final class FollowerErrorAppender extends UnsynchronizedAppenderBase<ILoggingEvent> {
+public final class ConnectionLossAppender extends UnsynchronizedAppenderBase<ILoggingEvent> {
     @Override
     protected void append(ILoggingEvent event) {
         var loggerContext = (LoggerContext) getContext();
         if (event.getThrowableProxy() instanceof ThrowableProxy proxy && isConnectionLoss(proxy.getThrowable())) {
             loggerContext
-                    .getLogger(FollowerErrorAppender.class)
+                    .getLogger(ConnectionLossAppender.class)
                     .warn(
-                            "Lost the connection to a following coordinator: {}",
+                            "Lost the connection to or from a coordinator: {}",
                             proxy.getThrowable().toString());
         } else {
             loggerContext.getLogger(Logger.ROOT_LOGGER_NAME).callAppenders(event);
@@ -31,6 +33,8 @@ public final class FollowerErrorAppender extends UnsynchronizedAppenderBase<ILog
     private static boolean isConnectionLoss(Throwable failure) {
         return failure instanceof EOFException
                 || failure instanceof SocketException
+                || failure instanceof NativeIoException
+                || failure instanceof ClosedChannelException
                 || failure instanceof SocketTimeoutException;
     }
 }
