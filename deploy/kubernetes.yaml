@@ -208,7 +208,7 @@ spec:
         - name: gateway
           image: lattice:0.3.0
           securityContext: {allowPrivilegeEscalation: false, capabilities: {drop: [ALL]}}
-          args: [gateway, "--id=$(POD_NAME)", "--zone=$(ZONE)", "--sequencers=lattice-sequencer-0.lattice-sequencer:7100,lattice-sequencer-1.lattice-sequencer:7100,lattice-sequencer-2.lattice-sequencer:7100"]
+          args: [gateway, "--id=$(POD_NAME)", "--zone=$(ZONE)", "--advertise-url=$(LATTICE_GATEWAY_URLS)/?route=$(POD_NAME)", "--sequencers=lattice-sequencer-0.lattice-sequencer:7100,lattice-sequencer-1.lattice-sequencer:7100,lattice-sequencer-2.lattice-sequencer:7100"]
           envFrom: [{configMapRef: {name: lattice}}]
           env:
             - {name: POD_NAME, valueFrom: {fieldRef: {fieldPath: metadata.name}}}
