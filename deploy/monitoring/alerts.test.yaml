@@ -193,3 +193,84 @@ tests:
       - {series: 'lattice_coordination_gateways_degraded{job="lattice",instance="n1"}', values: 0x20}
     alert_rule_test:
       - {alertname: LatticeNodeDegraded, eval_time: 15m, exp_alerts: []}
+  # 2% of keystrokes are slow.
+  - interval: 1m
+    input_series:
+      - {series: 'lattice_gateway_keystroke_latency_seconds_bucket{document="busy",le="0.1"}', values: 0+980x20}
+      - {series: 'lattice_gateway_keystroke_latency_seconds_bucket{document="busy",le="0.2"}', values: 0+980x20}
+      - {series: 'lattice_gateway_keystroke_latency_seconds_bucket{document="busy",le="0.5"}', values: 0+1000x20}
+      - {series: 'lattice_gateway_keystroke_latency_seconds_bucket{document="busy",le="+Inf"}', values: 0+1000x20}
+      - {series: 'lattice_gateway_keystroke_latency_seconds_count{document="busy"}', values: 0+1000x20}
+    alert_rule_test:
+      - alertname: LatticeTypingSlow
+        eval_time: 15m
+        exp_alerts:
+          - exp_labels: {severity: warning, document: busy}
+            exp_annotations:
+              summary: Over 1% of keystrokes take more than 200 ms. See "Typing is slow" in the runbook.
+  # 0.5% are.
+  - interval: 1m
+    input_series:
+      - {series: 'lattice_gateway_keystroke_latency_seconds_bucket{document="busy",le="0.1"}', values: 0+995x20}
+      - {series: 'lattice_gateway_keystroke_latency_seconds_bucket{document="busy",le="0.2"}', values: 0+995x20}
+      - {series: 'lattice_gateway_keystroke_latency_seconds_bucket{document="busy",le="0.5"}', values: 0+1000x20}
+      - {series: 'lattice_gateway_keystroke_latency_seconds_bucket{document="busy",le="+Inf"}', values: 0+1000x20}
+      - {series: 'lattice_gateway_keystroke_latency_seconds_count{document="busy"}', values: 0+1000x20}
+    alert_rule_test:
+      - {alertname: LatticeTypingSlow, eval_time: 15m, exp_alerts: []}
+  # A lone typist has a slow link.
+  - interval: 1m
+    input_series:
+      - {series: 'lattice_gateway_keystroke_latency_seconds_bucket{document="busy",le="0.1"}', values: 0x20}
+      - {series: 'lattice_gateway_keystroke_latency_seconds_bucket{document="busy",le="0.2"}', values: 0x20}
+      - {series: 'lattice_gateway_keystroke_latency_seconds_bucket{document="busy",le="0.5"}', values: 0+120x20}
+      - {series: 'lattice_gateway_keystroke_latency_seconds_bucket{document="busy",le="+Inf"}', values: 0+120x20}
+      - {series: 'lattice_gateway_keystroke_latency_seconds_count{document="busy"}', values: 0+120x20}
+    alert_rule_test:
+      - {alertname: LatticeTypingSlow, eval_time: 15m, exp_alerts: []}
+  # One failover, in the tenth minute.
+  - interval: 1m
+    input_series:
+      - {series: 'lattice_gateway_keystroke_latency_seconds_bucket{document="busy",le="0.1"}', values: 0+1000x9 9800+1000x10}
+      - {series: 'lattice_gateway_keystroke_latency_seconds_bucket{document="busy",le="0.2"}', values: 0+1000x9 9800+1000x10}
+      - {series: 'lattice_gateway_keystroke_latency_seconds_bucket{document="busy",le="0.5"}', values: 0+1000x20}
+      - {series: 'lattice_gateway_keystroke_latency_seconds_bucket{document="busy",le="+Inf"}', values: 0+1000x20}
+      - {series: 'lattice_gateway_keystroke_latency_seconds_count{document="busy"}', values: 0+1000x20}
+    alert_rule_test:
+      - {alertname: LatticeTypingSlow, eval_time: 11m, exp_alerts: []}
+  # The owners delay 2% of edits.
+  - interval: 1m
+    input_series:
+      - {series: 'lattice_gateway_edit_stage_seconds_bucket{stage="owner",le="0.1"}', values: 0+980x20}
+      - {series: 'lattice_gateway_edit_stage_seconds_bucket{stage="owner",le="0.2"}', values: 0+980x20}
+      - {series: 'lattice_gateway_edit_stage_seconds_bucket{stage="owner",le="0.5"}', values: 0+1000x20}
+      - {series: 'lattice_gateway_edit_stage_seconds_bucket{stage="owner",le="+Inf"}', values: 0+1000x20}
+      - {series: 'lattice_gateway_edit_stage_seconds_count{stage="owner"}', values: 0+1000x20}
+    alert_rule_test:
+      - alertname: LatticeServersSlow
+        eval_time: 15m
+        exp_alerts:
+          - exp_labels: {severity: critical, stage: owner}
+            exp_annotations:
+              summary: Over 1% of edits spend more than 200 ms in one stage of the servers. See "Typing is slow" in the runbook.
+  # The clients' links do.
+  - interval: 1m
+    input_series:
+      - {series: 'lattice_gateway_edit_stage_seconds_bucket{stage="client_link",le="0.1"}', values: 0+980x20}
+      - {series: 'lattice_gateway_edit_stage_seconds_bucket{stage="client_link",le="0.2"}', values: 0+980x20}
+      - {series: 'lattice_gateway_edit_stage_seconds_bucket{stage="client_link",le="0.5"}', values: 0+1000x20}
+      - {series: 'lattice_gateway_edit_stage_seconds_bucket{stage="client_link",le="+Inf"}', values: 0+1000x20}
+      - {series: 'lattice_gateway_edit_stage_seconds_count{stage="client_link"}', values: 0+1000x20}
+    alert_rule_test:
+      - {alertname: LatticeServersSlow, eval_time: 15m, exp_alerts: []}
+  - interval: 1m
+    input_series:
+      - {series: 'lattice_gateway_clock_skew_seconds{job="lattice",instance="n1"}', values: -90x20}
+      - {series: 'lattice_gateway_clock_skew_seconds{job="lattice",instance="n2"}', values: 2x20}
+    alert_rule_test:
+      - alertname: LatticeClockSkew
+        eval_time: 15m
+        exp_alerts:
+          - exp_labels: {severity: warning, job: lattice, instance: n1}
+            exp_annotations:
+              summary: A gateway's clock differs from the sequencers'. Check its time synchronization.

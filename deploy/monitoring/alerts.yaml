@@ -43,6 +43,20 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: A sequencer cannot read a document. See its log, and run `lattice admin verify`.
+      # Promise 5, as clients report it. Their own links count too, so it needs more than a lone typist.
+      - alert: LatticeTypingSlow
+        expr: histogram_quantile(0.99, sum by (le, document) (rate(lattice_gateway_keystroke_latency_seconds_bucket[2m]))) > 0.2 and sum by (document) (rate(lattice_gateway_keystroke_latency_seconds_count[2m])) > 5
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: Over 1% of keystrokes take more than 200 ms. See "Typing is slow" in the runbook.
+      # Promise 5, as gateways measure it, without the clients' links.
+      - alert: LatticeServersSlow
+        expr: histogram_quantile(0.99, sum by (le, stage) (rate(lattice_gateway_edit_stage_seconds_bucket{stage=~"gateway|owner|replicas"}[2m]))) > 0.2
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: Over 1% of edits spend more than 200 ms in one stage of the servers. See "Typing is slow" in the runbook.
       - alert: LatticeCommitsSlow
         expr: histogram_quantile(0.99, rate(lattice_sequencer_commit_latency_seconds_bucket[5m])) > 0.1
         for: 5m
@@ -67,6 +81,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: Shards have kept changing owners for an hour. Look for a node that pauses or restarts.
+      - alert: LatticeClockSkew
+        expr: abs(lattice_gateway_clock_skew_seconds) > 5
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: A gateway's clock differs from the sequencers'. Check its time synchronization.
       - alert: LatticeFileDescriptorsLow
         expr: process_files_open_files{job="lattice"} / process_files_max_files > 0.8
         for: 5m

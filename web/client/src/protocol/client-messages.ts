@@ -12,6 +12,7 @@ const SET_PRESENCE = 3;
 const REFRESH_TOKEN = 4;
 const PING = 5;
 const SUBMIT_PART = 6;
+const LATENCY_REPORT = 15;
 
 const HAS_ALTERNATIVES = 1;
 const LAST_RESORT = 2;
@@ -126,4 +127,17 @@ export function encodeRefreshToken(token: string): EncodedMessage {
 /** An `id` other than 0 asks for a PONG. */
 export function encodePing(id = 0): EncodedMessage {
   return encodeMessage(PING, new ByteWriter().writeVarint(id));
+}
+
+export function encodeLatencyReport(
+  clientSeq: number,
+  roundTripMicros: number,
+  keystrokeMicros: readonly number[],
+): EncodedMessage {
+  const fields = new ByteWriter()
+    .writeVarint(clientSeq)
+    .writeVarint(roundTripMicros)
+    .writeVarint(keystrokeMicros.length);
+  for (const micros of keystrokeMicros) fields.writeVarint(micros);
+  return encodeMessage(LATENCY_REPORT, fields);
 }

@@ -9,4 +9,5 @@ export const FEATURE_LEVELS = {
   transferParts: 2,
   originals: 3,
   marks: 3,
+  latencyReports: 3,
 } as const;

@@ -2,11 +2,13 @@ import type { Edit } from "../delta/edit.js";
 import { LatticeError } from "../errors.js";
 import type { Platform, Socket, SocketListener } from "../platform/platform.js";
 import type { Author } from "../protocol/authors.js";
+import { ByteWriter } from "../protocol/byte-writer.js";
 import { encodePing, type EncodedMessage } from "../protocol/client-messages.js";
 import { FEATURE_LEVELS } from "../protocol/feature-level.js";
 import type { MessageOf, ServerMessage } from "../protocol/server-messages.js";
 import { Timer } from "../util/timer.js";
 import { Inbox, type InboxHandler } from "./inbox.js";
+import type { PendingEdit } from "./sync-state.js";
 
 const ACTIVE_INTERVAL_MILLIS = 500;
 const IDLE_INTERVAL_MILLIS = 4000;
@@ -50,6 +52,8 @@ export class Connection implements SocketListener, InboxHandler {
   #receivedAtMillis = 0;
   #pingAtMillis = performance.now() + PING_INTERVAL_MILLIS;
   #isSilenceSuspected = false;
+  #acceptsReports = false;
+  #queuedReports: ByteWriter | null = null;
 
   constructor(
     platform: Platform,
@@ -77,7 +81,14 @@ export class Connection implements SocketListener, InboxHandler {
   }
 
   send(message: EncodedMessage): void {
-    this.#socket?.send(message);
+    this.#socket?.send(this.#queuedReports?.writeRaw(message).toBytes() ?? message);
+    this.#queuedReports = null;
+  }
+
+  /** Sends the latency of an edit that is acknowledged now with the next message, if the gateway accepts reports. */
+  queueReport({ keystrokes, clientSeq, lastSentAtMillis }: PendingEdit): void {
+    const report = this.#acceptsReports ? keystrokes.encodeReport(clientSeq, lastSentAtMillis) : null;
+    if (report !== null) (this.#queuedReports ??= new ByteWriter()).writeRaw(report);
   }
 
   /** Sends OPEN, and starts the wait for its answer. */
@@ -132,6 +143,7 @@ export class Connection implements SocketListener, InboxHandler {
       this.isEstablished = true;
       this.#intervalMillis = message.intervalMillis;
     } else if (message.type === "opened") {
+      this.#acceptsReports = message.featureLevel >= FEATURE_LEVELS.latencyReports;
       this.supportsParts = message.featureLevel >= FEATURE_LEVELS.transferParts;
     }
     this.#listener.handleMessage(this, message);

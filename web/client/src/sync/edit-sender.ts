@@ -95,7 +95,10 @@ export class EditSender {
     this.#sentCount = Math.max(this.#sentCount - 1, 0);
     if (this.#upload !== null || pendingEdit === this.#largeEdit) {
       this.#largeEdit = this.#upload = null;
-    } else if (pendingEdit.sendCount === 1) {
+      return;
+    }
+    this.#stream.connection?.queueReport(pendingEdit);
+    if (pendingEdit.sendCount === 1) {
       // The acknowledgement of a resent edit could answer any of its transmissions.
       const roundTripMillis = this.#progressAtMillis - pendingEdit.lastSentAtMillis;
       this.#minRoundTripMillis = Math.min(this.#minRoundTripMillis ?? Infinity, roundTripMillis);

@@ -5,6 +5,7 @@ import { LatticeError } from "../errors.js";
 import { FEATURE_LEVELS, INITIAL_FEATURE_LEVEL } from "../protocol/feature-level.js";
 import { Deferred } from "../util/deferred.js";
 import { createRandomId } from "../util/random.js";
+import { KeystrokeTimes } from "./latency-report.js";
 import { Originals } from "./originals.js";
 import { RecentEntries } from "./recent-entries.js";
 import { TypingRun } from "./typing-run.js";
@@ -18,6 +19,7 @@ const NO_ORIGINALS = new Uint8Array(0);
 /** A local edit that the stream has not acknowledged. */
 export class PendingEdit {
   readonly saved = new Deferred<number>();
+  readonly keystrokes = new KeystrokeTimes();
   sendCount = 0;
   firstSentAtMillis = 0;
   lastSentAtMillis = 0;
@@ -102,9 +104,12 @@ export class SyncState {
       if (last.edit.insertedLength === 0) last.isContinuation = isContinuation;
       last.edit = last.edit.compose(edit);
       last.isComposed = true;
+      last.keystrokes.addKeystroke();
       return last;
     }
-    return this.appendPendingEdit(edit, isContinuation);
+    const pendingEdit = this.appendPendingEdit(edit, isContinuation);
+    pendingEdit.keystrokes.addKeystroke();
+    return pendingEdit;
   }
 
   /** Queues `edit` under the next `clientSeq`, with a flag that is already decided. */

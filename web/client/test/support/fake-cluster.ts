@@ -40,6 +40,7 @@ export class FakeCluster implements Platform {
   readonly connections = new Set<FakeConnection>();
   /** Every SUBMIT that reached a gateway. */
   readonly submissions: Submission[] = [];
+  readonly latencyReports: { clientSeq: number; roundTripMicros: number; keystrokeMicros: number[] }[] = [];
   /** One way. */
   latencyMillis = 5;
   generation = 1;

@@ -120,7 +120,16 @@ export class FakeConnection implements Socket {
 
   #handleMessage(message: Uint8Array): void {
     const reader = new ByteReader(message);
-    const type = reader.readByte();
+    let type = reader.readByte();
+    for (; type === 15; type = reader.readByte()) {
+      const fields = new ByteReader(reader.readBytes());
+      const [clientSeq, roundTripMicros, length] = [fields.readVarint(), fields.readVarint(), fields.readVarint()];
+      this.cluster.latencyReports.push({
+        clientSeq,
+        roundTripMicros,
+        keystrokeMicros: Array.from({ length }, () => fields.readVarint()),
+      });
+    }
     reader.readFieldEnd();
     this.receivedTypes.push(type);
     if (type === 1) this.#handleOpen(reader);

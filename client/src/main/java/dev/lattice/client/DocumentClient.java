@@ -104,6 +104,7 @@ public final class DocumentClient {
         pendingEdits.requireCapacity(edit);
         copy.applyLocalEdit(edit);
         long clientSeq = pendingEdits.add(edit, Feature.CONTINUATIONS.isEnabledAt(featureLevel));
+        sender.recordKeystroke();
         presence.handleLocalChange(edit);
         sender.sendDueEdits();
         updateStatus();

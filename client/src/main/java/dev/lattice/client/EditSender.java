@@ -87,6 +87,11 @@ final class EditSender {
         return upload != null && upload.isPartlyConfirmed();
     }
 
+    /** Times the local change that has just joined the newest pending edit. */
+    void recordKeystroke() {
+        pendingEdits.get(pendingEdits.size() - 1).keystrokes.addKeystroke(loop.getNanoTime());
+    }
+
     void handleResend(ServerMessage.Resend resend) {
         // Each edit of a refused attempt gets its own answer. Acting on all of them would multiply the resends.
         if (resend.attempt() == attempt) {
@@ -119,6 +124,9 @@ final class EditSender {
 
     void handleAcknowledgement(PendingEdits.Edit edit) {
         recordProgress();
+        if (connection != null && edit != largeEdit) {
+            connection.queueReport(edit.keystrokes.encodeReport(edit.clientSeq, edit.lastSentNanos, lastProgressNanos));
+        }
         sentCount = Math.max(0, sentCount - 1);
         if (edit == largeEdit) {
             largeEdit = null;

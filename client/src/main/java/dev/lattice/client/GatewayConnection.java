@@ -5,10 +5,13 @@ import dev.lattice.protocol.Feature;
 import dev.lattice.protocol.client.ClientMessage;
 import dev.lattice.protocol.client.ServerMessage;
 import dev.lattice.protocol.codec.ByteReader;
+import dev.lattice.protocol.codec.ByteWriter;
+import dev.lattice.protocol.codec.Encodable;
 import dev.lattice.protocol.codec.MalformedDataException;
 import dev.lattice.runtime.EventLoop;
 import java.net.URI;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /** One connection to a gateway: splits its messages, detects silence, and keeps it alive. */
 final class GatewayConnection implements ClientTransport.Listener {
@@ -51,6 +54,10 @@ final class GatewayConnection implements ClientTransport.Listener {
     private boolean readingPaused;
     private boolean upgraded;
     private boolean supportsParts;
+    private boolean acceptsReports;
+    /** Latency reports that travel with the next message. */
+    private @Nullable ByteWriter queuedReports;
+
     private boolean receivingParts;
     private boolean deadlineExtended;
     private boolean hasSlowEdit;
@@ -125,7 +132,18 @@ final class GatewayConnection implements ClientTransport.Listener {
 
     void send(ClientMessage message) {
         lastSentNanos = loop.getNanoTime();
-        socket.send(message.toBytes());
+        ByteWriter writer = queuedReports == null ? new ByteWriter() : queuedReports;
+        queuedReports = null;
+        message.writeTo(writer);
+        socket.send(writer.toByteArray());
+    }
+
+    /** Sends {@code report} with the next message, if the gateway accepts reports. */
+    void queueReport(Encodable report) {
+        if (acceptsReports) {
+            queuedReports = queuedReports == null ? new ByteWriter() : queuedReports;
+            report.writeTo(queuedReports);
+        }
     }
 
     /** Silence is not detected while reading is paused. */
@@ -210,6 +228,7 @@ final class GatewayConnection implements ClientTransport.Listener {
             receivingParts = part.offset() + part.part().length < part.totalBytes();
             setHeartbeatInterval(IDLE_HEARTBEAT_INTERVAL_NANOS);
         } else if (message instanceof ServerMessage.Opened opened) {
+            acceptsReports = Feature.LATENCY_REPORTS.isEnabledAt(opened.featureLevel());
             supportsParts = Feature.TRANSFER_PARTS.isEnabledAt(opened.featureLevel());
         }
         if (message != null) {

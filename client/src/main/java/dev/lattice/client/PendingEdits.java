@@ -23,6 +23,7 @@ final class PendingEdits {
     /** One edit, kept transformed against every entry received. */
     static final class Edit {
         final long clientSeq;
+        final KeystrokeTimes keystrokes = new KeystrokeTimes();
         Delta delta;
 
         /** Never changes once the edit was sent. */

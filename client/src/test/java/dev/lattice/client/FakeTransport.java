@@ -3,6 +3,7 @@ package dev.lattice.client;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lattice.protocol.client.ClientMessage;
+import dev.lattice.protocol.client.LatencyReport;
 import dev.lattice.protocol.client.ServerMessage;
 import dev.lattice.protocol.codec.ByteReader;
 import dev.lattice.protocol.codec.ByteWriter;
@@ -27,6 +28,7 @@ final class FakeTransport implements ClientTransport {
         final Listener listener;
         final long connectNanos = loop.getNanoTime();
         final List<ClientMessage> messages = new ArrayList<>();
+        final List<LatencyReport> reports = new ArrayList<>();
         boolean readingPaused;
         boolean closed;
 
@@ -55,7 +57,11 @@ final class FakeTransport implements ClientTransport {
         @Override
         public void send(byte[] message) {
             assertThat(closed).as("closed").isFalse();
-            messages.add(ClientMessage.readFrom(new ByteReader(message)));
+            var reader = new ByteReader(message);
+            for (var report = new LatencyReport(); report.tryReadFrom(reader); report = new LatencyReport()) {
+                reports.add(report);
+            }
+            messages.add(ClientMessage.readFrom(reader));
             observer.onSend(this, messages.get(messages.size() - 1));
         }
 

@@ -106,6 +106,14 @@ public record ClusterView(SortedMap<String, NodeView> nodes, List<ShardView> sha
         return collectReportedNodes(NodeStatus::degradedGateways);
     }
 
+    /** Returns the gateways that have lately lost their links to the sequencers without announcing a stop. */
+    public List<String> findVanishedGateways() {
+        var gatewayIds = new ArrayList<>(collectReportedNodes(NodeStatus::vanishedGateways));
+        gatewayIds.removeAll(collectReportedNodes(
+                status -> List.copyOf(status.gatewayReleases().keySet())));
+        return gatewayIds;
+    }
+
     private List<String> collectReportedNodes(Function<NodeStatus, List<String>> getNodeIds) {
         return nodes.values().stream()
                 .flatMap(node -> node.getLiveStatus().stream())

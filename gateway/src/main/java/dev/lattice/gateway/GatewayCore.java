@@ -5,9 +5,11 @@ import dev.lattice.gateway.auth.ResumeTokens;
 import dev.lattice.gateway.auth.RevocationList;
 import dev.lattice.gateway.auth.UserQuotas;
 import dev.lattice.gateway.common.TimerWheel;
+import dev.lattice.gateway.latency.LatencyMonitor;
 import dev.lattice.gateway.routing.ClientRoutes;
 import dev.lattice.gateway.routing.ClusterClock;
 import dev.lattice.gateway.routing.GatewayHealth;
+import dev.lattice.gateway.routing.OperatorMessages;
 import dev.lattice.gateway.routing.RequestClient;
 import dev.lattice.gateway.routing.ShardRouter;
 import dev.lattice.gateway.routing.Subscriptions;
@@ -37,6 +39,8 @@ public final class GatewayCore {
     private final ResumeTokens resumeTokens;
     private final StreamHub hub;
     private final GatewayHealth health;
+    private final LatencyMonitor latency;
+    private final OperatorMessages operatorMessages;
 
     public GatewayCore(GatewayEnvironment environment, GatewaySettings settings) {
         loop = environment.loop();
@@ -51,6 +55,7 @@ public final class GatewayCore {
         clusterLevel = environment.network().getClusterLevel();
         health = new GatewayHealth(loop, router, clusterLevel, identity, this::setDegraded);
         resumeTokens = new ResumeTokens(settings.resumeSecret());
+        latency = new LatencyMonitor(loop, environment.metrics().latency);
         hub = new StreamHub(new StreamContext(
                 loop,
                 wheel,
@@ -65,11 +70,16 @@ public final class GatewayCore {
                 new ClientRoutes(router, health, identity, loop::getRandom),
                 health.getBatchDelay(),
                 environment.budget(),
-                uploads));
+                uploads,
+                latency));
+        operatorMessages = new OperatorMessages(
+                router,
+                inspect -> hub.inspectDocument(identity.gatewayId(), inspect.documentId(), inspect.maxAgeMillis()));
     }
 
     public void start() {
         wheel.start();
+        latency.start();
         router.setRevocationListener(update -> {
             if (revocations.addRevocations(update)) {
                 hub.closeRevokedSessions();
@@ -94,6 +104,7 @@ public final class GatewayCore {
 
     /** Asks every client to move, spread over at most {@code spreadNanos}, and runs {@code onDone} once all have left. */
     public void drain(long spreadNanos, Runnable onDone) {
+        operatorMessages.announceStop();
         hub.drain(spreadNanos, onDone);
     }
 

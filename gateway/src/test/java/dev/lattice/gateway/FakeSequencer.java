@@ -39,6 +39,8 @@ public final class FakeSequencer {
     /** Delays the commit of each streamed edit, and no probe. */
     long editDelayNanos;
 
+    int replicationMicros;
+
     private static final int MAX_PAGE_BYTES = 1 << 20;
 
     private record Subscriber(Link link, int subscriptionId, String documentId) {}
@@ -135,7 +137,7 @@ public final class FakeSequencer {
 
     private long commitEntry(String documentId, Entry entry) {
         long seq = store.append(documentId, entry);
-        publish(documentId, id -> new OwnerMessage.Entries(id, seq, List.of(entry.toBytes())));
+        publish(documentId, id -> new OwnerMessage.Entries(id, seq, List.of(entry.toBytes()), replicationMicros));
         return seq;
     }
 

@@ -44,7 +44,7 @@ final class GatewayFixture {
     /** As with a heap of 256 MiB. */
     final MemoryBudget budget = new MemoryBudget(96 << 20);
 
-    private final MeterRegistry registry = new SimpleMeterRegistry();
+    final MeterRegistry registry = new SimpleMeterRegistry();
     private final Map<String, Grant> grants = new HashMap<>();
     private int clientCount;
 

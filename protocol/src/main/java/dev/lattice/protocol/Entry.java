@@ -24,6 +24,26 @@ public record Entry(String user, String clientId, long clientSeq, long timeMilli
                 && encodedClientId.readUtf8(encodedClientId.getRemainingBytes()).equals(clientId);
     }
 
+    /** Returns the 64-bit FNV-1a hash of the user and client ID of the encoded {@code entry}. */
+    public static long hashAuthor(byte[] entry) {
+        int authorBytes = skipAuthor(new ByteReader(entry)).getPosition();
+        long hash = 0xcbf29ce484222325L;
+        for (int index = 0; index < authorBytes; index++) {
+            hash = (hash ^ (entry[index] & 0xFF)) * 0x100000001b3L;
+        }
+        return hash;
+    }
+
+    public static long readClientSeq(byte[] entry) {
+        return skipAuthor(new ByteReader(entry)).readVarint();
+    }
+
+    private static ByteReader skipAuthor(ByteReader reader) {
+        reader.skipBytes(reader.readVarint32());
+        reader.skipBytes(reader.readVarint32());
+        return reader;
+    }
+
     public Entry withDelta(byte[] newDelta) {
         return new Entry(user, clientId, clientSeq, timeMillis, newDelta);
     }

@@ -12,6 +12,10 @@ public enum Feature {
     AUTHOR_NAMES(3),
     /** A gateway cancels a request to an owner. */
     CANCELLATION(2),
+    /** LATENCY_REPORT. */
+    LATENCY_REPORTS(3),
+    /** A gateway announces that it stops, so one that does not has vanished. */
+    GOODBYE(3),
     /** A redline names the user of each format. */
     FORMAT_USERS(3),
     /** A gateway probes only the sequencers of a few cells. Older nodes take a link without probes for dead. */

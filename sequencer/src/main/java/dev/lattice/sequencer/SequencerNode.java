@@ -9,6 +9,7 @@ import dev.lattice.runtime.Network;
 import dev.lattice.sequencer.admin.AdminSession;
 import dev.lattice.sequencer.conflict.ConflictWorkers;
 import dev.lattice.sequencer.document.ActiveDocuments;
+import dev.lattice.sequencer.link.GatewayRoster;
 import dev.lattice.sequencer.link.LiveService;
 import dev.lattice.sequencer.link.RequestSession;
 import dev.lattice.sequencer.link.RevocationRelay;
@@ -82,16 +83,17 @@ public final class SequencerNode {
                     new RevocationRelay(environment.loop(), environment.metadata()),
                     metrics);
             var health = new SequencerHealth(environment, log, directory);
-            var statusReporter = new StatusReporter(environment, log, shards, activeDocuments, health);
+            var gateways = new GatewayRoster(environment.loop());
+            var statusReporter = new StatusReporter(environment, log, shards, activeDocuments, health, gateways);
             health.setChangeListener(statusReporter::reportChange);
             member = new ClusterMember(shards, directory, statusReporter);
-            new LiveService(context, health).start(environment.network());
+            new LiveService(context, health, gateways).start(environment.network());
             environment.network().listen(Network.Service.REQUEST, link -> new RequestSession(context, link));
             environment
                     .network()
                     .listen(
                             Network.Service.ADMIN,
-                            link -> new AdminSession(environment, log, shards, health::countGateways, link));
+                            link -> new AdminSession(environment, log, shards, health::countGateways, gateways, link));
             statusReporter.start();
         }
 

@@ -8,6 +8,7 @@ import dev.lattice.protocol.cluster.NodeStatus;
 import dev.lattice.runtime.MetadataStore;
 import dev.lattice.runtime.MetadataStore.Outcome;
 import dev.lattice.sequencer.document.ActiveDocuments;
+import dev.lattice.sequencer.link.GatewayRoster;
 import dev.lattice.sequencer.link.SequencerHealth;
 import dev.lattice.sequencer.shard.ServedShards;
 import java.util.Comparator;
@@ -30,6 +31,7 @@ final class StatusReporter {
     private final ServedShards shards;
     private final ActiveDocuments activeDocuments;
     private final SequencerHealth sequencerHealth;
+    private final GatewayRoster gateways;
     private Map<Integer, Integer> shardEditsPerSecond = Map.of();
     private Map<String, Integer> documentEditsPerSecond = Map.of();
     private long sampledAtNanos;
@@ -44,7 +46,9 @@ final class StatusReporter {
             ReplicatedLog log,
             ServedShards shards,
             ActiveDocuments activeDocuments,
-            SequencerHealth sequencerHealth) {
+            SequencerHealth sequencerHealth,
+            GatewayRoster gateways) {
+        this.gateways = gateways;
         this.sequencerHealth = sequencerHealth;
         this.environment = environment;
         this.log = log;
@@ -150,7 +154,8 @@ final class StatusReporter {
                 sequencerHealth.listDegradedGateways(),
                 NodeRelease.CURRENT,
                 sequencerHealth.getGatewayReleases(),
-                sequencerHealth.getGatewayClockSkewsMillis());
+                sequencerHealth.getGatewayClockSkewsMillis(),
+                gateways.listVanishedGateways());
         environment
                 .metadata()
                 .compareAndSet(MetadataTable.STATUSES, environment.nodeId(), expectedVersion, status, outcome -> {

@@ -11,6 +11,7 @@ import picocli.CommandLine.Command;
         subcommands = {
             InitCommand.class,
             StatusCommand.class,
+            DocumentCommand.class,
             RaiseLevelCommand.class,
             DrainCommand.class,
             RemoveNodeCommand.class,

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -22,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  * The output of {@code admin status}; the component names are its JSON fields.
  *
  * @param problems one sentence for each reason why the cluster is not healthy
+ * @param gatewayClockSkewsMillis how far ahead the clock of each gateway is that is off by a second or more
  * @param featureLevel 0 if the coordinators could not be read
  */
 record ClusterStatus(
@@ -32,6 +34,8 @@ record ClusterStatus(
         List<Coordinator> coordinators,
         List<Sequencer> sequencers,
         List<String> degradedGateways,
+        List<String> vanishedGateways,
+        Map<String, Long> gatewayClockSkewsMillis,
         int shardCount,
         List<Integer> unservedShards,
         List<Integer> underReplicatedShards,
@@ -91,6 +95,9 @@ record ClusterStatus(
         cluster.findDegradedGateways()
                 .forEach(gatewayId -> problems.add("Gateway " + gatewayId
                         + " is degraded: it was much slower than its peers, and sends clients away"));
+        cluster.findVanishedGateways()
+                .forEach(gatewayId ->
+                        problems.add("Gateway " + gatewayId + " has vanished: it crashed, is paused or is cut off"));
         describeShards(cluster, shard -> !shard.served(), "unserved").ifPresent(problems::add);
         describeShards(cluster, ShardView::isUnderReplicated, "under-replicated")
                 .ifPresent(problems::add);
@@ -106,6 +113,8 @@ record ClusterStatus(
                         .map(node -> describeSequencer(cluster, node))
                         .toList(),
                 cluster.findDegradedGateways(),
+                cluster.findVanishedGateways(),
+                findClockSkews(cluster),
                 cluster.shards().size(),
                 cluster.findShards(shard -> !shard.served()),
                 cluster.findShards(ShardView::isUnderReplicated),
@@ -175,6 +184,14 @@ record ClusterStatus(
 
     private static int countReplicas(ClusterView cluster, NodeView node) {
         return cluster.findShards(shard -> shard.hasMember(node.getId())).size();
+    }
+
+    private static Map<String, Long> findClockSkews(ClusterView cluster) {
+        var skewsMillis = new TreeMap<String, Long>();
+        cluster.nodes().values().stream()
+                .flatMap(node -> node.getLiveStatus().stream())
+                .forEach(status -> skewsMillis.putAll(status.gatewayClockSkewsMillis()));
+        return skewsMillis;
     }
 
     private static List<HotDocument> findHotDocuments(ClusterView cluster) {

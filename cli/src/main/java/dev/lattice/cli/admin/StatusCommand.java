@@ -9,15 +9,11 @@ import dev.lattice.coordination.zookeeper.EnsembleAdmin;
 import dev.lattice.coordination.zookeeper.MemberAddress;
 import dev.lattice.coordination.zookeeper.MemberReport;
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
-import java.util.function.Function;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -70,6 +66,13 @@ final class StatusCommand implements Callable<Integer> {
     private static void printStatus(ClusterStatus status) {
         System.out.println(status.healthy() ? "HEALTHY" : "NOT HEALTHY");
         status.problems().forEach(problem -> System.out.println("  - " + problem));
+        status.gatewayClockSkewsMillis()
+                .forEach((gatewayId, skewMillis) -> System.out.printf(
+                        Locale.ROOT,
+                        "Warning: the clock of gateway %s is %.1f s %s the sequencers'%n",
+                        gatewayId,
+                        Math.abs(skewMillis) / 1000.0,
+                        skewMillis > 0 ? "ahead of" : "behind"));
         if (status.shardCount() > 0) {
             System.out.printf(
                     Locale.ROOT,
@@ -82,8 +85,9 @@ final class StatusCommand implements Callable<Integer> {
         if (status.featureLevel() > 0) {
             System.out.println("Feature level: " + status.featureLevel());
         }
-        printTable(List.of("COORDINATOR", "STATE"), status.coordinators(), row -> List.of(row.address(), row.state()));
-        printTable(
+        Tables.printTable(
+                List.of("COORDINATOR", "STATE"), status.coordinators(), row -> List.of(row.address(), row.state()));
+        Tables.printTable(
                 List.of("SEQUENCER", "ADDRESS", "ZONE", "CELL", "STATE", "SERVES", "REPLICAS", "EDITS/S"),
                 status.sequencers(),
                 row -> List.of(
@@ -95,31 +99,13 @@ final class StatusCommand implements Callable<Integer> {
                         row.servedShards(),
                         row.replicas(),
                         row.editsPerSecond()));
-        printTable(
+        Tables.printTable(
                 List.of("ROLE", "NODE", "RELEASE", "MAX LEVEL"),
                 status.releases(),
                 row -> List.of(row.role(), row.id(), row.release(), row.maxFeatureLevel()));
-        printTable(
+        Tables.printTable(
                 List.of("HOT DOCUMENT", "OWNER", "EDITS/S"),
                 status.hotDocuments(),
                 row -> List.of(row.id(), row.owner(), row.editsPerSecond()));
-    }
-
-    private static <T> void printTable(List<String> headings, List<T> items, Function<T, List<?>> getCells) {
-        if (items.isEmpty()) {
-            return;
-        }
-        var rows = new ArrayList<List<?>>(List.of(headings));
-        items.forEach(item -> rows.add(getCells.apply(item)));
-        String rowFormat = IntStream.range(0, headings.size())
-                .map(column -> rows.stream()
-                        .mapToInt(row -> row.get(column).toString().length())
-                        .max()
-                        .orElseThrow())
-                .mapToObj(width -> "%-" + width + "s")
-                .collect(Collectors.joining("  "));
-        System.out.println();
-        rows.forEach(
-                row -> System.out.println(rowFormat.formatted(row.toArray()).stripTrailing()));
     }
 }

@@ -16,7 +16,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 
 /** A blocking admin link to one sequencer, for one thread. */
-final class SequencerConnection implements AutoCloseable {
+public final class SequencerConnection implements AutoCloseable {
     private static final Duration RESPONSE_TIMEOUT = Duration.ofSeconds(15);
     private static final byte[] CLOSED = {};
 
@@ -26,6 +26,11 @@ final class SequencerConnection implements AutoCloseable {
     private final Link link;
     /** Holds one response, and the closure after it. */
     private final BlockingQueue<byte[]> responses = new ArrayBlockingQueue<>(2);
+
+    /** Connects without a limit on the rate. */
+    public SequencerConnection(EventLoop loop, Network network, NodeRecord node) {
+        this(loop, network, node, new Throttle(Double.POSITIVE_INFINITY));
+    }
 
     SequencerConnection(EventLoop loop, Network network, NodeRecord node, Throttle throttle) {
         this.loop = loop;
@@ -52,7 +57,7 @@ final class SequencerConnection implements AutoCloseable {
     }
 
     /** Returns the result of {@code request}. After a {@link RetryableException}, use a new connection. */
-    ByteReader sendRequest(AdminRequest request) throws InterruptedException {
+    public ByteReader sendRequest(AdminRequest request) throws InterruptedException {
         byte[] frame = request.toBytes();
         loop.execute(() -> link.send(writer -> writer.writeRaw(frame)));
         byte[] response = responses.poll(RESPONSE_TIMEOUT.toNanos(), TimeUnit.NANOSECONDS);

@@ -82,7 +82,8 @@ class AdminDecisionsTest {
                 List.of("g"),
                 NodeRelease.CURRENT,
                 Map.of(),
-                Map.of());
+                Map.of(),
+                List.of());
         nodes.add(new NodeView(new NodeRecord("c", "c", "c", 1, -1), report, Action.ACTIVE, Liveness.STABLE));
 
         ClusterStatus status = summarizeCluster();
@@ -92,6 +93,35 @@ class AdminDecisionsTest {
                 .containsExactly("up", "degraded", "up");
         assertThat(status.degradedGateways()).containsExactly("g");
         assertThat(status.problems()).hasSize(2).allMatch(problem -> problem.contains(" is degraded: "));
+    }
+
+    @Test
+    void showsClockSkewAndOnlyTheGatewaysThatNoSequencerHears() {
+        addShard("a", "b", "c");
+        addLiveNode("a", List.of(0), List.of());
+        addLiveNode("b", List.of(), List.of());
+        var report = new NodeStatus(
+                "c",
+                1,
+                0,
+                false,
+                true,
+                List.of(),
+                List.of(),
+                Map.of(),
+                Map.of(),
+                List.of(),
+                List.of(),
+                NodeRelease.CURRENT,
+                Map.of("late", NodeRelease.CURRENT),
+                Map.of("late", -90_000L),
+                List.of("late", "lost"));
+        nodes.add(new NodeView(new NodeRecord("c", "c", "c", 1, -1), report, Action.ACTIVE, Liveness.STABLE));
+
+        ClusterStatus status = summarizeCluster();
+
+        assertThat(status.gatewayClockSkewsMillis()).isEqualTo(Map.of("late", -90_000L));
+        assertThat(status.problems()).singleElement().asString().startsWith("Gateway lost has vanished");
     }
 
     @Test
@@ -161,7 +191,8 @@ class AdminDecisionsTest {
                 List.of(),
                 NodeRelease.CURRENT,
                 Map.of(),
-                Map.of());
+                Map.of(),
+                List.of());
         nodes.add(new NodeView(new NodeRecord(nodeId, nodeId, nodeId, 1, -1), status, Action.ACTIVE, Liveness.STABLE));
     }
 

@@ -61,7 +61,7 @@ class ClusterReleasesTest {
             String nodeId, Action action, Liveness liveness, NodeRelease release, Map<String, NodeRelease> gateways) {
         var status = new NodeStatus(
                 nodeId, 1, 0, false, true, List.of(), List.of(), Map.of(), Map.of(), List.of(), List.of(), release,
-                gateways, Map.of());
+                gateways, Map.of(), List.of());
         return new NodeView(new NodeRecord(nodeId, nodeId, nodeId, 1, -1), status, action, liveness);
     }
 }

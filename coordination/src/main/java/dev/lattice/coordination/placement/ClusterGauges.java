@@ -42,6 +42,11 @@ final class ClusterGauges {
                 "gateways.degraded",
                 "Gateways that are so slow that they send clients away",
                 view -> view.findDegradedGateways().size());
+        registerGauge(
+                metrics,
+                "gateways.vanished",
+                "Gateways that disappeared without a clean stop in the last 15 minutes",
+                view -> view.findVanishedGateways().size());
     }
 
     void setView(@Nullable ClusterView view) {

@@ -46,8 +46,8 @@ final class HomeCells {
         var sizes = new TreeMap<String, Long>();
         actionsByCell.forEach((cell, actions) -> {
             if (actions.size() >= ClusterView.REPLICATION_FACTOR) {
-                long size = actions.size() - Collections.frequency(actions, Action.REMOVE);
-                sizes.put(cell, Math.max(ClusterView.REPLICATION_FACTOR, size));
+                int size = actions.size() - Collections.frequency(actions, Action.REMOVE);
+                sizes.put(cell, (long) Math.max(ClusterView.REPLICATION_FACTOR, size));
             }
         });
         long nodeCount = sizes.values().stream().mapToLong(Long::longValue).sum();

@@ -241,7 +241,8 @@ final class ModelCluster {
                         List.of(),
                         NodeRelease.CURRENT,
                         Map.of(),
-                        Map.of()));
+                        Map.of(),
+                        List.of()));
     }
 
     private boolean hasQuorum(ShardRecord shard) {

@@ -12,6 +12,8 @@ import java.util.concurrent.TimeUnit;
 public final class UserQuotas {
     private static final long BURST_NANOS = TimeUnit.SECONDS.toNanos(2);
     private static final int BYTES_PER_EDIT = 4_096;
+    /** Several times the rate of a fast typist, so that one user's reports have a bounded weight in a percentile. */
+    private static final long NANOS_PER_REPORTED_KEYSTROKE = TimeUnit.SECONDS.toNanos(1) / 50;
 
     private final EventLoop loop;
     private final TimerWheel wheel;
@@ -50,6 +52,7 @@ public final class UserQuotas {
         private long presencePaidUntilNanos;
 
         private long pingsPaidUntilNanos;
+        private long reportsPaidUntilNanos;
 
         private Quota(String user) {
             this.user = user;
@@ -92,6 +95,17 @@ public final class UserQuotas {
             return true;
         }
 
+        /** Charges a latency report, or returns false if it exceeds the rate. */
+        public boolean tryChargeReport(int keystrokeCount) {
+            long nowNanos = loop.getNanoTime();
+            if (reportsPaidUntilNanos - nowNanos > BURST_NANOS) {
+                return false;
+            }
+            reportsPaidUntilNanos = Math.max(reportsPaidUntilNanos, nowNanos)
+                    + NANOS_PER_REPORTED_KEYSTROKE * Math.max(1, keystrokeCount);
+            return true;
+        }
+
         /** Charges a ping, or throws if it exceeds the rate. A ping has no answer, so dropping it would save nothing. */
         public void chargePing() {
             long nowNanos = loop.getNanoTime();
@@ -106,7 +120,9 @@ public final class UserQuotas {
             if (connectionCount > 0) {
                 return;
             }
-            long idleAtNanos = Math.max(paidUntilNanos, Math.max(presencePaidUntilNanos, pingsPaidUntilNanos));
+            long idleAtNanos = Math.max(
+                    Math.max(paidUntilNanos, reportsPaidUntilNanos),
+                    Math.max(presencePaidUntilNanos, pingsPaidUntilNanos));
             if (idleAtNanos > nowNanos) {
                 wheel.schedule(this, idleAtNanos);
             } else {

@@ -1,5 +1,6 @@
 package dev.lattice.gateway.common;
 
+import dev.lattice.gateway.latency.LatencyMetrics;
 import dev.lattice.protocol.ErrorCode;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Gauge;
@@ -33,10 +34,12 @@ public final class GatewayMetrics {
     public final Counter moves;
     public final Counter redirects;
     public final Timer fanOutLatency;
+    public final LatencyMetrics latency;
     private final MeterRegistry registry;
 
     public GatewayMetrics(MeterRegistry registry) {
         this.registry = registry;
+        latency = new LatencyMetrics(registry);
         connections = createGauge("connections", "Open WebSocket connections");
         documents = createGauge("documents", "Subscribed documents");
         laggingReaders = createGauge("readers.lagging", "Readers that are behind their document's shared messages");

@@ -4,6 +4,7 @@ import dev.lattice.protocol.cluster.ClusterConfig;
 import dev.lattice.protocol.cluster.Revocation;
 import dev.lattice.protocol.codec.MalformedDataException;
 import dev.lattice.protocol.link.GatewayIdentity;
+import dev.lattice.protocol.link.GatewayMessage;
 import dev.lattice.protocol.link.NodeAddress;
 import dev.lattice.protocol.link.OwnerMessage;
 import dev.lattice.protocol.link.ShardRoute;
@@ -84,6 +85,11 @@ public final class ShardRouter {
 
     public void setRevocationListener(Consumer<List<Revocation>> listener) {
         revocationListener = listener;
+    }
+
+    /** Sends {@code message} on every open link. */
+    void broadcastMessage(GatewayMessage message) {
+        linksByAddress.values().forEach(link -> link.send(message));
     }
 
     void addListener(Listener listener) {

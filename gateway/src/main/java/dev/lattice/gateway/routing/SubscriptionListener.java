@@ -16,7 +16,7 @@ public interface SubscriptionListener {
     void onRefused(RefusalException refusal);
 
     /** {@code firstSeq} may skip ahead. */
-    void onEntries(long firstSeq, List<byte[]> entries);
+    void onEntries(long firstSeq, List<byte[]> entries, int replicationMicros);
 
     void onChecksum(long seq, int checksum);
 

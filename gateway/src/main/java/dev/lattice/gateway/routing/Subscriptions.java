@@ -135,7 +135,7 @@ public final class Subscriptions {
             if (submitNanos != EditTimer.NONE) {
                 health.recordEdit(link, submitNanos);
             }
-            listener.onEntries(entries.firstSeq(), entries.entries());
+            listener.onEntries(entries.firstSeq(), entries.entries(), entries.replicationMicros());
         } else if (message instanceof OwnerMessage.Subscribed subscribed) {
             subscription.accepted = true;
             subscription.generation = subscribed.generation();

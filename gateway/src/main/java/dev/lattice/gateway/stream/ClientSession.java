@@ -5,6 +5,7 @@ import dev.lattice.gateway.auth.Role;
 import dev.lattice.gateway.auth.UserQuotas;
 import dev.lattice.gateway.common.RefusalException;
 import dev.lattice.gateway.common.TimerWheel;
+import dev.lattice.gateway.latency.ConnectionLatency;
 import dev.lattice.gateway.routing.AuthorNames;
 import dev.lattice.ot.Schema;
 import dev.lattice.protocol.ErrorCode;
@@ -14,9 +15,11 @@ import dev.lattice.protocol.Limits;
 import dev.lattice.protocol.Participant;
 import dev.lattice.protocol.client.ClientMessage;
 import dev.lattice.protocol.client.GatewayChoice;
+import dev.lattice.protocol.client.LatencyReport;
 import dev.lattice.protocol.client.ServerMessage;
 import dev.lattice.protocol.codec.ByteReader;
 import dev.lattice.protocol.codec.MalformedDataException;
+import dev.lattice.protocol.link.DocumentActivity;
 import dev.lattice.runtime.budget.Job;
 import java.util.List;
 import java.util.Objects;
@@ -71,6 +74,8 @@ final class ClientSession extends TimerWheel.Task implements ConnectionListener,
     private @Nullable StreamReader reader;
     /** Null until the client sends an edit. */
     private @Nullable EditForwarder editForwarder;
+    /** Null until the client sends an edit or a report. */
+    private @Nullable ConnectionLatency latency;
 
     private byte[] resumeToken = {};
     private int featureLevel = FeatureLevel.INITIAL;
@@ -125,6 +130,11 @@ final class ClientSession extends TimerWheel.Task implements ConnectionListener,
                         Objects.requireNonNull(stream).getGeneration());
     }
 
+    DocumentActivity.Client describeClient() {
+        return new DocumentActivity.Client(
+                getGrant().user(), clientId, getGrant().role().getWireName());
+    }
+
     boolean isRevoked() {
         return grant != null && context.revocations().isRevoked(grant, documentId);
     }
@@ -148,7 +158,11 @@ final class ClientSession extends TimerWheel.Task implements ConnectionListener,
                     throw new MalformedDataException(
                             "one WebSocket message holds more than " + MAX_BATCHED_MESSAGES + " protocol messages");
                 }
-                handleMessage(ClientMessage.readFrom(message));
+                if (state == State.OPEN && context.latency().getReportBuffer().tryReadFrom(message)) {
+                    handleLatencyReport(context.latency().getReportBuffer());
+                } else {
+                    handleMessage(ClientMessage.readFrom(message));
+                }
             }
         } catch (MalformedDataException exception) {
             fail(new RefusalException(ErrorCode.MALFORMED_REQUEST, "Malformed message: " + exception.getMessage()));
@@ -174,6 +188,9 @@ final class ClientSession extends TimerWheel.Task implements ConnectionListener,
         state = State.CLOSED;
         if (editForwarder != null && !moving) {
             editForwarder.handleClose();
+        }
+        if (latency != null) {
+            latency.close();
         }
         if (stream != null) {
             // A client that was asked to move is already present through another gateway.
@@ -366,6 +383,22 @@ final class ClientSession extends TimerWheel.Task implements ConnectionListener,
             throw new MalformedDataException("type=" + message.getType()
                     + " is out of order: send OPEN first and once, and anything else but PING after OPENED");
         }
+    }
+
+    private void handleLatencyReport(LatencyReport report) {
+        if (getGrant().role() != Role.VIEWER
+                && Objects.requireNonNull(quota).tryChargeReport(report.getKeystrokeCount())) {
+            prepareLatency().handleReport(report, lastReceiveNanos);
+        }
+    }
+
+    ConnectionLatency prepareLatency() {
+        if (latency == null) {
+            latency = Objects.requireNonNull(stream)
+                    .getLatency()
+                    .addConnection(getGrant().user(), clientId, isEnabled(Feature.LATENCY_REPORTS));
+        }
+        return latency;
     }
 
     private void handlePing(ClientMessage.Ping ping) {

@@ -2,6 +2,7 @@ package dev.lattice.gateway.stream;
 
 import dev.lattice.gateway.common.RefusalException;
 import dev.lattice.gateway.common.TimerWheel;
+import dev.lattice.gateway.latency.DocumentLatency;
 import dev.lattice.gateway.routing.Subscription;
 import dev.lattice.gateway.routing.SubscriptionListener;
 import dev.lattice.ot.Schema;
@@ -14,6 +15,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One open document on one event loop: its subscription, its head and the sessions that use it. */
@@ -39,6 +41,7 @@ final class DocumentStream extends TimerWheel.Task implements SubscriptionListen
     private final EntryFetcher fetcher;
     private final SnapshotLoader snapshots;
     private final FanOut fanOut;
+    private final DocumentLatency latency;
     private final Subscription subscription;
     private final Map<Long, ClientSession> sessions = new LinkedHashMap<>(4);
     /** The sessions that wait for a live subscription, with its attempt count at their arrival. */
@@ -65,6 +68,7 @@ final class DocumentStream extends TimerWheel.Task implements SubscriptionListen
         cache = new EntryCache(hub.entryBudget);
         fetcher = new EntryFetcher(context, this, cache);
         snapshots = new SnapshotLoader(context, this, hub.snapshotLoads);
+        latency = new DocumentLatency(context.latency(), documentId);
         fanOut = new FanOut(context, this, cache, hub.flushScheduler);
         subscription = context.subscriptions().createSubscription(documentId, this);
         onInterrupted();
@@ -101,6 +105,14 @@ final class DocumentStream extends TimerWheel.Task implements SubscriptionListen
 
     SnapshotLoader getSnapshots() {
         return snapshots;
+    }
+
+    DocumentLatency getLatency() {
+        return latency;
+    }
+
+    Stream<ClientSession> streamOpenSessions() {
+        return sessions.values().stream().filter(ClientSession::isOpen);
     }
 
     int countSessions() {
@@ -203,7 +215,7 @@ final class DocumentStream extends TimerWheel.Task implements SubscriptionListen
             context.metrics().resubscriptions.increment();
         }
         generation = newGeneration;
-        onEntries(newHeadSeq + 1, List.of());
+        onEntries(newHeadSeq + 1, List.of(), 0);
         byte[] reset = new ServerMessage.Reset(headSeq).toBytes();
         fanOut.copyReaders().forEach(reader -> reader.getSession().sendReset(reset));
         int previousPoolId = poolId;
@@ -246,7 +258,8 @@ final class DocumentStream extends TimerWheel.Task implements SubscriptionListen
     }
 
     @Override
-    public void onEntries(long firstSeq, List<byte[]> entries) {
+    public void onEntries(long firstSeq, List<byte[]> entries, int replicationMicros) {
+        latency.handleEntries(entries, replicationMicros);
         cache.addEntries(firstSeq, entries);
         headSeq = Math.max(headSeq, firstSeq + entries.size() - 1);
         fanOut.scheduleFlush();

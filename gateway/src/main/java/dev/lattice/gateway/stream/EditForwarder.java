@@ -69,6 +69,7 @@ final class EditForwarder {
             requestResend(submit, ErrorCode.RATE_LIMITED, retryAfterMillis, nowNanos);
         } else if (submitEdit(submit)) {
             context.metrics().submits.increment();
+            session.prepareLatency().recordSubmit(submit.clientSeq(), nowNanos);
         } else {
             int jitterMillis = context.loop().getRandom().nextInt(OVERLOAD_RETRY_MILLIS);
             requestResend(submit, ErrorCode.OVERLOADED, OVERLOAD_RETRY_MILLIS + jitterMillis, nowNanos);

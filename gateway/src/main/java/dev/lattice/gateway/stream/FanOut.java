@@ -106,9 +106,9 @@ final class FanOut extends TimerWheel.Task {
         }
         // EDITS promises the next message within this time.
         scheduleHeartbeat(nowNanos, ACTIVE_HEARTBEAT_MILLIS);
-        context.metrics()
-                .fanOutLatency
-                .record(context.loop().getNanoTime() - firstUnflushedNanos, TimeUnit.NANOSECONDS);
+        long endNanos = context.loop().getNanoTime();
+        context.metrics().fanOutLatency.record(endNanos - firstUnflushedNanos, TimeUnit.NANOSECONDS);
+        stream.getLatency().handleFlush(endNanos);
     }
 
     void setChecksum(long seq, int value) {

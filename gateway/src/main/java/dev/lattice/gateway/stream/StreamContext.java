@@ -6,6 +6,7 @@ import dev.lattice.gateway.auth.RevocationList;
 import dev.lattice.gateway.auth.UserQuotas;
 import dev.lattice.gateway.common.GatewayMetrics;
 import dev.lattice.gateway.common.TimerWheel;
+import dev.lattice.gateway.latency.LatencyMonitor;
 import dev.lattice.gateway.routing.ClientRoutes;
 import dev.lattice.gateway.routing.RequestClient;
 import dev.lattice.gateway.routing.Subscriptions;
@@ -29,4 +30,5 @@ public record StreamContext(
         ClientRoutes routes,
         BatchDelay batchDelay,
         MemoryBudget budget,
-        UploadStore uploads) {}
+        UploadStore uploads,
+        LatencyMonitor latency) {}

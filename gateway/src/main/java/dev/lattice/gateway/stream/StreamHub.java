@@ -4,6 +4,7 @@ import dev.lattice.gateway.auth.RevocationList;
 import dev.lattice.gateway.common.RefusalException;
 import dev.lattice.protocol.ErrorCode;
 import dev.lattice.protocol.client.ClientMessage;
+import dev.lattice.protocol.link.DocumentActivity;
 import dev.lattice.runtime.EventLoop;
 import dev.lattice.runtime.budget.FairQueue;
 import java.util.HashMap;
@@ -73,6 +74,19 @@ public final class StreamHub {
     /** Tries again to advise the clients for which there was no route. */
     public void sendMissingRoutes() {
         sessions.stream().filter(ClientSession::lacksRoute).forEach(this::requestRoute);
+    }
+
+    /** Returns the clients and the slow edits of a document, for an operator. */
+    public DocumentActivity inspectDocument(String gatewayId, String documentId, long maxAgeMillis) {
+        DocumentStream stream = streams.get(documentId);
+        List<DocumentActivity.Client> clients = stream == null
+                ? List.of()
+                : stream.streamOpenSessions().map(ClientSession::describeClient).toList();
+        return new DocumentActivity(
+                gatewayId,
+                clients.size(),
+                clients.subList(0, Math.min(clients.size(), DocumentActivity.MAX_ROW_COUNT)),
+                context.latency().getSlowEdits().listEdits(documentId, maxAgeMillis));
     }
 
     public boolean isDraining() {

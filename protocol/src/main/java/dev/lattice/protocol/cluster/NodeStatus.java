@@ -18,6 +18,7 @@ import java.util.Objects;
  * @param degradedGateways those that the gateways linked to it have judged degraded
  * @param gatewayReleases the release of each gateway that has a link to it, by ID
  * @param gatewayClockSkewsMillis how far the clocks of those gateways are ahead, for each that is wrong
+ * @param vanishedGateways those whose links to it have lately ended without a goodbye
  */
 public record NodeStatus(
         String nodeId,
@@ -33,13 +34,15 @@ public record NodeStatus(
         List<String> degradedGateways,
         NodeRelease release,
         Map<String, NodeRelease> gatewayReleases,
-        Map<String, Long> gatewayClockSkewsMillis) {
-    /** A node of feature level 1 reports no degraded nodes and no releases. */
+        Map<String, Long> gatewayClockSkewsMillis,
+        List<String> vanishedGateways) {
+    /** A node of feature level 1 reports no degraded nodes and no releases, and one of level 2 no vanished gateways. */
     public NodeStatus {
         degradedSequencers = Objects.requireNonNullElse(degradedSequencers, List.of());
         degradedGateways = Objects.requireNonNullElse(degradedGateways, List.of());
         release = Objects.requireNonNullElse(release, NodeRelease.INITIAL);
         gatewayReleases = Objects.requireNonNullElse(gatewayReleases, Map.of());
         gatewayClockSkewsMillis = Objects.requireNonNullElse(gatewayClockSkewsMillis, Map.of());
+        vanishedGateways = Objects.requireNonNullElse(vanishedGateways, List.of());
     }
 }

@@ -29,6 +29,8 @@ public sealed interface GatewayMessage extends TypedMessage {
                         fields.readBytes(),
                         fields.hasRemaining() && fields.readBoolean(),
                         Originals.readAppended(fields));
+            case Goodbye.TYPE -> new Goodbye();
+            case Inspected.TYPE -> new Inspected(fields.readVarint(), DocumentActivity.readFrom(fields));
             case Presence.TYPE -> new Presence(fields.readVarint32(), fields.readList(ByteReader::readBytes));
             case Disconnected.TYPE -> new Disconnected(fields.readVarint32(), fields.readVarint());
             // Feature level 1 sends types 6 and 7, which only show that the gateway is alive.
@@ -100,6 +102,34 @@ public sealed interface GatewayMessage extends TypedMessage {
                     .writeVarint(afterSeq)
                     .writeBoolean(expectsEdits)
                     .writeBoolean(idle);
+        }
+    }
+
+    /** The gateway is stopping, so the end of this link is no fault. */
+    record Goodbye() implements GatewayMessage {
+        public static final int TYPE = 60;
+
+        @Override
+        public int getType() {
+            return TYPE;
+        }
+
+        @Override
+        public void writeFields(ByteWriter writer) {}
+    }
+
+    /** Answers {@link OwnerMessage.Inspect}. */
+    record Inspected(long inspectionId, DocumentActivity activity) implements GatewayMessage {
+        public static final int TYPE = 61;
+
+        @Override
+        public int getType() {
+            return TYPE;
+        }
+
+        @Override
+        public void writeFields(ByteWriter writer) {
+            activity.writeTo(writer.writeVarint(inspectionId));
         }
     }
 

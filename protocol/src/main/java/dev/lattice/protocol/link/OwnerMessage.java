@@ -39,7 +39,12 @@ public sealed interface OwnerMessage extends TypedMessage {
                 new SubscriptionEnded(
                         fields.readVarint32(), ErrorCode.fromWireName(fields.readString()), fields.readString());
             case Entries.TYPE ->
-                new Entries(fields.readVarint32(), fields.readVarint(), fields.readList(ByteReader::readBytes));
+                new Entries(
+                        fields.readVarint32(),
+                        fields.readVarint(),
+                        fields.readList(ByteReader::readBytes),
+                        fields.hasRemaining() ? fields.readVarint32() : 0);
+            case Inspect.TYPE -> new Inspect(fields.readVarint(), fields.readString(), fields.readVarint());
             case Checksum.TYPE -> new Checksum(fields.readVarint32(), fields.readVarint(), fields.readInt32());
             case Resend.TYPE ->
                 new Resend(
@@ -186,9 +191,17 @@ public sealed interface OwnerMessage extends TypedMessage {
         }
     }
 
-    /** Committed entries. After the link was unwritable, {@code firstSeq} may skip ahead, with or without entries; the gateway then reads the gap with a request. */
-    record Entries(int subscriptionId, long firstSeq, List<byte[]> entries) implements SubscriptionMessage {
+    /** Committed entries. After the link was unwritable, {@code firstSeq} may skip ahead, with or without entries; the gateway then reads the gap with a request.
+     *
+     * @param replicationMicros how long the owner waited for a quorum to store the latest commit; 0 from release 0.2.0
+     */
+    record Entries(int subscriptionId, long firstSeq, List<byte[]> entries, int replicationMicros)
+            implements SubscriptionMessage {
         public static final int TYPE = 5;
+
+        public Entries(int subscriptionId, long firstSeq, List<byte[]> entries) {
+            this(subscriptionId, firstSeq, entries, 0);
+        }
 
         @Override
         public int getType() {
@@ -197,7 +210,10 @@ public sealed interface OwnerMessage extends TypedMessage {
 
         @Override
         public void writeFields(ByteWriter writer) {
-            writer.writeVarint(subscriptionId).writeVarint(firstSeq).writeList(entries, ByteWriter::writeBytes);
+            writer.writeVarint(subscriptionId)
+                    .writeVarint(firstSeq)
+                    .writeList(entries, ByteWriter::writeBytes)
+                    .writeVarint(replicationMicros);
         }
     }
 
@@ -213,6 +229,21 @@ public sealed interface OwnerMessage extends TypedMessage {
         @Override
         public void writeFields(ByteWriter writer) {
             writer.writeVarint(subscriptionId).writeVarint(seq).writeInt32(checksum);
+        }
+    }
+
+    /** Asks, for an operator, about a document's clients and its slow edits within {@code maxAgeMillis}. */
+    record Inspect(long inspectionId, String documentId, long maxAgeMillis) implements OwnerMessage {
+        public static final int TYPE = 60;
+
+        @Override
+        public int getType() {
+            return TYPE;
+        }
+
+        @Override
+        public void writeFields(ByteWriter writer) {
+            writer.writeVarint(inspectionId).writeString(documentId).writeVarint(maxAgeMillis);
         }
     }
 

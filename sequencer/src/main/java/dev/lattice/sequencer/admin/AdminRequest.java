@@ -19,6 +19,7 @@ public sealed interface AdminRequest extends TypedMessage {
             case ReadValues.TYPE -> new ReadValues();
             case ReadLog.TYPE -> new ReadLog(fields.readVarint());
             case RestorePart.TYPE -> new RestorePart(fields.readInt64(), fields.readBytes());
+            case InspectDocument.TYPE -> new InspectDocument(fields.readString(), fields.readVarint());
             case CountGateways.TYPE -> new CountGateways();
             default -> throw new MalformedDataException("Unknown message type=" + type);
         };
@@ -97,6 +98,21 @@ public sealed interface AdminRequest extends TypedMessage {
         @Override
         public void writeFields(ByteWriter writer) {
             writer.writeInt64(nonce).writeBytes(part);
+        }
+    }
+
+    /** Result: a list of delimited {@code DocumentActivity}, and a list of the IDs of the gateways that did not answer. */
+    record InspectDocument(String documentId, long maxAgeMillis) implements AdminRequest {
+        static final int TYPE = 60;
+
+        @Override
+        public int getType() {
+            return TYPE;
+        }
+
+        @Override
+        public void writeFields(ByteWriter writer) {
+            writer.writeString(documentId).writeVarint(maxAgeMillis);
         }
     }
 

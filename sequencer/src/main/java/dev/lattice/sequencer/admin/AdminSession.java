@@ -12,6 +12,7 @@ import dev.lattice.protocol.link.DocumentResponse.Failure;
 import dev.lattice.runtime.EventLoop;
 import dev.lattice.runtime.Link;
 import dev.lattice.runtime.LinkListener;
+import dev.lattice.sequencer.link.GatewayRoster;
 import dev.lattice.sequencer.shard.DocumentLog;
 import dev.lattice.sequencer.shard.Failures;
 import dev.lattice.sequencer.shard.ServedShards;
@@ -36,6 +37,7 @@ public final class AdminSession implements LinkListener {
     private final ReplicatedLog log;
     private final ServedShards shards;
     private final IntSupplier gatewayCount;
+    private final GatewayRoster gateways;
     private final Link link;
     private EventLoop.Timer idleTimer;
     /** Belongs to the background task while {@code busy}. */
@@ -45,11 +47,17 @@ public final class AdminSession implements LinkListener {
     private boolean closed;
 
     public AdminSession(
-            LogEnvironment environment, ReplicatedLog log, ServedShards shards, IntSupplier gatewayCount, Link link) {
+            LogEnvironment environment,
+            ReplicatedLog log,
+            ServedShards shards,
+            IntSupplier gatewayCount,
+            GatewayRoster gateways,
+            Link link) {
         this.environment = environment;
         this.log = log;
         this.shards = shards;
         this.gatewayCount = gatewayCount;
+        this.gateways = gateways;
         this.link = link;
         this.idleTimer = scheduleIdleTimeout();
     }
@@ -66,6 +74,14 @@ public final class AdminSession implements LinkListener {
             readCommitIndex(read.shard());
         } else if (request instanceof AdminRequest.CountGateways) {
             sendResponse(encodeResult(writer -> writer.writeVarint(gatewayCount.getAsInt())));
+        } else if (request instanceof AdminRequest.InspectDocument inspect) {
+            busy = true;
+            gateways.inspectDocument(
+                    inspect.documentId(),
+                    inspect.maxAgeMillis(),
+                    (answers, silentIds) ->
+                            sendResponse(encodeResult(writer -> writer.writeList(answers, ByteWriter::writeDelimited)
+                                    .writeList(silentIds, ByteWriter::writeString))));
         } else if (request instanceof AdminRequest.OpenSnapshot open) {
             runInBackground(() -> openSnapshot(open));
         } else if (request instanceof AdminRequest.ReadValues) {

@@ -16,12 +16,14 @@ public final class LiveService {
 
     final ServiceContext context;
     final SequencerHealth health;
+    final GatewayRoster gateways;
     private final Set<LiveSession> sessions = new LinkedHashSet<>();
     private final Map<DocumentLog, Topic> topics = new HashMap<>();
 
-    public LiveService(ServiceContext context, SequencerHealth health) {
+    public LiveService(ServiceContext context, SequencerHealth health, GatewayRoster gateways) {
         this.context = context;
         this.health = health;
+        this.gateways = gateways;
     }
 
     public void start(Network network) {
@@ -41,6 +43,7 @@ public final class LiveService {
     void removeSession(LiveSession session) {
         sessions.remove(session);
         health.removeSession(session);
+        gateways.removeSession(session);
     }
 
     Topic getTopic(DocumentLog document) {

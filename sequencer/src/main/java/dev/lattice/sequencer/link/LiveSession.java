@@ -67,6 +67,7 @@ final class LiveSession implements LinkListener {
             handleDisconnect(disconnected);
         } else if (message != null) {
             service.health.handleMessage(this, message);
+            service.gateways.handleMessage(this, message);
         }
     }
 

@@ -129,8 +129,11 @@ final class Topic implements DocumentLog.Listener {
         long committedSeq = document.getCommittedSeq();
         if (subscription.sentSeq < committedSeq) {
             List<byte[]> entries = document.getLatestEntries(subscription.sentSeq, maxFrameBytes);
-            subscription.session.sendMessage(
-                    new OwnerMessage.Entries(subscription.id, committedSeq - entries.size() + 1, entries));
+            subscription.session.sendMessage(new OwnerMessage.Entries(
+                    subscription.id,
+                    committedSeq - entries.size() + 1,
+                    entries,
+                    entries.isEmpty() ? 0 : document.getReplicationMicros()));
             subscription.sentSeq = committedSeq;
         }
     }

@@ -58,6 +58,9 @@ public final class DocumentLog {
     private long lastAppendedOriginalSeq;
     private long lastExpiryPosition;
     private int uncommittedCount;
+    /** Set by the shard at each commit. */
+    long replicationNanos;
+
     private long uncommittedBytes;
     private boolean hasUnannouncedCommit;
     private boolean restoring;
@@ -128,6 +131,11 @@ public final class DocumentLog {
     public boolean hasPendingCheck() {
         ConflictState conflicts = getCommittedHead().conflicts();
         return Math.max(lastAppendedOriginalSeq, conflicts.reportedSeq()) > conflicts.checkedSeq();
+    }
+
+    /** Returns how long the oldest record of the latest commit waited for a quorum, apart from stalls of this node. */
+    public int getReplicationMicros() {
+        return (int) Math.min(replicationNanos / 1_000, Integer.MAX_VALUE);
     }
 
     public int getUncommittedCount() {

@@ -87,6 +87,9 @@ final class ServedShard {
             unappliedRecords.add(appended);
             node.metrics.recordCommit(nowNanos - appended.appendedAtNanos());
             if (appended.document().commitRecord(appended.record())) {
+                long appendNanos = appended.appendedAtNanos();
+                appended.document().replicationNanos =
+                        nowNanos - appendNanos - node.stalls.getStallNanosSince(appendNanos, nowNanos);
                 changedDocuments.add(appended.document());
             }
         }

@@ -10,6 +10,7 @@ import dev.lattice.protocol.link.DocumentResponse.Failure;
 import dev.lattice.runtime.EventLoop;
 import dev.lattice.runtime.budget.MemoryBudget;
 import dev.lattice.runtime.budget.TaskQueue;
+import dev.lattice.runtime.health.StallMeter;
 import dev.lattice.runtime.storage.KeyValueStore;
 import dev.lattice.sequencer.SequencerSettings;
 import dev.lattice.sequencer.store.DocumentReader;
@@ -34,6 +35,7 @@ public final class ServedShards {
     final SequencerSettings settings;
     final StandbyDocuments standbyDocuments;
     final MemoryBudget budget;
+    final StallMeter stalls;
     private final Map<TaskClass, TaskQueue> taskQueues = new EnumMap<>(TaskClass.class);
     private final @Nullable ServedShard[] shards;
 
@@ -62,6 +64,8 @@ public final class ServedShards {
         Gauge.builder("lattice.sequencer.open.documents", this, ServedShards::countOpenDocuments)
                 .description("Documents with a subscription, a request or unapplied records")
                 .register(environment.metrics());
+        stalls = new StallMeter(loop);
+        stalls.start();
         standbyDocuments = new StandbyDocuments(this, config.shardCount(), settings);
         standbyDocuments.scheduleRefresh();
     }

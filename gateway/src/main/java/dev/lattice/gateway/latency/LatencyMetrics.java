@@ -1,0 +1,63 @@
+package dev.lattice.gateway.latency;
+
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.Timer;
+import java.time.Duration;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+
+/** The meters of the latency that users get. A gateway's event loops share one instance. */
+public final class LatencyMetrics {
+    /** Steps of about a quarter, so that an interpolated percentile is off by less than 20%. */
+    private static final int[] FINE_STEPS = {100, 125, 160, 200, 250, 315, 400, 500, 630, 800};
+
+    private static final int[] COARSE_STEPS = {100, 200, 500};
+
+    final Timer busyKeystroke;
+    final Timer quietKeystroke;
+    final Timer clientWait;
+    final Timer clientLink;
+    final Timer gateway;
+    final Timer owner;
+    final Timer replicas;
+    final Counter slowEdits;
+
+    public LatencyMetrics(MeterRegistry registry) {
+        busyKeystroke = createKeystrokeTimer(registry, "busy");
+        quietKeystroke = createKeystrokeTimer(registry, "quiet");
+        clientWait = createStageTimer(registry, "client_wait");
+        clientLink = createStageTimer(registry, "client_link");
+        gateway = createStageTimer(registry, "gateway");
+        owner = createStageTimer(registry, "owner");
+        replicas = createStageTimer(registry, "replicas");
+        slowEdits = Counter.builder("lattice.gateway.slow.edits")
+                .description("Edits that took 200 ms or more, whether or not they were logged")
+                .register(registry);
+    }
+
+    private static Timer createKeystrokeTimer(MeterRegistry registry, String documentClass) {
+        return Timer.builder("lattice.gateway.keystroke.latency")
+                .description(
+                        "From a keystroke to its acknowledgement, as clients report it. A busy document has 20 edits/s or more")
+                .tag("document", documentClass)
+                .serviceLevelObjectives(listBounds(FINE_STEPS))
+                .register(registry);
+    }
+
+    private static Timer createStageTimer(MeterRegistry registry, String stage) {
+        return Timer.builder("lattice.gateway.edit.stage")
+                .description("The part of an edit's latency that one stage took")
+                .tag("stage", stage)
+                .serviceLevelObjectives(listBounds(COARSE_STEPS))
+                .register(registry);
+    }
+
+    /** Returns the bucket bounds from 1 ms to under 100 s. {@code steps} divide each decade, in hundredths. */
+    private static Duration[] listBounds(int[] steps) {
+        return LongStream.iterate(10_000, nanos -> nanos <= 100_000_000, nanos -> nanos * 10)
+                .boxed()
+                .flatMap(nanos -> IntStream.of(steps).mapToObj(step -> Duration.ofNanos(step * nanos)))
+                .toArray(Duration[]::new);
+    }
+}
