@@ -99,6 +99,8 @@ export class Connection implements SocketListener, InboxHandler {
 
   /** Closes the socket and drops unprocessed frames, without calling the listener. */
   close(): void {
+    // A client that leaves a slow gateway has just had its slowest edits acknowledged.
+    if (this.#queuedReports !== null) this.#socket?.send(this.#queuedReports.toBytes());
     this.#closeSocket();
     this.#inbox.close();
   }

@@ -129,6 +129,7 @@ export class FakeConnection implements Socket {
         roundTripMicros,
         keystrokeMicros: Array.from({ length }, () => fields.readVarint()),
       });
+      if (reader.position === message.length) return;
     }
     reader.readFieldEnd();
     this.receivedTypes.push(type);

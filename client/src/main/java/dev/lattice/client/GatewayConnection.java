@@ -160,6 +160,10 @@ final class GatewayConnection implements ClientTransport.Listener {
         if (!closed) {
             closed = true;
             timer.cancel();
+            if (queuedReports != null) {
+                // A client that leaves a slow gateway has just had its slowest edits acknowledged.
+                socket.send(queuedReports.toByteArray());
+            }
             socket.close();
         }
     }

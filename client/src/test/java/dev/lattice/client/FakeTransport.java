@@ -60,6 +60,9 @@ final class FakeTransport implements ClientTransport {
             var reader = new ByteReader(message);
             for (var report = new LatencyReport(); report.tryReadFrom(reader); report = new LatencyReport()) {
                 reports.add(report);
+                if (!reader.hasRemaining()) {
+                    return;
+                }
             }
             messages.add(ClientMessage.readFrom(reader));
             observer.onSend(this, messages.get(messages.size() - 1));

@@ -39,6 +39,17 @@ class LatencyReportTest {
     }
 
     @Test
+    void sendsItsLastReportBeforeItCloses() {
+        FakeSocket socket = fixture.openDocument("\n");
+        fixture.submit(KEYSTROKE);
+        acknowledgeEdit(socket, 1, KEYSTROKE);
+
+        fixture.client.close();
+
+        assertThat(socket.reports).hasSize(1);
+    }
+
+    @Test
     void sendsNoReportBelowFeatureLevel3() {
         fixture.featureLevel = 2;
         FakeSocket socket = fixture.openDocument("\n");
