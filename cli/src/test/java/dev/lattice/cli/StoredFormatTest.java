@@ -1,5 +1,6 @@
 package dev.lattice.cli;
 
+import dev.lattice.protocol.FeatureLevel;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lattice.cli.local.LocalCluster;
@@ -48,7 +49,7 @@ class StoredFormatTest {
         try (var cluster = new TestCluster(directory, 1, SHARD_COUNT, StoredFormatTest::replaceStoredAddresses)) {
             assertThat(cluster.runAdmin("status").output())
                     .contains("Feature level: 1")
-                    .containsPattern("gateway +gateway-1 +\\S+ +2");
+                    .containsPattern("gateway +gateway-1 +\\S+ +" + FeatureLevel.HIGHEST);
 
             cluster.runAdmin("raise-level", "2").assertSuccess("The feature level is 2.");
             cluster.runAdmin("raise-level", "1").assertFailure("cannot fall");
