@@ -149,6 +149,7 @@ describe.concurrent("an offline change", () => {
     { first: "months[| unless waived]", second: "months[| SAVE FOR FRAUD]" },
     { first: "[seller |]", second: `[${CLAUSE}|]` },
     { first: MOVE, second: "[Fees|Costs]" },
+    { first: "[|New clause.\n]The seller", second: `[${CLAUSE}|]` },
   ])("$first merges with $second without a conflict", async ({ first, second }) => {
     const { id } = await mergeOffline(first, second);
     await expect(freezeDocument(id)).resolves.toHaveProperty("seq");

@@ -1,11 +1,11 @@
 package dev.lattice.cli;
 
-import dev.lattice.protocol.FeatureLevel;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lattice.cli.local.LocalCluster;
 import dev.lattice.coordination.zookeeper.ClusterAdmin;
 import dev.lattice.coordination.zookeeper.Ensemble;
+import dev.lattice.protocol.FeatureLevel;
 import dev.lattice.protocol.cluster.MetadataTable;
 import dev.lattice.protocol.cluster.NodeRecord;
 import java.io.IOException;

@@ -22,6 +22,10 @@ record DocumentText(Document content) implements CharSequence {
         return words;
     }
 
+    boolean isLineStart(int index) {
+        return index == 0 || charAt(index - 1) == '\n';
+    }
+
     boolean isBoundary(int index) {
         return WordBoundaries.isBoundary(this, index);
     }

@@ -15,7 +15,7 @@ record Passage(int start, int end, List<WordChange> changes) {
     /** Returns the passages in the order of the base. */
     static List<Passage> listPassages(DocumentText base, Side mine, Side theirs) {
         List<WordChange> changes = Stream.concat(mine.changes.stream(), theirs.changes.stream())
-                .sorted(Comparator.comparingInt(WordChange::start))
+                .sorted(Comparator.comparingInt(WordChange::start).thenComparingInt(WordChange::end))
                 .toList();
         List<Passage> passages = new ArrayList<>();
         for (int index = 0; index < changes.size(); ) {
@@ -50,6 +50,26 @@ record Passage(int start, int end, List<WordChange> changes) {
 
     boolean hasOnlyInserts() {
         return changes.stream().flatMap(change -> change.parts().stream()).allMatch(TextChange::isInsert);
+    }
+
+    /** Returns whether the two sides changed different lines, which {@code mergedText} has in their order. */
+    boolean hasSeparateLines(DocumentText base, String mergedText) {
+        var expected = new StringBuilder(changes.get(0).getText());
+        for (int index = 1; index < changes.size(); index++) {
+            WordChange earlier = changes.get(index - 1);
+            WordChange later = changes.get(index);
+            if (earlier.end() > later.start()
+                    || (earlier.side() != later.side() && !meetAtNewline(base, earlier, later))) {
+                return false;
+            }
+            expected.append(base.subSequence(earlier.end(), later.start())).append(later.getText());
+        }
+        return mergedText.contentEquals(expected);
+    }
+
+    private static boolean meetAtNewline(DocumentText base, WordChange earlier, WordChange later) {
+        return (base.isLineStart(earlier.end()) && earlier.side().text.isLineStart(earlier.sideEnd()))
+                || (base.charAt(later.start()) == '\n' && later.side().text.charAt(later.sideStart()) == '\n');
     }
 
     /** Returns this passage as {@code side} has it, which must have changed it. */

@@ -111,7 +111,9 @@ final class WordComparison {
         String theirText = theirContent.getInsertedText();
         if (text.equals(myText)
                 || text.equals(theirText)
-                || (passage.hasOnlyInserts() && areSeparateWords(passage, text, myText + " " + theirText))) {
+                || (passage.hasOnlyInserts()
+                        ? areSeparateWords(passage, text, myText + " " + theirText)
+                        : passage.hasSeparateLines(base, text))) {
             return;
         }
         addFinding(
@@ -151,7 +153,7 @@ final class WordComparison {
 
     /** Of whole lines that the other side deleted, keeps only those from the first to the last change. */
     private Delta keepChangedLines(Passage passage, Delta content) {
-        if (passage.start() > 0 && base.charAt(passage.start() - 1) != '\n') {
+        if (!base.isLineStart(passage.start())) {
             return content;
         }
         String before = base.subSequence(passage.start(), passage.end());

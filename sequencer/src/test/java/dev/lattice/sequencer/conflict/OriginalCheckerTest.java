@@ -38,6 +38,11 @@ class OriginalCheckerTest {
             A/[One/Two/Three/>]B     | A/One/Two[> more]/Three/B | " more{them:, me:Two more/}"
             A/[/>]B                  | A/[>text]/B              | text{them:, me:text/}
             A[/>]B                   | A/[>X/]B                 | AX/B{them:AB, me:A/X/B}
+            A/[Old>Other] term/B     | A/[>New/]Old term/B      | OtherNew/{them:Other, me:New/Old}
+            A/[Old/>]B               | A/[>New/]Old/B           | ""
+            A/Old/[>New/]B           | A/[Old/>]B               | ""
+            A[/Old>]/B               | A[> more]/Old/B          | ""
+            A/[One/>]Two/B           | A/One/[Two/>]B           | ""
             Pay [>promptly ]now      | Pay [>fully ]now         | ""
             A/[Pay it all/>]B        | A/Pay [it >]all/B        | ""
             Pay [it >]now            | Pay [it >]now            | ""
