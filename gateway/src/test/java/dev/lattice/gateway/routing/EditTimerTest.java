@@ -32,7 +32,7 @@ class EditTimerTest {
     void timesOneEditPerSecond() {
         int timedCount = 0;
         for (int clientSeq = 0; clientSeq < 300; clientSeq++) {
-            submitEdit(10 * clientSeq, clientSeq, 1, HEAD_SEQ);
+            submitEdit(10L * clientSeq, clientSeq, 1, HEAD_SEQ);
             timedCount += commitEdit("author", clientSeq) == EditTimer.NONE ? 0 : 1;
         }
         assertThat(timedCount).isEqualTo(3);

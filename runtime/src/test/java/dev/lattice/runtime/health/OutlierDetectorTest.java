@@ -57,7 +57,7 @@ class OutlierDetectorTest {
     @Test
     void ignoresStallsThatEveryNodeHasInTurn() {
         while (nowMillis < 60_000) {
-            assertThat(observe(125, node -> measureStall(1_000 * node, 250, 3_000)))
+            assertThat(observe(125, node -> measureStall(1_000L * node, 250, 3_000)))
                     .isEmpty();
         }
     }
