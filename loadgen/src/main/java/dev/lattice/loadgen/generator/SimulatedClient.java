@@ -21,8 +21,8 @@ import org.jspecify.annotations.Nullable;
 /** A Java client that reads a document, and times what it receives. */
 class SimulatedClient extends LoadClient implements DocumentListener {
     final DocumentClient client;
-    final @Nullable FullCopy fullCopy;
 
+    private final @Nullable FullCopy fullCopy;
     private final List<Integer> gatewayIndexes;
     private @Nullable Timing timing;
     private String lastFailure = "none";

@@ -24,7 +24,7 @@ final class Typist extends SimulatedClient {
                 keyboard.record.getUser(),
                 document.getShare().documentId(),
                 document.getShare().group().gateways(),
-                keepsCopy || document.getShare().group().sharedCharacters() > 0);
+                keepsCopy);
         this.keyboard = keyboard;
         group = document.getShare().group();
     }
@@ -37,7 +37,7 @@ final class Typist extends SimulatedClient {
     @Override
     public void onSnapshot(long seq, Delta content) {
         if (group.sharedCharacters() > 0 && sharedClauses == null) {
-            sharedClauses = new SharedClauses(Objects.requireNonNull(fullCopy)::getDocument, group.sharedCharacters());
+            sharedClauses = new SharedClauses(content.getInsertedLength(), group.sharedCharacters());
         }
         model = new TypingModel(loop.random, content, sharedClauses);
         loop.execute(this::publishCaret);

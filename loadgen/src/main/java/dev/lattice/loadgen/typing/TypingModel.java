@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Turns a typist's keystrokes into edits of the Java client's copy.
  *
- * <p>Without shared clauses it needs no copy of the document. Its positions start at spaces of the snapshot, or where
+ * <p>It needs no copy of the document. Without shared clauses, its positions start at spaces of the snapshot, or where
  * someone else inserted, so none is inside a surrogate pair or a marker. It then deletes and formats only the run of
  * text that it has just typed.
  */
@@ -36,18 +36,19 @@ public final class TypingModel {
     /** Chooses positions in {@code content}, which is the typist's copy. */
     public TypingModel(RandomGenerator random, Delta content, @Nullable SharedClauses sharedClauses) {
         this.sharedClauses = sharedClauses;
+        String text = content.getInsertedText();
         if (sharedClauses == null) {
-            String text = content.getInsertedText();
             previousCaret = drawPosition(random, text);
             moveCaret(drawPosition(random, text));
         } else {
+            sharedClauses.loadText(text);
             jump(random.nextDouble());
         }
     }
 
     /** @param delta as transformed for this typist's copy */
     public void handleRemoteEdit(Delta delta) {
-        previousCaret = delta.transformPosition(previousCaret, true);
+        followEdit(delta);
         if (followsNextRemoteInsert && delta.getComponentCount() == 2 && delta.getLengthChange() > 0) {
             // Typing where someone else does makes concurrent inserts collide, which distant carets never would.
             followsNextRemoteInsert = false;
@@ -71,8 +72,16 @@ public final class TypingModel {
             jump(keystroke.position());
         }
         TypedEdit edit = changeText(keystroke).orElseGet(() -> insertText(keystroke));
-        previousCaret = edit.delta().transformPosition(previousCaret, true);
+        followEdit(edit.delta());
         return edit;
+    }
+
+    private void followEdit(Delta delta) {
+        if (sharedClauses == null) {
+            previousCaret = delta.transformPosition(previousCaret, true);
+        } else {
+            sharedClauses.applyEdit(delta);
+        }
     }
 
     private void jump(double position) {
