@@ -3,6 +3,7 @@ package dev.lattice.loadgen.generator;
 import dev.lattice.client.ClientTransport;
 import dev.lattice.loadgen.measure.Counter;
 import dev.lattice.protocol.client.ClientMessage;
+import dev.lattice.protocol.client.LatencyReport;
 import dev.lattice.protocol.client.ServerMessage;
 import dev.lattice.protocol.codec.ByteReader;
 import java.net.URI;
@@ -16,11 +17,20 @@ record CountingTransport(ClientTransport transport, Consumer<Counter> count) imp
                 transport.connect(gatewayUrl, documentId, new CountingListener(listener, count)), count);
     }
 
+    /** Latency reports travel ahead of a message that is sent anyway. */
+    private static int readTypeAfterReports(ByteReader message) {
+        int type = message.readByte();
+        for (; type == LatencyReport.TYPE; type = message.readByte()) {
+            message.readDelimited();
+        }
+        return type;
+    }
+
     private record CountingSocket(Socket socket, Consumer<Counter> count) implements Socket {
         @Override
         public void send(byte[] message) {
             count.accept(
-                    switch (message[0]) {
+                    switch (readTypeAfterReports(new ByteReader(message))) {
                         case ClientMessage.Submit.TYPE -> Counter.SENT_EDIT_MESSAGES;
                         case ClientMessage.SetPresence.TYPE -> Counter.SENT_PRESENCE_MESSAGES;
                         case ClientMessage.Ping.TYPE -> Counter.SENT_PING_MESSAGES;
