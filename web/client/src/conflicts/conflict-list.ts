@@ -86,9 +86,11 @@ export class ConflictList {
   }
 
   /** `queueEdit` applies this user's `edit` to the local copy, and returns its `clientSeq`. */
-  trackLocalEdit(edit: Edit, queueEdit: () => number): number {
+  trackLocalEdit(edit: Edit, isRestoring: boolean, queueEdit: () => number): number {
     const hunks = getHunks(edit);
-    const touched = [...this.#marks.values()].flatMap((mark) => {
+    // Typing ends no conflict, so it need not bring every mark up to date.
+    const isTyping = edit.deletedLength === 0 && !isRestoring;
+    const touched = (isTyping ? [] : [...this.#marks.values()]).flatMap((mark) => {
       const range = this.#getLocalRange(mark);
       const touchingHunks = hunks.filter(({ from, to }) => from <= range.end && to >= range.start);
       if (touchingHunks.length === 0) return [];
@@ -181,6 +183,7 @@ export class ConflictList {
         continue;
       }
       for (const id of removedIds ?? [...this.#marks.keys()]) if (!this.#localIds.has(id)) this.#marks.delete(id);
+      for (const id of removedIds ?? []) this.#ownChanges.delete(id);
       for (const mark of marks) if (!this.#exchange.isDismissing(mark.id)) this.#marks.set(mark.id, { ...mark });
       this.#reportChange();
     }

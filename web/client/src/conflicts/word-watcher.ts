@@ -71,6 +71,7 @@ export class WordWatcher {
 
   /** Call after the local copy has applied the entry, which is `local` for that copy. */
   handleRemoteEntry(author: Author, logged: Edit, local: Edit): void {
+    if (local.insertedLength + local.deletedLength === 0) return;
     let distance = this.#selection === null ? Infinity : measureDistance(local, this.#selection);
     for (const word of this.#words) distance = Math.min(distance, measureDistance(local, word));
     if (distance > 1) this.transformWords(local);

@@ -141,7 +141,7 @@ export class LocalEditor {
 
   #publishEdit(edit: Edit, { startsEntry, insertsFirst, isRestoring, overlaps = [] }: EditOrigin): Promise<number> {
     const queueEdit = () => this.#state.addLocalEdit(edit, !startsEntry, !isRestoring, insertsFirst).clientSeq;
-    this.watcher.trackLocalEdit(edit, () => this.#conflicts.trackLocalEdit(edit, queueEdit));
+    this.watcher.trackLocalEdit(edit, () => this.#conflicts.trackLocalEdit(edit, isRestoring === true, queueEdit));
     const { clientSeq, saved } = this.#state.pendingEdits.at(-1)!;
     this.#restored.transformRanges(edit);
     if (isRestoring) this.#restored.addEdit(edit, clientSeq);

@@ -15,9 +15,12 @@ export function recordEdit(list: SpanList, step: Step, edit: Edit, readBase: Ran
       list.insertSpan(list.splitAtIndex(index), span);
       countSpan(span, 1);
     } else if (op.delete !== undefined) {
-      let start = baseIndex;
-      for (const span of list.isolateRange(index, index + length)) {
-        deleteSpan(list, step, span, readBase(start, (start += span.length)));
+      let end = baseIndex + length;
+      // Later spans come first, so that removing one leaves the other indexes valid.
+      for (const spanIndex of list.isolateRange(index, index + length).reverse()) {
+        const start = end - list.spans[spanIndex]!.length;
+        deleteSpan(list, step, spanIndex, readBase(start, end));
+        end = start;
       }
     } else if (op.attributes !== undefined) {
       let start = index;
@@ -34,9 +37,10 @@ export function recordEdit(list: SpanList, step: Step, edit: Edit, readBase: Ran
 
 /** Follows an edit that no step reverts, by `user` or else this copy. */
 export function followEdit(list: SpanList, edit: Edit, user: string | null, tick: number): void {
-  const span = list.spans[list.findSpanIndex(edit.index)]!;
+  const spanIndex = list.findSpanIndex(edit.index);
+  const span = list.spans[spanIndex]!;
   if (edit.index + edit.baseLength < list.foundStart + span.length && isPlain(span)) {
-    list.resizeSpan(span, edit.lengthChange);
+    list.resizeSpan(spanIndex, edit.lengthChange);
     return;
   }
   let index = edit.index;
@@ -63,11 +67,12 @@ function getOpsWithDeletesFirst({ ops, insertedLength, deletedLength }: Edit): E
   return reordered;
 }
 
-function deleteSpan(list: SpanList, step: Step, span: Span, deletedRuns: Span["deletedRuns"]): void {
+function deleteSpan(list: SpanList, step: Step, spanIndex: number, deletedRuns: Span["deletedRuns"]): void {
+  const span = list.spans[spanIndex]!;
   countSpan(span, -1);
-  list.resizeSpan(span, -span.length);
+  list.resizeSpan(spanIndex, -span.length);
   if (span.toggles.includes(step)) {
-    list.removeSpan(list.spans.indexOf(span));
+    list.removeSpan(spanIndex);
     return;
   }
   Object.assign(span, { deletedRuns, toggles: [...span.toggles, step], interference: null });
@@ -84,7 +89,8 @@ function addFormatChange(
 ): void {
   if (Object.keys(next).length === 0) return;
   const change = { step, next, current: filterKeys(set, (key) => key in next) };
-  for (const span of list.isolateRange(start, end)) {
+  for (const spanIndex of list.isolateRange(start, end)) {
+    const span = list.spans[spanIndex]!;
     span.formats = [...span.formats, change];
     step.size += span.length;
   }
@@ -103,8 +109,8 @@ function followInsert(list: SpanList, index: number, text: string, interference:
   const isInside = left?.toggles.some((step) => right.toggles.includes(step)) === true;
   if (left?.deletedRuns === null && (isInside || startsWithWord(text))) left.interference = interference;
   if (right.deletedRuns !== null || isInside || endsWithWord(text)) right.interference = interference;
-  if (right.deletedRuns !== null || isPlain(right)) list.resizeSpan(right, text.length);
-  else if (left !== undefined && isPlain(left)) list.resizeSpan(left, text.length);
+  if (right.deletedRuns !== null || isPlain(right)) list.resizeSpan(spanIndex, text.length);
+  else if (left !== undefined && isPlain(left)) list.resizeSpan(spanIndex - 1, text.length);
   else list.insertSpan(spanIndex, createPlainSpan(text.length));
 }
 
@@ -115,7 +121,7 @@ function followDelete(list: SpanList, start: number, end: number, interference: 
     const spanEnd = spanStart + span.length;
     if (span.deletedRuns !== null && spanEnd < end) span.interference = interference;
     countSpan(span, -1);
-    list.resizeSpan(span, Math.max(start, spanStart) - Math.min(end, spanEnd));
+    list.resizeSpan(spanIndex, Math.max(start, spanStart) - Math.min(end, spanEnd));
     countSpan(span, 1);
     if (span.length === 0 && span.deletedRuns === null) list.removeSpan(spanIndex);
     else spanIndex++;
@@ -128,7 +134,8 @@ function followFormat(list: SpanList, start: number, end: number, attributes: At
   const firstIndex = list.findSpanIndex(start + 1);
   if (list.spans.slice(firstIndex, list.findSpanIndex(end) + 1).every(({ formats }) => formats.length === 0)) return;
   const omitKeys = (values: Attributes) => filterKeys(values, (key) => !(key in attributes));
-  for (const span of list.isolateRange(start, end)) {
+  for (const spanIndex of list.isolateRange(start, end)) {
+    const span = list.spans[spanIndex]!;
     countSpan(span, -1);
     span.formats = span.formats
       .map(({ step, next, current }) => ({ step, next: omitKeys(next), current: omitKeys(current) }))

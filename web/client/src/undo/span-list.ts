@@ -11,6 +11,8 @@ export class SpanList {
   spans: Span[] = [];
   /** Where the span that `findSpanIndex` last returned starts. */
   foundStart = 0;
+  /** The lengths of `spans`, so that a search reads one array instead of each span. */
+  #lengths: number[] = [];
   /** Fenwick trees, indexed from 1, of each block's length and number of spans. */
   #lengthSums = new Int32Array(0);
   #countSums = new Int32Array(0);
@@ -25,6 +27,7 @@ export class SpanList {
   replaceSpans(spans: readonly Span[]): void {
     spans.at(-1)!.length = TAIL_LENGTH;
     this.spans = compactSpans(spans);
+    this.#lengths = this.spans.map(({ length }) => length);
     const treeSize = 2 ** Math.ceil(Math.log2(this.spans.length / BLOCK_SIZE + 1));
     this.#lengthSums = new Int32Array(treeSize + 1);
     this.#countSums = new Int32Array(treeSize + 1);
@@ -52,31 +55,34 @@ export class SpanList {
       start += lengthSums[node]!;
       spanIndex += this.#countSums[node]!;
     }
-    while (start + this.spans[spanIndex]!.length < index) start += this.spans[spanIndex++]!.length;
+    while (start + this.#lengths[spanIndex]! < index) start += this.#lengths[spanIndex++]!;
     this.foundStart = start;
     return spanIndex;
   }
 
-  resizeSpan(span: Span, lengthChange: number): void {
-    span.length += lengthChange;
+  resizeSpan(spanIndex: number, lengthChange: number): void {
+    const span = this.spans[spanIndex]!;
+    this.#lengths[spanIndex] = span.length += lengthChange;
     this.#updateBlock(span.blockIndex, lengthChange, 0);
   }
 
   insertSpan(spanIndex: number, span: Span): void {
     span.blockIndex = this.spans[spanIndex]!.blockIndex;
     this.spans.splice(spanIndex, 0, span);
+    this.#lengths.splice(spanIndex, 0, span.length);
     this.#updateBlock(span.blockIndex, span.length, 1);
   }
 
   removeSpan(spanIndex: number): void {
     const [span] = this.spans.splice(spanIndex, 1);
+    this.#lengths.splice(spanIndex, 1);
     this.#updateBlock(span!.blockIndex, -span!.length, -1);
   }
 
   /** Moves the first `length` code units of a span to a new one before it. Those of a tombstone become plain. */
   splitSpan(spanIndex: number, length: number): void {
     const span = this.spans[spanIndex]!;
-    this.resizeSpan(span, -length);
+    this.resizeSpan(spanIndex, -length);
     this.insertSpan(spanIndex, span.deletedRuns === null ? { ...span, length } : createPlainSpan(length));
   }
 
@@ -88,14 +94,14 @@ export class SpanList {
     return spanIndex + 1;
   }
 
-  /** Returns spans that cover exactly `[start, end)`. None is a tombstone. */
-  isolateRange(start: number, end: number): Span[] {
-    const isolated: Span[] = [];
+  /** Returns the indexes of spans that cover exactly `[start, end)`. None is a tombstone. */
+  isolateRange(start: number, end: number): number[] {
+    const isolated: number[] = [];
     for (let spanIndex = this.splitAtIndex(start), index = start; index < end; spanIndex++) {
       const { length, deletedRuns } = this.spans[spanIndex]!;
       if (length === 0) continue;
       if (deletedRuns !== null || length > end - index) this.splitSpan(spanIndex, Math.min(length, end - index));
-      isolated.push(this.spans[spanIndex]!);
+      isolated.push(spanIndex);
       index += this.spans[spanIndex]!.length;
     }
     return isolated;

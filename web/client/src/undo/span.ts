@@ -44,8 +44,11 @@ export interface Span {
   blockIndex: number;
 }
 
+/** Shared, because every entry tests a span for steps, and an array of its own would cost a cache miss. */
+const NONE: readonly never[] = [];
+
 export function createPlainSpan(length: number): Span {
-  return { length, deletedRuns: null, toggles: [], formats: [], interference: null, blockIndex: 0 };
+  return { length, deletedRuns: null, toggles: NONE, formats: NONE, interference: null, blockIndex: 0 };
 }
 
 export function isPlain({ deletedRuns, toggles, formats }: Span): boolean {
@@ -64,8 +67,8 @@ export function compactSpans(spans: readonly Span[]): Span[] {
   const result: Span[] = [];
   for (const span of spans) {
     countSpan(span, -1);
-    span.toggles = span.toggles.filter((step) => !step.isDiscarded);
-    span.formats = span.formats.filter(({ step }) => !step.isDiscarded);
+    if (span.toggles.length > 0) span.toggles = span.toggles.filter((step) => !step.isDiscarded);
+    if (span.formats.length > 0) span.formats = span.formats.filter(({ step }) => !step.isDiscarded);
     if (span.deletedRuns !== null && span.toggles.length === 0) Object.assign(span, createPlainSpan(span.length));
     const previous = result.at(-1);
     if (previous !== undefined && canMerge(previous, span)) {

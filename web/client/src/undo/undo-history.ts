@@ -6,7 +6,7 @@ import { computeStepApplication, type StepApplication } from "./step-application
 
 export const DEFAULT_UNDO_DEPTH = 1000;
 /** A run of typing ends after this long without a keystroke. */
-export const TYPING_PAUSE_MILLIS = 2000;
+const TYPING_PAUSE_MILLIS = 2000;
 
 export type UndoDirection = "undo" | "redo";
 
