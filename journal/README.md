@@ -71,7 +71,8 @@ time of writing; [docs/](../README.md#documentation) has the current ones.
 | [sdk-unsaved-edits](sdk-unsaved-edits.md) | Applying unsaved edits exactly once after a reload or a crash |
 | [slow-links](slow-links.md) | Transfers that time out by progress, and late edits |
 | [comparing-gateways](comparing-gateways.md) | Clients that move to a faster gateway |
-| [conflict-detection](conflict-detection.md) | Detecting conflicting changes, and telling both users |
+| [conflict-detection](conflict-detection.md) | The detector in the SDK of 0.2.0, since replaced |
+| [conflict-checks](conflict-checks.md) | Comparing real versions on the owner: originals, wordings and marks |
 | [editor-binding](editor-binding.md) | The caret and input method composition under remote edits |
 | [editor-stale-state](editor-stale-state.md) | Stale view state, and edits that the user did not make |
 | [editor-page-states](editor-page-states.md) | The editor page's origin and token |

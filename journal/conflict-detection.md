@@ -1,5 +1,7 @@
 # Detecting conflicts, and telling both users
 
+This was the design of release 0.2.0. It missed conflicts, invented wordings and did not keep up, and [conflict-checks](conflict-checks.md) replaced it.
+
 ## The problem
 
 Copies converged on text that nobody wrote, with no notice: `300500`, `2105`, `24 months` twice, a phrase glued to the next heading, a sentence doubled by an

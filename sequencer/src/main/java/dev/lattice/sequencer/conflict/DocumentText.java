@@ -22,6 +22,16 @@ record DocumentText(Document content) implements CharSequence {
         return words;
     }
 
+    /** Returns the first index at which {@code text} has {@code words}, if that is at word boundaries, or -1. */
+    static int indexOfWords(String text, String words) {
+        int index = text.indexOf(words);
+        return index >= 0
+                        && WordBoundaries.isBoundary(text, index)
+                        && WordBoundaries.isBoundary(text, index + words.length())
+                ? index
+                : -1;
+    }
+
     boolean isLineStart(int index) {
         return index == 0 || charAt(index - 1) == '\n';
     }

@@ -28,8 +28,8 @@ final class Mark {
 
     private long seq;
     private List<String> users;
-    private List<Conflict.Wording> wordings;
-    private List<String> wordingTexts;
+    private List<Conflict.Wording> wordings = List.of();
+    private List<String> wordingTexts = List.of();
     private long wordingBytes;
     private @Nullable String text;
     private @Nullable String markedText;
@@ -45,13 +45,9 @@ final class Mark {
         seq = conflict.seq();
         storedSeq = seq;
         users = conflict.users();
-        wordings = conflict.wordings();
-        wordingTexts = wordings.stream()
-                .map(wording -> DeltaCodec.decode(wording.content()).getInsertedText())
-                .toList();
-        wordingBytes = conflict.countWordingBytes();
-        text = limitText(stored.text());
-        markedText = limitText(stored.markedText());
+        text = stored.text();
+        markedText = stored.markedText();
+        setWordings(conflict.wordings());
         needsText = isOpen && stored.markedText() == null;
     }
 
@@ -63,7 +59,7 @@ final class Mark {
             for (Mark mark : marks) {
                 if (mark.seq < seq) {
                     mark.seq = seq;
-                    mark.applyChanges(changes);
+                    mark.applyChanges(entry.user(), changes);
                 }
             }
             return true;
@@ -117,11 +113,13 @@ final class Mark {
     }
 
     void removeWordings() {
-        wordings = List.of();
-        wordingTexts = List.of();
-        wordingBytes = 0;
-        text = limitText(text);
-        markedText = limitText(markedText);
+        setWordings(List.of());
+    }
+
+    void keepReporterWording() {
+        setWordings(wordings.stream()
+                .filter(wording -> wording.user().equals(users.get(0)))
+                .toList());
     }
 
     /** Extends this mark, which must have no wordings, to the range and the users of {@code other}. */
@@ -137,7 +135,18 @@ final class Mark {
         end = Math.max(end, other.end);
     }
 
-    private void applyChanges(List<TextChange> changes) {
+    private void setWordings(List<Conflict.Wording> newWordings) {
+        wordings = newWordings;
+        wordingTexts = wordings.stream()
+                .map(wording -> DeltaCodec.decode(wording.content()).getInsertedText())
+                .toList();
+        wordingBytes = toConflict().countWordingBytes();
+        text = limitText(text);
+        markedText = limitText(markedText);
+    }
+
+    private void applyChanges(String user, List<TextChange> changes) {
+        boolean isContinued = false;
         int offset = 0;
         boolean isTouched = false;
         String openText = isOpen ? text : null;
@@ -149,6 +158,7 @@ final class Mark {
                 start += change.getLengthChange();
                 end += change.getLengthChange();
             } else {
+                isContinued |= change.isInsert() && continuesWord(change.start() + offset, change.text());
                 isTouched |= applyChange(change.start() + offset, change.end() + offset, change.text());
             }
             offset += change.getLengthChange();
@@ -156,6 +166,42 @@ final class Mark {
         if (isTouched) {
             updateState(
                     openText, changes.stream().anyMatch(change -> !change.text().isEmpty()));
+        }
+        if (isOpen && isContinued && hasWordings() && users.contains(user) && (openText != null || !isTouched)) {
+            // An author was still typing, so a wording may be half a word.
+            removeWordings();
+            needsText = true;
+            isChanged = true;
+        } else if (!isOpen && (isTouched || start == end)) {
+            followMovedText(changes);
+        }
+    }
+
+    /** Returns whether {@code insertedText}, at {@code index} in or next to the passage, is more than a separate word. */
+    private boolean continuesWord(int index, String insertedText) {
+        return (index > start || !Character.isWhitespace(insertedText.charAt(insertedText.length() - 1)))
+                && (index < end || !Character.isWhitespace(insertedText.charAt(0)));
+    }
+
+    /** Opens the conflict again if the text around it was deleted, and is inserted again: by a paste, a drag or an undo. */
+    private void followMovedText(List<TextChange> changes) {
+        String marked = markedText;
+        if (marked == null || marked.isBlank()) {
+            return;
+        }
+        int offset = 0;
+        for (TextChange change : changes) {
+            int index =
+                    change.text().length() > marked.length() ? DocumentText.indexOfWords(change.text(), marked) : -1;
+            // A chosen wording may contain the marked text.
+            if (index >= 0 && wordingTexts.stream().noneMatch(change.text()::equals)) {
+                start = change.start() + offset + index;
+                end = start + marked.length();
+                text = marked;
+                setOpen(true);
+                return;
+            }
+            offset += change.getLengthChange();
         }
     }
 

@@ -9,6 +9,7 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Stream;
 
@@ -96,7 +97,7 @@ public final class MarkTable {
                 addMark(mark, update);
             }
         }
-        dismissedIds.stream().filter(marks::containsKey).forEach(id -> deleteMark(marks.get(id), update));
+        dismissedIds.stream().map(marks::get).filter(Objects::nonNull).forEach(mark -> deleteMark(mark, update));
         evictEndedMarks(update);
         if (isPartial && !update.deletedIds().isEmpty()) {
             loadMarks(stored, update);
@@ -130,6 +131,10 @@ public final class MarkTable {
         List<Mark> overlapping = streamOpenMarks().filter(mark::overlaps).toList();
         if (overlapping.stream().anyMatch(other -> other.hasWordings() && mark.repeats(other))) {
             return;
+        }
+        if (overlapping.stream().anyMatch(Mark::hasWordings)) {
+            // Their version of this passage was itself a merge that nobody wrote.
+            mark.keepReporterWording();
         }
         if (streamOpenMarks().filter(Mark::hasWordings).count() >= MAX_WORDED_COUNT
                 || streamOpenMarks().mapToLong(Mark::getWordingBytes).sum() + mark.getWordingBytes()

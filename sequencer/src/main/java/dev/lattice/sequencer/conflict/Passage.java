@@ -30,8 +30,8 @@ record Passage(int start, int end, List<WordChange> changes) {
         return passages;
     }
 
-    private static boolean hasSeparator(DocumentText base, int start, int end) {
-        for (int index = start; index < end; index++) {
+    private static boolean hasSeparator(DocumentText base, int afterIndex, int beforeIndex) {
+        for (int index = afterIndex; index < beforeIndex; index++) {
             if (base.charAt(index) == '\n' || Character.isLetterOrDigit(Character.codePointAt(base, index))) {
                 return true;
             }

@@ -29,10 +29,13 @@ final class PassageHistory {
     @Nullable
     String theirUser;
 
+    /** Whether {@link #theirContent} has part of the batch. */
+    boolean isTheirContentMixed;
+
     /** Whether a remote entry changed the passage after the batch had. */
     boolean isInterleaved;
 
-    private boolean isChangedByBatch;
+    boolean isChangedByBatch;
 
     PassageHistory(Passage passage, String user) {
         start = passage.start();
@@ -78,6 +81,7 @@ final class PassageHistory {
             isChangedByBatch = true;
             if (theirUser != null && theirContent == null) {
                 theirContent = contentBefore.getSlice(start, end);
+                isTheirContentMixed = isInterleaved;
             }
             return;
         }

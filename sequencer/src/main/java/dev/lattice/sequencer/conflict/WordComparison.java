@@ -14,6 +14,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Compares the base, mine and theirs by word, and finds the passages that merged to what neither side wrote. */
@@ -100,17 +101,20 @@ final class WordComparison {
 
     private void comparePassage(Passage passage) {
         PassageHistory history = getHistory(passage);
-        Delta theirContent = history.theirContent;
-        if (theirContent == null) {
-            // The batch changed nothing in what they had left, or all of their changes followed it.
+        if (history.theirContent == null && history.isChangedByBatch) {
+            // All of their changes followed the batch's.
             return;
         }
+        Delta theirContent =
+                Objects.requireNonNullElseGet(history.theirContent, () -> merged.getSlice(history.start, history.end));
         Delta myContent = passage.getContent(mine);
         String text = getMergedText(passage);
         String myText = myContent.getInsertedText();
         String theirText = theirContent.getInsertedText();
+        // Text that they deleted and restored is not their wording, and has undone the batch's deletion.
+        boolean isTheirs = text.equals(theirText) && !text.equals(base.subSequence(passage.start(), passage.end()));
         if (text.equals(myText)
-                || text.equals(theirText)
+                || isTheirs
                 || (passage.hasOnlyInserts()
                         ? areSeparateWords(passage, text, myText + " " + theirText)
                         : passage.hasSeparateLines(base, text))) {
@@ -120,18 +124,21 @@ final class WordComparison {
                 history,
                 history.start,
                 history.end,
-                List.of(
-                        createWording(
-                                history,
-                                theirs,
-                                myText.isEmpty() ? keepChangedLines(passage, theirContent) : theirContent),
-                        createWording(
-                                history,
-                                mine,
-                                theirText.isEmpty() ? keepChangedLines(passage, myContent) : myContent)));
+                // Either side may have been in the middle of a word.
+                history.isTheirContentMixed
+                        ? List.of()
+                        : List.of(
+                                createWording(
+                                        history,
+                                        theirs,
+                                        myText.isEmpty() ? keepChangedLines(passage, theirContent) : theirContent),
+                                createWording(
+                                        history,
+                                        mine,
+                                        theirText.isEmpty() ? keepChangedLines(passage, myContent) : myContent)));
     }
 
-    /** Returns whether the inserts neither join to a new word, nor repeat each other. */
+    /** Returns whether the inserts neither join to a new word, nor compete, as two numbers or {@code not} and {@code un} do. */
     private boolean areSeparateWords(Passage passage, String mergedText, String writtenText) {
         Set<String> writtenWords = new HashSet<>(DocumentText.listWords(writtenText));
         List<String> myWords = listInsertedWords(passage, mine);
@@ -141,7 +148,15 @@ final class WordComparison {
                 && !theirWords.isEmpty()
                 && (Collections.indexOfSubList(myWords, theirWords) >= 0
                         || Collections.indexOfSubList(theirWords, myWords) >= 0);
-        return !isRepeated && writtenWords.containsAll(DocumentText.listWords(mergedText));
+        boolean areBothNumbers = Stream.of(myWords, theirWords)
+                .allMatch(words -> words.stream().anyMatch(word -> Character.isDigit(word.charAt(0))));
+        boolean hasPrefix = passage.changes().stream()
+                .anyMatch(change ->
+                        change.start() < change.end() && change.parts().get(0).start() == change.start());
+        return !isRepeated
+                && !areBothNumbers
+                && !hasPrefix
+                && writtenWords.containsAll(DocumentText.listWords(mergedText));
     }
 
     private static List<String> listInsertedWords(Passage passage, Side side) {

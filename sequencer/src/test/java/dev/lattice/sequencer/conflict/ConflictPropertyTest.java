@@ -41,12 +41,13 @@ class ConflictPropertyTest {
             while (scenario.hasPendingEdit()) {
                 scenario.logLocalEdit();
             }
+            List<String> base = listNumbers(scenario.versions.get(0));
             List<String> mine = listNumbers(scenario.mine);
             List<String> merged = listNumbers(scenario.getHead());
 
             List<List<String>> expected = IntStream.range(0, FIELD_COUNT)
                     .filter(index -> !merged.get(index).equals(mine.get(index))
-                            && !merged.get(index).equals(theirs.get(index)))
+                            && (!merged.get(index).equals(theirs.get(index)) || theirs.get(index).equals(base.get(index))))
                     .mapToObj(index -> List.of(merged.get(index), "them:" + theirs.get(index), "me:" + mine.get(index)))
                     .toList();
             assertThat(scenario.findMarks())

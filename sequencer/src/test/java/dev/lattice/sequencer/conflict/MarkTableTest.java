@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lattice.ot.Delta;
 import dev.lattice.protocol.Conflict;
+import dev.lattice.protocol.codec.DeltaCodec;
 import dev.lattice.sequencer.store.StoredMark;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -27,7 +28,12 @@ class MarkTableTest {
             Pay [300500>4]; Pay 4[>00]                                |
             Pay [30>]; Pay 0[500>]; Pay [0>]; Pay [>0]                |
             [Pay 300500 now>Nothing]                                  |
-            Pay [>$]300500[>.00]                                      | 300500
+            Pay [>about ]300500[> net]                                | 300500
+            Pay 300500[>0]                                            | 3005000
+            [Pay 300500 >]now; now[> Pay 300500]                      | 300500
+            [Pay 300500 >]now[> Pay 300500]                           | 300500
+            [Pay 300500 now>]; [>Pay 300500 now]                      | 300500
+            [Pay 300500 now>]; [>Pay 3005000 now]                     |
             Pay 300[>,]500                                            | 300,500
             [Pay >]300500[ now>]                                      | 300500
             """)
@@ -56,6 +62,31 @@ class MarkTableTest {
                 .matches(conflict -> conflict.wordings().isEmpty());
         assertThat(BatchScenario.listWordings(table.listConflicts("them").get(0)))
                 .containsExactly("them:300", "me:500");
+    }
+
+    @Test
+    void removesWordingsOnceAnAuthorTypesOn() {
+        updateTable(scenario.findMarks());
+        scenario.logRemoteEdit("them", Delta.insertAt(7, "0"));
+
+        assertThat(updateTable(List.of()).opened())
+                .singleElement()
+                .matches(conflict -> conflict.wordings().isEmpty());
+    }
+
+    @Test
+    void offersNoEarlierMergeAsAWording() {
+        updateTable(scenario.findMarks());
+        var wordings = List.of(
+                new Conflict.Wording("me", DeltaCodec.encode(Delta.insertAt(0, "300500"))),
+                new Conflict.Wording("third", DeltaCodec.encode(Delta.insertAt(0, "7"))));
+        scenario.logRemoteEdit("third", Delta.insertAt(10, "7"));
+
+        updateTable(List.of(StoredMark.withoutText(new Conflict(1, 4, 4, 11, List.of("third", "me"), wordings))));
+
+        assertThat(table.listConflicts(""))
+                .flatMap(BatchScenario::listWordings)
+                .containsExactly("them:300", "me:500", "third:7");
     }
 
     @Test

@@ -39,6 +39,9 @@ class OriginalCheckerTest {
             A/[/>]B                  | A/[>text]/B              | text{them:, me:text/}
             A[/>]B                   | A/[>X/]B                 | AX/B{them:AB, me:A/X/B}
             A/[Old>Other] term/B     | A/[>New/]Old term/B      | OtherNew/{them:Other, me:New/Old}
+            in [>30 ]days            | in [>60 ]days            | 30 60 {them:30 , me:60 }
+            is [>not ]lawful         | is [>un]lawful           | not unlawful{them:not lawful, me:unlawful}
+            [is not so>is not so]    | is [not >]so             | is not so{them:is not so, me:is so}
             A/[Old/>]B               | A/[>New/]Old/B           | ""
             A/Old/[>New/]B           | A/[Old/>]B               | ""
             A[/Old>]/B               | A[> more]/Old/B          | ""
@@ -79,6 +82,18 @@ class OriginalCheckerTest {
 
         assertThat(describeMarks(scenario)).isEqualTo("670{them:260, me:750}");
         assertThat(scenario.findMarks().get(0).conflict().users()).containsExactly("me", "them");
+    }
+
+    @Test
+    void offersNoWordingsIfTheyChangedHalfOfTheBatch() {
+        var scenario = new BatchScenario("Pay 250 now\n");
+        scenario.addLocalEdit(Delta.insertAt(7, "1"));
+        scenario.addLocalEdit(Delta.insertAt(8, "2"));
+        scenario.logLocalEdit();
+        scenario.logRemoteEdit("them", Delta.insertAt(4, "9"));
+        scenario.logLocalEdit();
+
+        assertThat(describeMarks(scenario)).isEqualTo("925012{}");
     }
 
     @Test
