@@ -47,7 +47,8 @@ class ConflictPropertyTest {
 
             List<List<String>> expected = IntStream.range(0, FIELD_COUNT)
                     .filter(index -> !merged.get(index).equals(mine.get(index))
-                            && (!merged.get(index).equals(theirs.get(index)) || theirs.get(index).equals(base.get(index))))
+                            && (!merged.get(index).equals(theirs.get(index))
+                                    || theirs.get(index).equals(base.get(index))))
                     .mapToObj(index -> List.of(merged.get(index), "them:" + theirs.get(index), "me:" + mine.get(index)))
                     .toList();
             assertThat(scenario.findMarks())
