@@ -62,7 +62,8 @@ record Passage(int start, int end, List<WordChange> changes) {
                     || (earlier.side() != later.side() && !meetAtNewline(base, earlier, later))) {
                 return false;
             }
-            expected.append(base.subSequence(earlier.end(), later.start())).append(later.getText());
+            expected.append(base.subSequence(/* start= */ earlier.end(), /* end= */ later.start()))
+                    .append(later.getText());
         }
         return mergedText.contentEquals(expected);
     }
