@@ -4,6 +4,14 @@ import { getRunText } from "../delta/runs.js";
 import { endsWithWord, hasWord, measureWordExtents, startsWithWord } from "../delta/words.js";
 
 const MAX_WORD_LENGTH = 32;
+const INHERITED_FLAGS = [
+  "isTouched",
+  "isReported",
+  "hasOwnDeletion",
+  "hasOtherDeletion",
+  "hasLostContext",
+  "isConcurrent",
+] as const;
 
 /** Returns the range of the whole words that `hunk` changes, after its edit. `readBase` reads the content before it. */
 export function findChangedWords({ from, to, text, resultIndex }: Hunk, readBase: RangeReader, length: number): Range {
@@ -35,6 +43,10 @@ export class WatchedWord implements Range {
   hasOtherDeletion = false;
   /** False if this user only deleted text that has a space or punctuation at an end, which no neighbor can extend. */
   isJoinable = true;
+  /** Whether another user has deleted what this user replaces, and the text beside it. */
+  hasLostContext = false;
+  /** Whether a mark has been stored for the word as it now reads. */
+  isMarked = false;
   /** The length of the other users' text in the word. */
   otherLength = 0;
   /** Whether another user's change arrived while this user's was pending. */
@@ -85,9 +97,12 @@ export class WatchedWord implements Range {
     this.otherUser ??= earlier.otherUser;
     this.otherLength += earlier.otherLength;
     this.isContinued ||= earlier.otherUser !== null;
-    for (const flag of ["isTouched", "isReported", "hasOwnDeletion", "hasOtherDeletion", "isConcurrent"] as const) {
-      this[flag] ||= earlier[flag];
-    }
+    for (const flag of INHERITED_FLAGS) this[flag] ||= earlier[flag];
+  }
+
+  /** Returns whether both users have replaced the word, which no further typing can turn into the wording of one. */
+  isReplacedByBoth(): boolean {
+    return this.isConcurrent && this.hasOwnDeletion && this.own.start < this.own.end && this.otherLength > 0;
   }
 
   /** Returns whether the word now reads as none of its users wrote it. */
@@ -97,7 +112,7 @@ export class WatchedWord implements Range {
     const readText = (start: number, end: number) => getRunText(readCopy(Math.max(start, 0), Math.min(end, length)));
     const ownText = readText(this.own.start, this.own.end).trim();
     if (!hasWord(ownText)) return false;
-    if (this.hasOtherDeletion && this.isConcurrent) return true;
+    if ((this.hasOtherDeletion || this.hasLostContext) && this.isConcurrent) return true;
     if ((this.otherLength > 0 || this.hasOtherDeletion) && /^[\p{N}.,'’]+$/u.test(readText(this.start, this.end)))
       return true;
     // Both inserted the same words. Nothing else may touch them, because two typists can begin a word alike.

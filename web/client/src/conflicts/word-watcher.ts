@@ -71,13 +71,15 @@ export class WordWatcher {
 
   /** Call after the local copy has applied the entry, which is `local` for that copy. */
   handleRemoteEntry(author: Author, logged: Edit, local: Edit): void {
+    const hasSharedDeletion = logged.deletedLength > local.deletedLength;
+    if (hasSharedDeletion) this.#recordSharedDeletion();
     if (local.insertedLength + local.deletedLength === 0) return;
     let distance = this.#selection === null ? Infinity : measureDistance(local, this.#selection);
     for (const word of this.#words) distance = Math.min(distance, measureDistance(local, word));
     if (distance > 1) this.transformWords(local);
     if (distance > TYPIST_DISTANCE) return;
     const nowMillis = (this.#nowMillis ??= performance.now());
-    if (distance <= 1) this.#compareEntry(author, local, logged.deletedLength > local.deletedLength, nowMillis);
+    if (distance <= 1) this.#compareEntry(author, local, hasSharedDeletion, nowMillis);
     if (local.insertedLength > 0) this.#typedAtMillis.set(author, nowMillis);
   }
 
@@ -102,7 +104,14 @@ export class WordWatcher {
       if (!word.isTouched || word.isReported) continue;
       word.isReported = true;
       this.#listener.handleOverlap({ user: word.otherUser!, start: word.start, end: word.end });
+      // A freeze, or a tab that closes, would not wait for the word to settle.
+      if (word.isReplacedByBoth()) this.#markWord(word);
     }
+  }
+
+  /** Stops watching the words in `range`, whose conflict this user has resolved. */
+  forgetWords({ start, end }: Range): void {
+    this.#words = this.#words.filter((word) => word.end < start || word.start > end);
   }
 
   clear(): void {
@@ -138,6 +147,15 @@ export class WordWatcher {
     this.#timer.setDeadline(this.#words[0]!.changedAtMillis + WATCH_MILLIS);
   }
 
+  /** Text that the other user types where both have deleted replaces the word, whatever else this user's deletion took. */
+  #recordSharedDeletion(): void {
+    const nowMillis = (this.#nowMillis ??= performance.now());
+    for (const word of this.#words) {
+      if (!word.hasOwnDeletion || !this.#isWatchedAndPending(word, nowMillis)) continue;
+      Object.assign(word, { isJoinable: true, isConcurrent: true });
+    }
+  }
+
   /** @param hasSharedDeletion whether a pending edit has deleted some of the text that the entry deletes */
   #compareEntry(author: Author, local: Edit, hasSharedDeletion: boolean, nowMillis: number): void {
     const hunks = getHunks(local);
@@ -151,7 +169,11 @@ export class WordWatcher {
         const joinsText =
           word.joinsText(hunk) ||
           (word.hasOwnDeletion && (this.#replacesNeighbor(word, hunk) || this.#isInsidePendingDeletion(hunk)));
-        if (text === "" && (to <= word.start || from >= word.end)) continue;
+        const removesContext =
+          hasSharedDeletion && word.hasOwnDeletion && from < to && (from === word.end || to === word.start);
+        if (text === "" && !removesContext && (to <= word.start || from >= word.end)) continue;
+        word.hasLostContext ||= removesContext;
+        word.isMarked &&= !joinsText;
         word.otherUser = author.user;
         word.isTouched ||= joinsText || (from < word.end && to > word.start);
         word.isConcurrent ||= this.#isWatchedAndPending(word, nowMillis);
@@ -241,7 +263,11 @@ export class WordWatcher {
 
   #settleWord(word: WatchedWord): void {
     this.#words = this.#words.filter((other) => other !== word);
-    if (!word.hasCollided(this.#copy.readRange, this.#copy.getLength())) return;
+    if (!word.isMarked && word.hasCollided(this.#copy.readRange, this.#copy.getLength())) this.#markWord(word);
+  }
+
+  #markWord(word: WatchedWord): void {
+    word.isMarked = true;
     this.#listener.handleCollision({ user: word.otherUser!, start: word.start, end: word.end });
   }
 }

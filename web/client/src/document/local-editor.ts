@@ -87,6 +87,7 @@ export class LocalEditor {
     const { start, end, text, wordings } = conflict;
     const wording = wordingIndex === undefined ? null : wordings[wordingIndex];
     requireArgument(wording !== undefined, `wordingIndex=${wordingIndex} must be below ${wordings.length}`);
+    this.watcher.forgetWords(conflict);
     if (!wording || wording.text === text) {
       this.#conflicts.dismissConflict(id);
       return null;

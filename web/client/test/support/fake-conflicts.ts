@@ -51,10 +51,14 @@ export class FakeConflicts {
     for (const connection of this.cluster.connections) connection.sendMessage(MARKS, fields);
   }
 
-  /** Returns the current text of each distinct marked passage. */
+  /** Returns the current text of each distinct marked passage, without those inside another, which the owner joins. */
   listMarkedTexts(): string[] {
     const content = this.cluster.log.getContent();
-    return [...new Set(this.#listConflicts().map(({ start, end }) => getDeltaText(content.slice(start, end))))];
+    const marks = this.#listConflicts();
+    const outermost = marks.filter(({ start, end }) =>
+      marks.every((other) => start < other.start || other.end < end || other.end - other.start === end - start),
+    );
+    return [...new Set(outermost.map(({ start, end }) => getDeltaText(content.slice(start, end))))];
   }
 
   #listConflicts() {

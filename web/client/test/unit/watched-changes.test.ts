@@ -39,6 +39,10 @@ describe("two changes at once", () => {
     { first: "[|1]250", second: "250[|0]", expected: "12500" },
     { first: "[|un]liable", second: "[liable|bound]", expected: "unbound" },
     { first: "[liable|bound]", second: "[|un]liable", expected: "boundun" },
+    { first: "[24 |]", second: "[24|12]", expected: "12" },
+    { first: "[24|12]", second: "[24 |]", expected: "12" },
+    { first: "[ 24|]", second: "[24|12]", expected: "12" },
+    { first: "[24|12]", second: "[ 24|]", expected: "12" },
     { first: "seller[|s]", second: "[seller|]", expected: "s" },
     { first: "is [|not ]", second: "is [|not ]", expected: "not " },
     { first: "is [|not ]", second: `[${CLAUSE}|]`, expected: "not " },
@@ -65,6 +69,27 @@ describe("two changes at once", () => {
   ])("$first and $second leave none", async ({ first, second }) => {
     const { cluster } = await mergeAtOnce(first, second);
     expect(cluster.conflicts.requests).toEqual([]);
+  });
+
+  it("that both replace a word are marked before either user can close the document", async () => {
+    const { cluster, alice, bob } = await openPair(CONTRACT);
+    applyChange(alice, "[250|500]");
+    applyChange(bob, "[250|300]");
+    await advanceTime(4 * cluster.latencyMillis);
+    expect(cluster.conflicts.listMarkedTexts()).toEqual(["500300"]);
+    await advanceTime(SETTLE_MILLIS);
+    expect(cluster.conflicts.requests).toEqual(["PUT"]);
+  });
+
+  it("are not marked again after a dismissal within 2 s", async () => {
+    const { cluster, alice, bob } = await openPair("Pay 250 now.\n");
+    void typeKeys(alice, 7, "<<<500");
+    void typeKeys(bob, 7, "<<<300");
+    await advanceTime(1500);
+    for (const document of [alice, bob]) for (const { id } of document.getConflicts()) document.resolveConflict(id);
+    await advanceTime(SETTLE_MILLIS);
+    expect(cluster.conflicts.requests).toContain("DELETE");
+    expect(cluster.conflicts.listMarkedTexts()).toEqual([]);
   });
 
   it("stay marked in the copy that saw them, without a request, at feature level 2", async () => {
@@ -95,6 +120,15 @@ describe("typing", () => {
     await advanceTime(SETTLE_MILLIS);
     expect(cluster.conflicts.listMarkedTexts()).toEqual([expect.stringMatching(/^(1520|2015)$/)]);
     expect(overlaps).toEqual([[expect.stringMatching(/^bob: /)], [expect.stringMatching(/^alice: /)]]);
+  });
+
+  it.for([0, 30, -30])("over a word that another deletes with its space leaves a mark, %d ms later", async (delay) => {
+    const { cluster, alice, bob } = await openPair("Pay in 30 days.\n");
+    setTimeout(() => void typeKeys(alice, 9, "<<44"), 30 + delay);
+    setTimeout(() => applyChange(bob, "[30 |]"), 30);
+    await advanceTime(SETTLE_MILLIS);
+    expect(cluster.log.getText()).toBe("Pay in 44days.\n");
+    expect(cluster.conflicts.listMarkedTexts()).toContainEqual(expect.stringMatching(/^44/));
   });
 
   it("where another user has just replaced the selection leaves a mark", async () => {
