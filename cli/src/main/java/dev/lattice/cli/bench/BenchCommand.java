@@ -65,8 +65,6 @@ public final class BenchCommand implements Callable<Integer> {
     /** Leaves room under the common limit of 20,000 open files for clients that move, and so hold two sockets. */
     private static final int MAX_CONNECTIONS_PER_PROCESS = 14_000;
 
-    static final long START_DELAY_MILLIS = 1_000;
-
     @Mixin
     private WorkloadOptions workloadOptions;
 
@@ -173,7 +171,7 @@ public final class BenchCommand implements Callable<Integer> {
         ExecutorService threads = Executors.newCachedThreadPool();
         try (Generators generators = createGenerators(plan, target, cluster, directory)) {
             generators.openClients();
-            var clock = new RunClock(System.currentTimeMillis() + START_DELAY_MILLIS);
+            RunClock clock = RunClock.scheduleStart(plan.generatorCount());
             if (cluster == null) {
                 return reportOptions.publishReport(generators.runWorkload(clock), null);
             }

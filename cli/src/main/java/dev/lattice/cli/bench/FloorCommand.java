@@ -46,7 +46,7 @@ final class FloorCommand implements Callable<Integer> {
     private Path resultsDirectory;
 
     @Override
-    public Integer call() throws IOException {
+    public Integer call() throws IOException, InterruptedException {
         Workload workload = workloadOptions.createBuilder().drawShape(seed).build();
         if (!workload.faults().isEmpty() || workload.groups().stream().anyMatch(DocumentGroup::causesOverload)) {
             throw new IllegalArgumentException("WORKLOAD=" + workload.name() + " must have no faults or overload");
@@ -56,7 +56,7 @@ final class FloorCommand implements Callable<Integer> {
         try (var generators =
                 new JoinedGenerators(plan, listenAddress, resultsDirectory, BenchCommand::printProgress)) {
             generators.openClients();
-            var clock = new RunClock(System.currentTimeMillis() + BenchCommand.START_DELAY_MILLIS);
+            RunClock clock = RunClock.scheduleStart(generatorCount);
             return reportOptions.publishReport(generators.runWorkload(clock), null, ReportFormatter::formatFloorReport);
         }
     }

@@ -1,6 +1,7 @@
 package dev.lattice.cli.bench;
 
 import dev.lattice.cli.JavaLauncher;
+import dev.lattice.loadgen.http.ParallelLoop;
 import dev.lattice.loadgen.measure.RunClock;
 import dev.lattice.loadgen.report.ResultMerger;
 import dev.lattice.loadgen.workload.RunPlan;
@@ -12,6 +13,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
 
 /** Generators in other processes, on any machine, which run {@code bench join}. Typing starts once all are ready. */
@@ -56,6 +58,8 @@ final class JoinedGenerators implements Generators {
                         "Only %d of --generators=%d joined".formatted(links.size(), plan.generatorCount()), exception);
             }
         }
+        // Spare generators would otherwise wait in the backlog until the run ends.
+        server.close();
         for (int index = 0; index < links.size(); index++) {
             links.get(index).sendAssignment(new RunLink.Assignment(plan, index));
         }
@@ -71,19 +75,29 @@ final class JoinedGenerators implements Generators {
 
     /** A generator that fails after the start leaves a gap, which makes the run invalid. */
     @Override
-    public ResultMerger runWorkload(RunClock clock) throws IOException {
+    public ResultMerger runWorkload(RunClock clock) throws IOException, InterruptedException {
         for (RunLink link : links) {
             link.sendStartTime(clock.getStartEpochMillis());
         }
         progress.accept("Typing starts at Unix time " + clock.getStartEpochMillis() / 1000);
-        var files = new ArrayList<Path>();
-        for (int index = 0; index < links.size(); index++) {
-            try {
-                files.add(links.get(index).receiveResult(resultDirectory.resolve("generator-" + index + ".json.gz")));
-            } catch (IOException exception) {
-                progress.accept("Generator " + index + " sent no result: " + exception);
-            }
-        }
+        List<Path> files = new CopyOnWriteArrayList<>();
+        // In parallel, so that a generator that hangs keeps no other result from `bench merge`.
+        ParallelLoop.forEachIndex(
+                links.size(),
+                links.size(),
+                index -> {
+                    try {
+                        files.add(links.get(index)
+                                .receiveResult(resultDirectory.resolve("generator-" + index + ".json.gz")));
+                    } catch (IOException exception) {
+                        progress.accept("Generator " + index + " sent no result: " + exception);
+                    }
+                },
+                startedCount -> {
+                    if (!files.isEmpty()) {
+                        progress.accept("Received " + files.size() + " of " + links.size() + " results");
+                    }
+                });
         if (files.isEmpty()) {
             throw new IllegalStateException("No generator sent a result");
         }
