@@ -8,7 +8,7 @@ passes every timeout, and p99 was still 0.9 to 1.4 s after 40 s. The only relate
 
 ## Design
 
-docs/architecture.md has the rule. The options below were weighed on paper unless they have numbers.
+[judging-nodes](judging-nodes.md) has since replaced the statistic and the cap. The options below were weighed on paper unless they have numbers.
 
 | Question | Chosen | Rejected |
 |---|---|---|
