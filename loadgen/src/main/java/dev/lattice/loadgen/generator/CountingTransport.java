@@ -17,12 +17,13 @@ record CountingTransport(ClientTransport transport, Consumer<Counter> count) imp
                 transport.connect(gatewayUrl, documentId, new CountingListener(listener, count)), count);
     }
 
-    /** Latency reports travel ahead of a message that is sent anyway. */
+    /** Latency reports travel ahead of a message that is sent anyway, or alone when a connection closes. */
     private static int readTypeAfterReports(ByteReader message) {
-        int type = message.readByte();
-        for (; type == LatencyReport.TYPE; type = message.readByte()) {
+        int type;
+        do {
+            type = message.readByte();
             message.readDelimited();
-        }
+        } while (type == LatencyReport.TYPE && message.hasRemaining());
         return type;
     }
 
