@@ -41,6 +41,7 @@ public final class ServerSampler {
         cpuThread.start();
 
         var counters = new IncreaseTracker();
+        var buckets = new IncreaseTracker();
         var samples = new ArrayList<ServerUsage.NodeSample>();
         int stepSeconds = Math.max(2, workload.durationSeconds() / MAX_METRICS_SAMPLES);
         for (int second = workload.warmupSeconds();
@@ -48,12 +49,15 @@ public final class ServerSampler {
                 second += stepSeconds) {
             int sampleSecond = Math.min(second, workload.computeStopSecond());
             clock.sleepUntilSecond(sampleSecond);
+            boolean isFirst = sampleSecond == workload.warmupSeconds();
             for (Node node : cluster.listNodes()) {
                 Map<String, Double> metrics = probe.readMetrics(node);
                 metrics.forEach((series, value) -> {
                     String name = NodeProbe.getMetricName(series);
                     if (name.startsWith("lattice_") && name.endsWith("_total")) {
-                        counters.addSample(name, node.pid() + series, value, sampleSecond == workload.warmupSeconds());
+                        counters.addSample(name, node.pid() + series, value, isFirst);
+                    } else if (name.equals("lattice_gateway_keystroke_latency_seconds_bucket")) {
+                        buckets.addSample(series.replaceAll(".*le=\"|\".*", ""), node.pid() + series, value, isFirst);
                     }
                 });
                 if (!metrics.isEmpty()) {
@@ -61,7 +65,7 @@ public final class ServerSampler {
                 }
             }
         }
-        return new ServerUsage(cpuSecondsByRole.get(), counters.increases, samples);
+        return new ServerUsage(cpuSecondsByRole.get(), counters.increases, buckets.increases, samples);
     }
 
     private Map<String, Double> sampleCpuSeconds() throws InterruptedException {

@@ -13,6 +13,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.IntPredicate;
 import java.util.function.ToDoubleFunction;
 import java.util.function.UnaryOperator;
@@ -25,6 +26,7 @@ final class LatencyAnalysis {
     private static final int INTERVAL_SECONDS = 10;
     private static final double ZONE_TYPIST_PAUSE_MILLIS = 4000;
     private static final double ZONE_READER_PAUSE_MILLIS = 8000;
+    private static final double MAX_DASHBOARD_ERROR_PERCENT = 20;
     private static final int ZONE_RETURN_SECONDS = 20;
 
     private final Workload workload;
@@ -148,6 +150,29 @@ final class LatencyAnalysis {
             }
         }
         return targets;
+    }
+
+    /** Compares the dashboard with the generators, over all keystrokes of a run that has a stall or a lost zone. */
+    Optional<TargetResult> compareDashboard(ServerUsage usage) {
+        if (usage.keystrokeBuckets().isEmpty()
+                || faults.stream()
+                        .noneMatch(fault ->
+                                fault.kind() == FaultEvent.Kind.STALL || fault.kind() == FaultEvent.Kind.ZONE)) {
+            return Optional.empty();
+        }
+        var saves = new LatencyTimeline();
+        latencyClasses.forEach(latencyClass ->
+                saves.addAll(measurements.getTimeline(Measurements.buildSaveName(latencyClass.name()))));
+        double generatorMillis = saves.summarize(this::isMeasured).p99Millis();
+        double dashboardMillis = usage.computeKeystrokeP99Millis();
+        return Optional.of(new TargetResult(
+                "Error of the dashboard's p99 (%s ms; all saves, faults included: %s ms)"
+                        .formatted(
+                                ReportFormatter.formatMillis(dashboardMillis),
+                                ReportFormatter.formatMillis(generatorMillis)),
+                100 * Math.abs(dashboardMillis / generatorMillis - 1),
+                MAX_DASHBOARD_ERROR_PERCENT,
+                "%"));
     }
 
     /** A typist waits for its acknowledgement. Every other client of the document is a reader of that keystroke. */

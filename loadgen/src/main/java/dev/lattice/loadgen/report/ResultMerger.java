@@ -108,6 +108,9 @@ public final class ResultMerger {
         costs.checkWork(violations);
         var targets = new ArrayList<>(analysis.listFaultTargets());
         targets.addAll(costs.listTargets());
+        if (serverUsage != null) {
+            analysis.compareDashboard(serverUsage).ifPresent(targets::add);
+        }
         targets.stream()
                 .filter(target -> !target.isMet())
                 .forEach(target -> violations.add(Check.TARGETS, target.toString()));
