@@ -37,7 +37,7 @@ class MonitoringTest {
         assertThat(expectedNames).contains("lattice_log_disk_healthy", "jvm_memory_used_bytes");
 
         List<String> lines = new ArrayList<>();
-        try (var cluster = new TestCluster(directory, 3, 4)) {
+        try (var cluster = new TestCluster(directory, 1, 4)) {
             // Refusals are counted by code, so that metric appears with the first one.
             assertThat(cluster.sendRequest("GET", "absent", "").status()).isEqualTo(404);
             for (LocalNode node : cluster.getCluster().getNodes()) {

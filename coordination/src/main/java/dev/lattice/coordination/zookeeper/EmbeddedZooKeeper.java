@@ -9,6 +9,7 @@ import org.apache.zookeeper.server.ZKDatabase;
 import org.apache.zookeeper.server.ZooKeeperServer;
 import org.apache.zookeeper.server.quorum.QuorumPeer;
 import org.apache.zookeeper.server.quorum.QuorumPeer.QuorumServer;
+import org.apache.zookeeper.server.quorum.QuorumPeerConfig;
 import org.apache.zookeeper.util.ServiceUtils;
 
 /** One run of a ZooKeeper server in this process. */
@@ -71,7 +72,7 @@ final class EmbeddedZooKeeper {
         peer.start();
     }
 
-    /** Sets the options that ZooKeeper reads only from system properties. */
+    /** Sets the options that ZooKeeper reads only from global state. */
     static void configureProcess() {
         // The default, System.exit, waits for the shutdown hook, which joins the thread that called it.
         ServiceUtils.setSystemExitProcedure(exitCode ->
@@ -83,6 +84,8 @@ final class EmbeddedZooKeeper {
         System.setProperty(ServerCnxnFactory.ZOOKEEPER_SERVER_CNXN_FACTORY, NettyServerCnxnFactory.class.getName());
         System.setProperty("zookeeper.maxCnxns", "0");
         System.setProperty("zookeeper.commitProcessor.numWorkerThreads", "1");
+        // Otherwise a single coordinator logs its configuration as an error.
+        QuorumPeerConfig.setStandaloneEnabled(false);
         // The default backoff between election messages grows to 60 s.
         System.setProperty("zookeeper.fastleader.maxNotificationInterval", "800");
         // Bounds the transactions that a start replays, and the size of each log file.
