@@ -5,8 +5,8 @@
 The SDK of 0.2.0 saturated its process within a minute in a room of 300, and no benchmark saw it. `bench` typed with the Java client, and its typists
 deleted only their own text, because the text check depended on that. Lost zones and periodic stalls had no workload at all.
 
-All figures below are single runs on a 32-core machine with a load average of 10 to 85 from other work. Counts and ratios within one run hold; latencies under a load
-above 32 do not, and the closing calls were invalid for generator lag.
+Except where it says "quiet", the figures below are single runs on a 32-core machine with a load average of 10 to 85 from other work. Counts and ratios within one run hold; latencies under a load
+above 32 do not, and those closing calls were invalid for generator lag.
 
 ## The SDK as a client of the generator
 
@@ -27,6 +27,8 @@ CPU per entry depends on how many entries share a message: 0.1.0 took 25 us in a
 | 0.2.0, 90 s | 212, 699, 1,331 | 7.5, 10.3, 13.4 | Over 70,000 entries behind, with 300 to 400 unsaved keystrokes each |
 | 0.1.0, in the next run | 25, 26, 31 | 4.4, 4.1, 4.2 | Current |
 | Without the conflict detector, 120 s | 44, 45, 43 | 6.2, 5.9, 6.0 | Current |
+
+On a quiet 32-core machine, 45 s without the detector took 38.8 us per entry beside 34.9 for 0.1.0, with a p99 of 27 ms at SDK clients and 19 ms at Java clients. The whole run used about 9 cores.
 
 ## Counting work instead of time
 
@@ -51,6 +53,8 @@ This replaced the sum in every workload. It also needs no totals across generato
 - The page's cost per entry is flat, at 560 to 600 us for both 300,000 and 1,000,000 characters, but that keeps its main thread 85% to 90% busy: 28% script, 24% style and layout, and the rest mostly outside them.
   Restoring the DOM selection was the largest item in script, at 11%. Remote keystrokes reached the screen with a p99 of 245 to 410 ms while SDK clients had 29 to 46 ms.
   Pausing after each render for half its cost, to let socket messages in, gave 257 to 361 ms, and was not kept.
+  Load was not the cause: on the quiet machine the p99 was 247 to 301 ms at 300,000 characters and 410 to 609 ms at 1,000,000, against targets of 100 and 200. Local keys had 103 and 154 ms.
+  Why remote keystrokes wait two to three times as long as local ones is not known.
 
 ## The fault workloads on 0.2.0's code, with the Java client
 

@@ -13,11 +13,11 @@ import java.util.concurrent.TimeUnit;
 
 /** The selections of other participants, kept in the coordinates of the last applied entry. */
 final class ParticipantTracker {
-    private static final int MAX_PARTICIPANT_COUNT = 10_000;
+    static final int MAX_PARTICIPANT_COUNT = 10_000;
     private static final int RECENT_ENTRY_COUNT = 1024;
     private static final long EXPIRY_NANOS = TimeUnit.SECONDS.toNanos(60);
 
-    private record Key(String user, String clientId) {}
+    record Key(String user, String clientId) {}
 
     private static final class Selection {
         String name = "";

@@ -5,8 +5,10 @@ import dev.lattice.protocol.Participant;
 import dev.lattice.protocol.client.ServerMessage;
 import dev.lattice.protocol.codec.ByteReader;
 import dev.lattice.runtime.EventLoop;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** The selections of a client and of the other participants. All indexes refer to the client's local copy. */
@@ -16,6 +18,10 @@ public final class Presence {
     private final PendingEdits pendingEdits;
     private final SelectionPublisher.Sender sender;
     private final @Nullable ParticipantTracker tracker;
+
+    /** Without a tracker, a client that announces its selection still has to answer each newcomer. */
+    private final Set<ParticipantTracker.Key> untrackedParticipants = new HashSet<>();
+
     private @Nullable SelectionPublisher publisher;
     private boolean closed;
 
@@ -83,11 +89,29 @@ public final class Presence {
             boolean own =
                     participant.user().equals(ownUser) && participant.clientId().equals(ownClientId);
             // After a change of gateway, the previous one's report of a departure can follow this client's selection.
-            if (own ? !participant.present() : tracker != null && tracker.updateParticipant(participant)) {
-                announceSelection();
+            if (own) {
+                if (!participant.present()) {
+                    announceSelection();
+                }
+            } else if (updateParticipant(participant) && publisher != null) {
+                publisher.scheduleIntroduction();
             }
         }
         return tracker != null;
+    }
+
+    /** Returns whether {@code participant} has just arrived. */
+    private boolean updateParticipant(Participant participant) {
+        if (tracker != null) {
+            return tracker.updateParticipant(participant);
+        }
+        var key = new ParticipantTracker.Key(participant.user(), participant.clientId());
+        if (!participant.present()) {
+            untrackedParticipants.remove(key);
+            return false;
+        }
+        return untrackedParticipants.size() < ParticipantTracker.MAX_PARTICIPANT_COUNT
+                && untrackedParticipants.add(key);
     }
 
     void announceSelection() {

@@ -15,6 +15,9 @@ final class SelectionPublisher {
     private static final long MIN_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
     private static final long MAX_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(20);
 
+    /** Every client answers a newcomer, so the answers are at most this frequent. */
+    private static final long INTRODUCTION_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(2);
+
     private final EventLoop loop;
     private final PendingEdits pendingEdits;
     private final Sender sender;
@@ -44,6 +47,10 @@ final class SelectionPublisher {
 
     void schedulePublication() {
         timer.scheduleBy(earliestSendNanos);
+    }
+
+    void scheduleIntroduction() {
+        timer.scheduleBy(earliestSendNanos - MIN_INTERVAL_NANOS + INTRODUCTION_INTERVAL_NANOS);
     }
 
     void close() {

@@ -75,8 +75,26 @@ class PresenceTest {
         assertThat(socket.getMessages(SetPresence.class)).map(SetPresence::head).containsExactly(0, 2, 2);
 
         deliverSelection("bob", "remote", true, 1, 0, 0);
-        fixture.advanceMillis(500);
+        fixture.advanceWithHeartbeats(500);
+        assertThat(socket.getMessages(SetPresence.class)).hasSize(3);
+        fixture.advanceWithHeartbeats(1000);
         assertThat(socket.getMessages(SetPresence.class)).hasSize(4);
+    }
+
+    @Test
+    void clientWithoutTrackingAnswersEachNewcomerOnce() {
+        var untracked = new ClientFixture(ClientSettings.forGateways(ClientFixture.GATEWAYS));
+        FakeSocket untrackedSocket = untracked.openDocument("abcd\n");
+        untracked.client.getPresence().setSelection(0, 0);
+        untracked.advanceMillis(0);
+
+        for (String user : List.of("bob", "bob", "carol")) {
+            var participant = new Participant(user, "remote", "Name", true, 1, 0, 0);
+            untrackedSocket.deliverMessages(new ServerMessage.Presence(List.of(participant.toBytes())));
+            untracked.advanceWithHeartbeats(3000);
+        }
+
+        assertThat(untrackedSocket.getMessages(SetPresence.class)).hasSize(3);
     }
 
     @Test

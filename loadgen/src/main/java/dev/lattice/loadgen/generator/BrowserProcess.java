@@ -37,7 +37,7 @@ final class BrowserProcess extends ClientProcess {
                 "stopSecond",
                 loop.plan.workload().computeStopSecond(),
                 "participantCount",
-                group.sendsPresence() ? group.countTypists(0) : 0));
+                loop.plan.workload().presence() ? group.countTypists(0) : 0));
     }
 
     @Override

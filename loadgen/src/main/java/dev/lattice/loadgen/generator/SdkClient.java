@@ -64,7 +64,7 @@ final class SdkClient extends LoadClient {
                 "documentId", documentId,
                 "shared", Map.of("start", sharedLength == 0 ? 0 : SharedClauses.START_INDEX, "length", sharedLength),
                 "position", loop.random.nextDouble(),
-                "sendsPresence", group.sendsPresence()));
+                "sendsPresence", loop.plan.workload().presence()));
     }
 
     /** Call it once the content has arrived and the clock is set. */

@@ -91,7 +91,18 @@ class SimulatedClient extends LoadClient implements DocumentListener {
 
     @Override
     public void onSnapshot(long seq, Delta content) {
+        loop.execute(this::publishCaret);
         recordSnapshot(seq);
+    }
+
+    int getCaret() {
+        return 0;
+    }
+
+    final void publishCaret() {
+        if (loop.plan.workload().presence()) {
+            client.getPresence().setSelection(getCaret(), getCaret());
+        }
     }
 
     @Override

@@ -40,7 +40,6 @@ final class Typist extends SimulatedClient {
             sharedClauses = new SharedClauses(content.getInsertedLength(), group.sharedCharacters());
         }
         model = new TypingModel(loop.random, content, sharedClauses);
-        loop.execute(this::publishCaret);
         super.onSnapshot(seq, content);
     }
 
@@ -91,10 +90,9 @@ final class Typist extends SimulatedClient {
         }
     }
 
-    private void publishCaret() {
-        if (group.sendsPresence()) {
-            client.getPresence().setSelection(getModel().getCaret(), getModel().getCaret());
-        }
+    @Override
+    int getCaret() {
+        return getModel().getCaret();
     }
 
     private TypingModel getModel() {

@@ -84,13 +84,13 @@ public final class ReportFormatter {
                 "%,d lost connections, %,d resumes by snapshot; copies current %,d ms after typing stopped",
                 getCount(Counter.DISCONNECTS), getCount(Counter.RESUME_SNAPSHOTS), report.convergenceMillis());
         appendLine(
-                "Messages per second to clients: %,d edits, %,d heartbeats, %,d presence, %,d other",
+                "Messages per second to Java clients: %,d edits, %,d heartbeats, %,d presence, %,d other",
                 getCount(Counter.RECEIVED_EDIT_MESSAGES) / durationSeconds,
                 getCount(Counter.RECEIVED_HEARTBEAT_MESSAGES) / durationSeconds,
                 getCount(Counter.RECEIVED_PRESENCE_MESSAGES) / durationSeconds,
                 getCount(Counter.RECEIVED_OTHER_MESSAGES) / durationSeconds);
         appendLine(
-                "Messages per second from clients: %,d edits, %,d pings, %,d presence, %,d other",
+                "Messages per second from Java clients: %,d edits, %,d pings, %,d presence, %,d other",
                 getCount(Counter.SENT_EDIT_MESSAGES) / durationSeconds,
                 getCount(Counter.SENT_PING_MESSAGES) / durationSeconds,
                 getCount(Counter.SENT_PRESENCE_MESSAGES) / durationSeconds,

@@ -18,7 +18,6 @@ import org.jspecify.annotations.Nullable;
  * @param pasteShare the share of keystrokes that paste
  * @param pasteCharacters the longest paste
  * @param sharedCharacters if positive, all typing is in clauses of this length, whose words anybody deletes and formats
- * @param sendsPresence whether typists announce their cursors, as editors do
  * @param gateways indexes of the gateways that the clients use, starting with the first; empty for all, at random
  * @param overloadStartSecond with {@code overloadEndSecond}, the only part of the measured period in which this group
  *     types, which the report declares as overload
@@ -39,7 +38,6 @@ public record DocumentGroup(
         double pasteShare,
         int pasteCharacters,
         int sharedCharacters,
-        boolean sendsPresence,
         List<Integer> gateways,
         int overloadStartSecond,
         int overloadEndSecond,

@@ -14,6 +14,7 @@ import java.util.List;
  * @param sequencers the sequencer count of such a cluster
  * @param cells the cell count of such a cluster; with 0, its gateways advertise no URL and route no clients
  * @param browser whether the editor joins the first document, in Chromium
+ * @param presence whether every client announces its cursor, as the editor does
  * @param zeroCounters server counters, by Prometheus name, that must not increase in the measured period
  */
 public record Workload(
@@ -32,6 +33,7 @@ public record Workload(
         IdleLoad idle,
         SdkLoad sdk,
         boolean browser,
+        boolean presence,
         List<FaultSpec> faults,
         List<String> zeroCounters) {
     public Workload {
