@@ -15,10 +15,12 @@ interface TrackedParticipant {
   readonly author: Author;
   /** Null until the first presence update. */
   name: string | null;
-  /** The version that `anchor` and `head` refer to. */
+  /** The version that `start` and `end` refer to. */
   seq: number;
-  anchor: number;
-  head: number;
+  start: number;
+  end: number;
+  /** Whether the head of the selection is its start. */
+  isBackward: boolean;
   /** The participant's last entry that moved its cursor. */
   lastEditSeq: number;
   silentCheckCount: number;
@@ -70,7 +72,7 @@ export class ParticipantTracker {
     const changesText = logged.insertedLength + logged.deletedLength > 0;
     if (changesText && seq > participant.seq) {
       participant.seq = participant.lastEditSeq = seq;
-      participant.anchor = participant.head = logged.index + logged.baseLength + logged.lengthChange;
+      participant.start = participant.end = logged.index + logged.baseLength + logged.lengthChange;
     }
   }
 
@@ -87,7 +89,13 @@ export class ParticipantTracker {
       Object.assign(participant, { name, silentCheckCount: 0 });
       // A report from before the participant's last edit would move its cursor back.
       const minSeq = Math.max(participant.lastEditSeq, this.#state.recentEntries.firstSeq);
-      if (seq >= minSeq) Object.assign(participant, { seq, anchor, head });
+      if (seq < minSeq) continue;
+      Object.assign(participant, {
+        seq,
+        start: Math.min(anchor, head),
+        end: Math.max(anchor, head),
+        isBackward: head < anchor,
+      });
     }
     this.#hasChanged = true;
   }
@@ -109,7 +117,8 @@ export class ParticipantTracker {
       );
     return [...this.#participants.values()].flatMap((participant) => {
       this.#state.recentEntries.advanceItem(participant, transformSelection);
-      const { author, name, seq, anchor, head } = participant;
+      const { author, name, seq, start, end, isBackward } = participant;
+      const [anchor, head] = isBackward ? [end, start] : [start, end];
       if (name === null) return [];
       const selection =
         seq === this.#state.seq ? { anchor: toLocalPosition(anchor), head: toLocalPosition(head) } : null;
@@ -125,7 +134,16 @@ export class ParticipantTracker {
   #addParticipant(author: Author): TrackedParticipant | undefined {
     if (this.#participants.size >= MAX_PARTICIPANT_COUNT) return undefined;
     if (this.#participants.size === 0) this.#expiryTimer.setDelay(EXPIRY_CHECK_MILLIS);
-    const participant = { author, name: null, seq: -1, anchor: 0, head: 0, lastEditSeq: 0, silentCheckCount: 0 };
+    const participant = {
+      author,
+      name: null,
+      seq: -1,
+      start: 0,
+      end: 0,
+      isBackward: false,
+      lastEditSeq: 0,
+      silentCheckCount: 0,
+    };
     this.#participants.set(author.key, participant);
     this.#hasChanged = this.#hasNewParticipant = true;
     return participant;
@@ -142,7 +160,6 @@ export class ParticipantTracker {
 }
 
 function transformSelection(participant: TrackedParticipant, logged: Edit): void {
-  const { anchor, head } = participant;
-  participant.anchor = logged.transformPosition(anchor);
-  participant.head = anchor === head ? participant.anchor : logged.transformPosition(head);
+  participant.start = logged.transformPosition(participant.start);
+  participant.end = logged.transformPosition(participant.end);
 }

@@ -1,4 +1,5 @@
 import type { Edit } from "../delta/edit.js";
+import type { Range } from "../delta/hunks.js";
 
 const RETAINED_ENTRY_COUNT = 4096;
 
@@ -10,6 +11,8 @@ export class RecentEntries {
   /** The version that the first retained entry applies to. */
   firstSeq = 0;
   #entries: Edit[] = [];
+  /** The start, end and change of length of each entry, so that passing one reads no object. */
+  #extents: number[] = [];
   readonly #readers = new Set<() => void>();
 
   /** Entries are retained only once there is a reader. `advanceItems` is called before the older half is discarded. */
@@ -20,6 +23,7 @@ export class RecentEntries {
   reset(seq: number): void {
     this.firstSeq = seq;
     this.#entries = [];
+    this.#extents = [];
   }
 
   addEntry(logged: Edit): void {
@@ -27,17 +31,38 @@ export class RecentEntries {
       this.firstSeq++;
       return;
     }
+    this.#extents.push(logged.index, logged.index + logged.baseLength, logged.lengthChange);
     if (this.#entries.push(logged) < 2 * RETAINED_ENTRY_COUNT) return;
     for (const advanceItems of this.#readers) advanceItems();
     this.#entries = this.#entries.slice(RETAINED_ENTRY_COUNT);
+    this.#extents = this.#extents.slice(3 * RETAINED_ENTRY_COUNT);
     this.firstSeq += RETAINED_ENTRY_COUNT;
   }
 
-  /** Moves `item` to the current version, unless its own is newer than that or older than the retained entries. */
-  advanceItem<Item extends { seq: number }>(item: Item, transformItem: (item: Item, logged: Edit) => void): void {
-    const entries = this.#entries;
-    if (item.seq < this.firstSeq) return;
-    for (; item.seq < this.firstSeq + entries.length; item.seq++)
-      transformItem(item, entries[item.seq - this.firstSeq]!);
+  /**
+   * Moves `item` to the current version, unless its own is newer than that or older than the retained entries.
+   * `transformItem` is called only for the entries that touch it.
+   */
+  advanceItem<Item extends Range & { seq: number }>(
+    item: Item,
+    transformItem: (item: Item, logged: Edit) => void,
+  ): void {
+    const extents = this.#extents;
+    const firstOffset = 3 * (item.seq - this.firstSeq);
+    if (firstOffset < 0 || firstOffset >= extents.length) return;
+    let { start, end } = item;
+    for (let offset = firstOffset; offset < extents.length; offset += 3) {
+      // A sign bit selects the entries before the item, because a branch would be mispredicted for half of them.
+      const isBefore = (extents[offset + 1]! - start) >> 31;
+      if ((isBefore | ((end - extents[offset]!) >> 31)) === 0) {
+        transformItem(Object.assign(item, { start, end }), this.#entries[offset / 3]!);
+        ({ start, end } = item);
+      }
+      start += extents[offset + 2]! & isBefore;
+      end += extents[offset + 2]! & isBefore;
+    }
+    item.start = start;
+    item.end = end;
+    item.seq = this.firstSeq + this.#entries.length;
   }
 }
