@@ -60,3 +60,17 @@ The owner compares real versions for late edits. For the others, the SDK keeps t
 
 Selections and marks keep the version that they refer to, and follow the last entries only when they are read or those entries are discarded. That is linear in their number, which the server bounds, and constant in time.
 The repair of line formats reads whole lines, so it now runs only if the pending edits change lines too. Its gain was not measured by itself.
+
+## On a running cluster
+
+`lattice bench closing-call --reference-sdk` ran 30 clients of each SDK in one room of 300, on a machine at a load of 40 to 90, so its latencies were invalid. CPU is that of the Node.js process, with its sockets.
+
+| µs per entry, by interval | This SDK | 0.1.0 |
+|---|---|---|
+| As above, by minute | 42.9, 45.0, 44.5, 38.7, 36.3, 38.3 | 24.2, 30.6, 38.0, 34.4, 35.0, 36.9 |
+| With the spans' lengths in one array, and no look at marks for a typed character, by 30 s | 42.0, 40.9, 40.9 | 26.4, 32.3, 36.8 |
+| With the entries' extents in one array too, by 15 s | 36.4, 36.4, 36.0 | 27.3, 34.5, 35.2 |
+
+The cost is flat, and the heap stayed between 5.9 and 6.4 MB per client for six minutes. It is not below that of 0.1.0, which starts lower and reaches it as its undo stack fills. The replay had predicted a gain, but it has
+one copy with warm caches, and no marks. In a profile of the real room, moving the marks took an eighth of the SDK's time, and an own keystroke cost six times as much as in 0.1.0. The second row gained nothing that
+these runs could show. Keeping the marks in a tree like the spans would remove their linear cost; it was not tried.
