@@ -7,7 +7,7 @@ import type { Mark, MarkChanges } from "./mark.js";
 const MIN_INTERVAL_MILLIS = 500;
 const RETRY_DELAY_MILLIS = 5000;
 /** Repeating a request cannot help after these. */
-const PERMANENT_ERROR_CODES = ["malformed_request", "forbidden", "document_frozen", "generation_mismatch"];
+const PERMANENT_ERROR_CODES = ["malformed_request", "forbidden", "generation_mismatch"];
 
 interface ListResponse {
   seq: number;

@@ -119,17 +119,17 @@ class ConflictClusterTest {
     void storesMarksButNoWordings() throws Exception {
         cluster.createDocument("marks", "{\"text\":\"Pay 300500 now\"}");
         String range = "{\"seq\":1,\"start\":6,\"end\":8,";
+        String wordings = "\"wordings\":[{\"user\":\"carol\",\"content\":{\"ops\":[{\"insert\":\"5\"}]}}]}";
 
-        assertThat(getCode("PUT", "marks/conflicts/1", range + "\"wordings\":[]}"))
-                .isEqualTo("forbidden");
+        assertThat(getCode("PUT", "marks/conflicts/1", range + wordings)).isEmpty();
         assertThat(getCode("PUT", "marks/conflicts/2", range + "\"users\":[\"bob\"]}"))
                 .isEmpty();
         assertThat(cluster.sendRequest("GET", "marks/conflicts", "").body()).hasToString("""
-                {"seq":1,"conflicts":[{"id":"2","start":4,"end":10,"users":["tester","bob"],"wordings":[]}]}""");
+                {"seq":1,"conflicts":[{"id":"1","start":4,"end":10,"users":["tester","carol","bob"],"wordings":[]}]}""");
         assertThat(freezeLatest("marks", "").path("code").asText()).isEqualTo("open_conflicts");
         assertThat(freezeLatest("marks", ",\"ignoreConflicts\":true").has("sha256"))
                 .isTrue();
-        assertThat(getCode("PUT", "marks/conflicts/3", range + "\"users\":[]}")).isEqualTo("document_frozen");
+        assertThat(getCode("PUT", "marks/conflicts/3", range + "\"users\":[]}")).isEqualTo("forbidden");
     }
 
     private static String getCode(String method, String path, String body) throws Exception {

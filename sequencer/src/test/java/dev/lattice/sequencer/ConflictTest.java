@@ -65,7 +65,7 @@ class ConflictTest {
 
         assertThat(gateway.call(DOCUMENT_ID, new DocumentRequest.Freeze("admin", 5, false)))
                 .isInstanceOf(DocumentResponse.Frozen.class);
-        assertThat(getErrorCode(storeMark(7))).isEqualTo(ErrorCode.DOCUMENT_FROZEN);
+        assertThat(getErrorCode(storeMark(7))).isEqualTo(ErrorCode.FORBIDDEN);
     }
 
     @Test

@@ -2,10 +2,9 @@ package dev.lattice.gateway.http;
 
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
-import dev.lattice.gateway.common.RefusalException;
+import com.fasterxml.jackson.databind.JsonNode;
 import dev.lattice.ot.Schema;
 import dev.lattice.protocol.Conflict;
-import dev.lattice.protocol.ErrorCode;
 import dev.lattice.protocol.Limits;
 import dev.lattice.protocol.codec.ByteChunks;
 import java.io.IOException;
@@ -38,8 +37,7 @@ final class ConflictBody {
             case "start" -> start = readIndex(name, parser);
             case "end" -> end = readIndex(name, parser);
             case "users" -> readUsers(name, parser);
-            // The SDK of release 0.2.0 sends them, and stops repeating the request only for a few codes.
-            case "wordings" -> throw new RefusalException(ErrorCode.FORBIDDEN, "Clients may not store wordings");
+            case "wordings" -> readWordingUsers(parser);
             default -> throw Json.createMalformed("Unknown field " + name);
         }
     }
@@ -58,12 +56,24 @@ final class ConflictBody {
             throw Json.createMalformed("Field users must be an array");
         }
         while (parser.nextToken() != JsonToken.END_ARRAY) {
-            String user = Json.readString(name, parser);
-            users.add(user);
-            if (!Limits.isValidName(user, Limits.MAX_USER_LENGTH) || users.size() > Conflict.MAX_USER_COUNT) {
-                throw Json.createMalformed(
-                        "Field users must have at most " + (Conflict.MAX_USER_COUNT - 1) + " valid IDs of other users");
+            addUser(Json.readString(name, parser));
+        }
+    }
+
+    /** The SDK of release 0.2.0 reports wordings. Only their users are kept, since nobody may have written their text. */
+    private void readWordingUsers(JsonParser parser) throws IOException {
+        for (JsonNode wording : parser.<JsonNode>readValueAsTree()) {
+            if (users.size() < Conflict.MAX_USER_COUNT) {
+                addUser(wording.path("user").asText());
             }
+        }
+    }
+
+    private void addUser(String user) {
+        users.add(user);
+        if (!Limits.isValidName(user, Limits.MAX_USER_LENGTH) || users.size() > Conflict.MAX_USER_COUNT) {
+            throw Json.createMalformed(
+                    "A mark must name at most " + (Conflict.MAX_USER_COUNT - 1) + " valid IDs of other users");
         }
     }
 }

@@ -103,9 +103,10 @@ record ConflictRequest(ServiceContext context, DocumentLog document, Responder r
 
     private void addMark(StoredMark mark) {
         if (document.isFreezeAppended()) {
+            // The SDK of release 0.2.0 would repeat its request forever after document_frozen.
             document.awaitCommit(
                     () -> respond.accept(
-                            Failures.createPermanent(ErrorCode.DOCUMENT_FROZEN, "A frozen document takes no marks")),
+                            Failures.createPermanent(ErrorCode.FORBIDDEN, "A frozen document takes no marks")),
                     respond::accept);
         } else {
             commitChange(worker -> worker.addMark(mark));
