@@ -110,10 +110,11 @@ function writeSubmission(fields: ByteWriter, submission: Submission): ByteWriter
     .writeVarint(submission.originalsBytes);
 }
 
-export function encodeOriginal({ baseSeq, firstClientSeq, edits }: Original): Uint8Array {
+/** @param clientId of the edits, or empty for the client that reports them */
+export function encodeOriginal({ baseSeq, firstClientSeq, edits }: Original, clientId: string): Uint8Array {
   const writer = new ByteWriter().writeVarint(baseSeq).writeVarint(firstClientSeq).writeVarint(edits.length);
   for (const { edit, isContinuation } of edits) writer.writeBoolean(isContinuation).writeBytes(encodeEdit(edit, true));
-  return writer.toBytes();
+  return writer.writeString(clientId).toBytes();
 }
 
 export function encodeSetPresence(seq: number, anchor: number, head: number): EncodedMessage {

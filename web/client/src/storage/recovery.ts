@@ -132,7 +132,7 @@ export class Recovery {
   }
 
   /** Resolves with null if every edit is saved. */
-  async #saveEdits(record: StoredEdits, isRepair = false): Promise<Rejection | null> {
+  async #saveEdits(record: StoredEdits, isFollowUp = false): Promise<Rejection | null> {
     const state = restoreState(record);
     // Another copy of the record may hold other revisions, so each edit waits for its predecessor's entry.
     for (const pendingEdit of state.pendingEdits) pendingEdit.isComposed = true;
@@ -140,6 +140,8 @@ export class Recovery {
     const savedEdits: Edit[] = [];
     let lineFormats = record.baseLines && new RecoveredLineFormats(state, record.baseLines);
     let headSeqAtOpen: number | undefined;
+    const lastEdit = state.pendingEdits.at(-1)!;
+    const storedOriginalsBytes = lastEdit.originals.length;
     const finishSession = (rejection: Rejection | null) => {
       // Stop at once: the log may hold later edits of this client, which the record does not know.
       session.stop(createClosedError());
@@ -177,14 +179,28 @@ export class Recovery {
     if (!this.#isDisconnected) session.stream.connect();
     const rejection = await outcome.promise.finally(() => {
       this.#sessions.delete(session);
-      if (savedEdits.length > 0 && !isRepair) this.savedEdits.push(savedEdits);
+      if (savedEdits.length > 0 && !isFollowUp) this.savedEdits.push(savedEdits);
       this.#listener.handleRecoveryProgress();
     });
-    if (rejection !== null || lineFormats?.repair.isEmpty !== false || this.#isClosed) return rejection;
+    if (rejection !== null || this.#isClosed) return rejection;
     const { user, generation, resumeToken, seq } = state;
-    const repair = { user, generation, resumeToken, baseSeq: seq, edits: [lineFormats.repair.toOps()], rejections: [] };
-    // A rejected repair loses no text, so it is not reported.
-    await this.#saveEdits({ ...repair, formatVersion: 2, clientId: createRandomId(), firstClientSeq: 1 }, true);
+    const repair = lineFormats?.repair.toOps() ?? [];
+    // An edit that the closed tab had sent already was logged without the originals that this recovery took.
+    const originals = lastEdit.originals.subarray(
+      seq <= headSeqAtOpen! && !isFollowUp ? storedOriginalsBytes : Infinity,
+    );
+    if (repair.length === 0 && originals.length === 0) return null;
+    const followUp = {
+      user,
+      generation,
+      resumeToken,
+      baseSeq: seq,
+      edits: [repair],
+      originals: [originals],
+      rejections: [],
+    };
+    // Its rejection loses no text, so it is not reported.
+    await this.#saveEdits({ ...followUp, formatVersion: 3, clientId: createRandomId(), firstClientSeq: 1 }, true);
     return null;
   }
 }

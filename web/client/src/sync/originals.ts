@@ -11,7 +11,7 @@ const MAX_ORIGINALS_BYTES = 4 << 20;
 
 /** Copies the pending edits before remote entries transform them, by the rules under "Originals" in docs/protocol.md. */
 export class Originals {
-  /** False in a recovery, which must make no new edit under its client ID. */
+  /** False in a recovery, which must make no new edit under its client ID. Another ID may then report the original. */
   mayAddEdit = true;
   readonly #state: SyncState;
   #held: (Original & { lateAtMillis: number }) | null = null;
@@ -55,7 +55,7 @@ export class Originals {
 
   #reportIfLate(): void {
     if (this.#held === null || performance.now() <= this.#held.lateAtMillis) return;
-    const bytes = encodeOriginal(this.#held);
+    const bytes = encodeOriginal(this.#held, this.mayAddEdit ? "" : this.#state.clientId);
     this.#held = null;
     if (bytes.length > MAX_ORIGINALS_BYTES) return;
     let carrier = this.#state.pendingEdits.at(-1)!;

@@ -9,6 +9,7 @@ useFakeTimers();
 
 /** baseSeq=1, firstClientSeq=1, one edit without the flag: retain 4, insert 3, delete 3. */
 const ORIGINAL = [1, 1, 1, 0, 4, 3, 4 * 8, 3 * 8 + 1, 3 * 8 + 2];
+const encodeOriginal = (clientId = "") => [...ORIGINAL, clientId.length, ...Buffer.from(clientId)];
 const CONFLICT = { text: "300500", alice: "500", bob: "300" };
 
 function listOriginals({ submissions }: FakeCluster) {
@@ -38,12 +39,15 @@ describe("the original of an edit", () => {
     await advanceTime(SETTLE_MILLIS);
     alice.reconnect();
     await advanceTime(SETTLE_MILLIS);
-    expect([listOriginals(cluster), cluster.conflicts.requests]).toEqual([[{ clientSeq: 1, bytes: ORIGINAL }], []]);
+    expect([listOriginals(cluster), cluster.conflicts.requests]).toEqual([
+      [{ clientSeq: 1, bytes: encodeOriginal() }],
+      [],
+    ]);
   });
 
   it.for([
     { latencyMillis: 900, expected: [] },
-    { latencyMillis: 1100, expected: [{ clientSeq: 2, bytes: ORIGINAL }] },
+    { latencyMillis: 1100, expected: [{ clientSeq: 2, bytes: encodeOriginal() }] },
   ])(
     "follows in an empty edit only if it was pending for over 2 s, at $latencyMillis ms each way",
     async ({ latencyMillis, expected }) => {
@@ -78,7 +82,27 @@ describe("the original of an edit", () => {
     closedTab.close();
     await cluster.openDocument({ store });
     await advanceTime(SETTLE_MILLIS);
-    expect(listOriginals(cluster)).toEqual([{ clientSeq: 1, bytes: ORIGINAL }]);
+    expect(listOriginals(cluster)).toEqual([
+      { clientSeq: 1, bytes: encodeOriginal(wasTaken ? "" : closedTab.clientId) },
+    ]);
+  });
+
+  it("is reported by another client ID if the closed tab's edit was logged without it", async () => {
+    const cluster = new FakeCluster("Pay 250.\n");
+    const store = new MemoryStore();
+    const closedTab = await cluster.openDocument({ store });
+    cluster.latencyMillis = 500;
+    applyChange(closedTab, "[250|500]");
+    await advanceTime(400);
+    cluster.appendRemoteEdit(insertAt(4, "300").delete(3));
+    await advanceTime(200);
+    closedTab.close();
+    expect([cluster.log.getText(), listOriginals(cluster)]).toEqual(["Pay 300500.\n", []]);
+    cluster.latencyMillis = 10;
+    const document = await cluster.openDocument({ store });
+    await advanceTime(SETTLE_MILLIS);
+    expect(listOriginals(cluster)).toEqual([{ clientSeq: 1, bytes: encodeOriginal(closedTab.clientId) }]);
+    expect([document.getText(), document.getRecoveredTexts()]).toEqual(["Pay 300500.\n", []]);
   });
 
   it("is no rejection if only its empty edit is refused", async () => {

@@ -42,8 +42,8 @@ final class BatchReplay {
     private long lastSeq;
 
     /** Throws like {@link OutlineCodec#decode}. */
-    BatchReplay(ClientKey client, Original original, CostMeter meter) {
-        this.client = client;
+    BatchReplay(ClientKey reporter, Original original, CostMeter meter) {
+        client = original.clientId().isEmpty() ? reporter : new ClientKey(reporter.user(), original.clientId());
         this.original = original;
         this.meter = meter;
         int remainingLength = Schema.MAX_DOCUMENT_LENGTH;
