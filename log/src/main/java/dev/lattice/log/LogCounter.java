@@ -8,6 +8,7 @@ public enum LogCounter {
     TAKEOVERS("takeovers", "Epochs that this node has started as a shard's owner"),
     HANDOVERS("handovers", "Shards that this node has handed over to another owner"),
     WITNESS_PUBLICATIONS("witness.publications", "Writes of the peers' disk positions to the coordinators"),
+    WITNESS_READS("witness.reads", "Reads of all witnessed disk positions from the coordinators"),
     COPIES("copies", "Shards that this node has copied from a peer"),
     COPY_BYTES("copy.bytes", "Bytes that this node has transferred for shard copies");
 

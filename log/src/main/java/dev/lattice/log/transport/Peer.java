@@ -186,8 +186,10 @@ public final class Peer {
     private void setConnected(boolean newConnected) {
         if (connected != newConnected) {
             connected = newConnected;
-            if (!connected) {
-                witness.handleLinkLoss();
+            if (connected) {
+                witness.handleNewLink(getNodeId());
+            } else {
+                witness.handleLinkLoss(getNodeId());
             }
             listener.onLinkReset(this);
         }

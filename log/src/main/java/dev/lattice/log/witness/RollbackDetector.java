@@ -36,6 +36,11 @@ public final class RollbackDetector {
         }
     }
 
+    /** Returns whether this process has created a report for {@code nodeId}. */
+    boolean isWitness(String nodeId) {
+        return sentReportsByWitness.containsKey(nodeId);
+    }
+
     Report createReport(String witnessId, long writeCounter) {
         return sentReportsByWitness
                 .computeIfAbsent(witnessId, key -> new SentReports())

@@ -10,10 +10,12 @@ import dev.lattice.protocol.cluster.WitnessRecord.Report;
 import dev.lattice.runtime.MetadataStore;
 import dev.lattice.runtime.MetadataStore.Versioned;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 
 /**
@@ -37,6 +39,7 @@ public final class Witness {
     /** By observed node, then by witness. */
     private final Map<String, Map<String, Observation>> observations = new TreeMap<>();
 
+    private final Set<String> linkedNodeIds = new HashSet<>();
     private List<Runnable> refreshCallbacks = new ArrayList<>();
     private int recordVersion = MetadataStore.ABSENT;
     private int publicationCredit = MAX_PUBLICATION_BURST;
@@ -103,10 +106,21 @@ public final class Witness {
         requestPublication();
     }
 
-    /** The peer may restart, and then asks only the coordinators. Or this node was rolled back, which breaks its links. */
-    public void handleLinkLoss() {
+    public void handleNewLink(String nodeId) {
+        linkedNodeIds.add(nodeId);
+    }
+
+    /**
+     * The peer may restart, and then asks only the coordinators. Or this node was rolled back. That breaks all its
+     * links, so the read can wait for a witness's link while one is left. Otherwise every node would read every record
+     * whenever one stops, just when the failover needs the coordinators.
+     */
+    public void handleLinkLoss(String nodeId) {
+        linkedNodeIds.remove(nodeId);
         requestPublication();
-        refreshObservations(() -> {});
+        if (detector.isWitness(nodeId) || linkedNodeIds.stream().noneMatch(detector::isWitness)) {
+            refreshObservations(() -> {});
+        }
     }
 
     public void handleTick() {
@@ -135,6 +149,7 @@ public final class Witness {
         }
         refreshDue = false;
         refreshing = true;
+        context.incrementCounter(LogCounter.WITNESS_READS, 1);
         List<Runnable> callbacks = takeRefreshCallbacks();
         context.environment()
                 .metadata()
