@@ -8,6 +8,8 @@ import dev.lattice.ot.Delta;
 import dev.lattice.protocol.client.GatewayChoice;
 import dev.lattice.protocol.client.ServerMessage;
 import dev.lattice.protocol.client.ServerMessage.Route;
+import dev.lattice.protocol.link.DocumentRequest;
+import dev.lattice.protocol.link.DocumentResponse;
 import dev.lattice.protocol.link.GatewayIdentity;
 import dev.lattice.protocol.link.OwnerMessage;
 import java.util.ArrayList;
@@ -164,6 +166,10 @@ class RoutingByDocumentTest {
         FakeConnection latecomer = fixture.openWithChoice("unopened", 0, GatewayChoice.LAST_RESORT);
         assertThat(latecomer.received.getLast(ServerMessage.Failure.class).code())
                 .isEqualTo("unavailable");
+        var responses = new ArrayList<DocumentResponse>();
+        fixture.core.getRequests().send("unopened", new DocumentRequest.ReadEntries(0, 1), responses::add);
+        fixture.runMillis(150);
+        assertThat(responses).singleElement().isInstanceOf(DocumentResponse.Failure.class);
     }
 
     private void announceGateways(GatewayIdentity... gateways) {

@@ -313,7 +313,7 @@ public final class RequestClient {
                         link.close();
                         completeAsUnavailable(call);
                     }
-                } else if (ageNanos >= FAILOVER_TIMEOUT_NANOS) {
+                } else if (ageNanos >= FAILOVER_TIMEOUT_NANOS || router.isCutOff(router.getShard(call.documentId))) {
                     completeAsUnavailable(call);
                 } else {
                     transmitIfPossible(call);

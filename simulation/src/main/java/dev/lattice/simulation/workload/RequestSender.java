@@ -75,11 +75,11 @@ final class RequestSender {
             context.getSimulation().schedule(RETRY_TIMEOUT.toNanos(), this::transmit);
         }
 
-        /** Avoids the previous gateway and its cell: each transmission to a dead one adds a whole {@code RETRY_TIMEOUT}. */
+        /** Avoids the previous gateway, its zone and its cell: each transmission to a dead one adds a whole {@code RETRY_TIMEOUT}. */
         GatewayHost selectGateway() {
             GatewayHost previous = gateway;
             List<GatewayHost> others = cluster.getGateways().stream()
-                    .filter(host -> host != previous)
+                    .filter(host -> previous == null || !host.getZone().equals(previous.getZone()))
                     .toList();
             List<GatewayHost> foreign = others.stream()
                     .filter(host -> previous != null && !host.getCell().equals(previous.getCell()))
