@@ -72,6 +72,7 @@ time of writing; [docs/](../README.md#documentation) has the current ones.
 | [sdk-unsaved-edits](sdk-unsaved-edits.md) | Applying unsaved edits exactly once after a reload or a crash |
 | [slow-links](slow-links.md) | Transfers that time out by progress, and late edits |
 | [comparing-gateways](comparing-gateways.md) | Clients that move to a faster gateway |
+| [gateway-selection](gateway-selection.md) | A lost zone and its return: one ranked list, staggered attempts, browsers; a gateway's wrong clock |
 | [conflict-detection](conflict-detection.md) | The detector in the SDK of 0.2.0, since replaced |
 | [conflict-checks](conflict-checks.md) | Comparing real versions on the owner: originals, wordings and marks |
 | [editor-binding](editor-binding.md) | The caret and input method composition under remote edits |

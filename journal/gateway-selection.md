@@ -1,0 +1,73 @@
+# One ranked list of gateways, and staggered attempts
+
+## Problem
+
+At peak, a third of the gateways and sequencers and one coordinator were cut off together. Shards moved in about 2 s, yet the unluckiest of 124,000 resuming clients waited 27 s. A client tried one gateway at a time, for 3 s or more each,
+and every third choice was silent. When the zone returned, p99 reached 379 ms. Five mechanisms each chose a gateway: `ROUTE`, `MOVE`, the comparison, the return timer and a degraded gateway's count of attempts.
+
+## Design
+
+Options without a figure were rejected by reasoning.
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| The message | `ROUTE` with an appended `movesNow`. Released clients ignore the field, get the better order too, and still get `MOVE` | A new type, which would have made a gateway build two lists |
+| The list | The target and four fallbacks, which alternate zones and cells. The order depends on the target, so a large room stays spread | The whole cell, as before: three attempts can all meet a cell that has failed |
+| The winner | The first handshake sends `OPEN`; the others stay until `OPENED` | `OPEN` on all, which triples snapshots. Closing the others at once: a gateway that refuses quickly would beat a slow, healthy one in every round |
+| Three silent attempts | Additional attempts get half the timeout | Replacing the oldest, which under overload closes the attempt that is nearest to completing |
+| A gateway that is cut off | It refuses once most sequencers and most shards, and the document's owner, have been silent for 1 s | "No sequencer answers", which misses a zone that keeps its own sequencer. "Most shards" alone, which a single large owner's failover satisfies |
+| A degraded gateway | `OPEN` says whether it is the client's last resort | Admitting everyone and asking them to move, which puts a released SDK with one URL in a tight loop. The count of attempts therefore stays for released clients |
+| Load from slowly served clients | One ping per 1 to 1.5 s. After a comparison without a move, 10 to 15 s in which only a ping of 750 ms opens a connection | An exponential backoff of comparisons, which delays leaving a vanished gateway without bound |
+
+## Results
+
+`bench lost-zone` pauses 3 of 9 gateways, a sequencer and a coordinator for 20 s. Longest pauses:
+
+| Build and clients | Typist | Reader |
+|---|---|---|
+| Sequential attempts; Java, one run on a shared machine | 8.1 s | 10.7 s |
+| The list and staggered attempts; the same | 2.1 s | 4.8 s |
+
+The list and the staggering were not measured apart.
+
+## Browsers
+
+A browser runs one WebSocket handshake per address, so a second attempt can wait behind the silent first. Aborting the first would never let a slow link finish. The SDK opens an HTTP stream beside a queued attempt instead.
+The table has the time from a keystroke in the editor until it is stored, with its gateway paused just before: four runs each, on a shared machine at a load average of 30 to 90.
+
+| Gateways, without `--advertise-url` | Chromium, s | Firefox ESR, s |
+|---|---|---|
+| Three on one address, two of them paused | 0.9 to 1.2 | 0.9 to 1.2, three times over HTTP |
+| Two behind nginx | 0.9 to 1.0 | 1.1, in three runs |
+| Two behind HAProxy | 0.9 | 0.9 to 1.0 |
+| Two behind a TCP balancer without checks, which sends the first attempt to the paused one | 1.2, 10.1, over 12, over 12 | 1.6, and 10.1 three times |
+| The same, once an HTTP stream counts as open only after a request has reached it | 1.2 three times, 5.3 | 1.5 to 1.6 three times, 5.1 |
+
+Behind the TCP balancer, the stream opened on a new connection, but its requests left on kept connections to the paused gateway.
+
+## The return
+
+A gateway that was cut off never saw its clients' connections close. When the partition healed, it resubscribed every document and read the missed entries for readers that had left 15 s earlier.
+It now closes the sessions of a document that has been cut off for 6 s, since no client waits that long for a heartbeat, and drops an unused document when its subscription is interrupted.
+
+The runs are `peak` at a scale of 0.15 on one quiet machine, with 6 gateways. A packet filter cut off two of them, a sequencer and a coordinator for 20 s. Two runs each; the counts are those of one returning gateway in its first 8 s.
+
+| Build | Sessions at the return | Resubscriptions | Entries read | Worst second's p99 after the return | Longest pause: typist, reader |
+|---|---|---|---|---|---|
+| Before | 11,455; 10,051 | 4,518; 3,397 | 100,660; 89,349 | 46; 41 ms | 2.8 s, 6.2 s |
+| After | 0; 0 | 0; 0 | 0; 0 | 50; 80 ms | 2.8 s, 6.7 s |
+
+The work is gone, but this load did not reproduce the 379 ms, so the runs show no gain in latency. On a saturated machine, one run of the earlier build had 335 ms in the 2 s after the return, against about 120 before and after.
+The returning sequencer's catch-up and the handovers to it are the other candidates; neither showed here. The last run also failed promise 5 once outside the fault, in a class that I did not record.
+
+## A wrong clock
+
+One gateway's clock stopped documents with `invalid_token` or `token_expired`. Asking a second gateway from the client would have left released clients and HTTP callers exposed, and a gateway that is behind would still accept expired tokens.
+A gateway now follows the median of its clock and the sequencers'. It stores their offsets against its monotonic clock, so a step of its own wall clock is corrected at once. The cost is that a majority of wrong sequencers now misleads every gateway.
+
+## Wrong guesses
+
+- **"The winner of a comparison should become the preferred gateway,"** as before. With other cells in the list, the simulator found clients that stayed in a foreign cell for good. A comparison is now only a reason to leave, and the delay of the return grows instead.
+- **"After three failed returns, stay where you are."** If the fallback's route had been sent while the dead gateway was still listed, no later route came, and the client never returned to its cell.
+- **"Only streams need a quick refusal."** In the conformance test an HTTP edit waited 9.5 s at a gateway that was cut off. Requests now fail by the same rule.
+- **"A delayed ping needs no further check."** The SDK then pinged, and opened a second connection, for an edit that had been acknowledged meanwhile.
