@@ -116,10 +116,17 @@ final class Mark {
         setWordings(List.of());
     }
 
+    /** Returns whether this conflict is between two users of {@code other}, neither of whom reported that one. */
+    boolean isBetweenOthersThan(Mark other) {
+        return other.users.stream().skip(1).filter(users::contains).count() > 1;
+    }
+
     void keepReporterWording() {
-        setWordings(wordings.stream()
+        List<Conflict.Wording> kept = wordings.stream()
                 .filter(wording -> wording.user().equals(users.get(0)))
-                .toList());
+                .toList();
+        isChanged |= kept.size() < wordings.size();
+        setWordings(kept);
     }
 
     /** Extends this mark, which must have no wordings, to the range and the users of {@code other}. */
@@ -172,7 +179,7 @@ final class Mark {
             removeWordings();
             needsText = true;
             isChanged = true;
-        } else if (!isOpen && (isTouched || start == end)) {
+        } else if (!isOpen && (isTouched || (start == end && text == null))) {
             followMovedText(changes);
         }
     }
@@ -223,9 +230,11 @@ final class Mark {
         if (isOpen && changeStart <= start && changeEnd >= end) {
             setOpen(false);
         }
+        // An empty passage without text awaits a paste. One that was deleted alone, or with a space, is resolved.
+        boolean isCut = insertedText.isEmpty() && changeEnd - changeStart > end - start + 1 && "".equals(newText);
         start = Math.min(start, changeStart);
         end = Math.max(end, changeEnd) + lengthChange;
-        text = limitText(newText);
+        text = isCut ? null : limitText(newText);
         return true;
     }
 

@@ -132,7 +132,7 @@ public final class MarkTable {
         if (overlapping.stream().anyMatch(other -> other.hasWordings() && mark.repeats(other))) {
             return;
         }
-        if (overlapping.stream().anyMatch(Mark::hasWordings)) {
+        if (overlapping.stream().anyMatch(other -> other.hasWordings() || other.isBetweenOthersThan(mark))) {
             // Their version of this passage was itself a merge that nobody wrote.
             mark.keepReporterWording();
         }
@@ -145,8 +145,12 @@ public final class MarkTable {
             overlapping.stream()
                     .filter(other -> !other.hasWordings() && mark.contains(other))
                     .forEach(other -> deleteMark(other, update));
-        } else if (overlapping.stream().anyMatch(other -> other.hasWordings() && other.contains(mark))) {
-            return;
+        } else {
+            // The clients may report that earlier merge only now.
+            overlapping.stream().filter(mark::isBetweenOthersThan).forEach(Mark::keepReporterWording);
+            if (overlapping.stream().anyMatch(other -> other.hasWordings() && other.contains(mark))) {
+                return;
+            }
         }
         boolean isFull = countOpenMarks() >= MAX_OPEN_COUNT;
         Optional<Mark> host = streamOpenMarks()

@@ -29,9 +29,6 @@ final class PassageHistory {
     @Nullable
     String theirUser;
 
-    /** Whether {@link #theirContent} has part of the batch. */
-    boolean isTheirContentMixed;
-
     /** Whether a remote entry changed the passage after the batch had. */
     boolean isInterleaved;
 
@@ -81,7 +78,6 @@ final class PassageHistory {
             isChangedByBatch = true;
             if (theirUser != null && theirContent == null) {
                 theirContent = contentBefore.getSlice(start, end);
-                isTheirContentMixed = isInterleaved;
             }
             return;
         }

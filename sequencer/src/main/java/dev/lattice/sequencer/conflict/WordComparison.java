@@ -111,10 +111,9 @@ final class WordComparison {
         String text = getMergedText(passage);
         String myText = myContent.getInsertedText();
         String theirText = theirContent.getInsertedText();
-        // Text that they deleted and restored is not their wording, and has undone the batch's deletion.
-        boolean isTheirs = text.equals(theirText) && !text.equals(base.subSequence(passage.start(), passage.end()));
-        if (text.equals(myText)
-                || isTheirs
+        // Text that one side deleted and restored is not its wording, and has undone the other's deletion.
+        boolean isReverted = text.equals(base.subSequence(passage.start(), passage.end())) && !myText.equals(theirText);
+        if ((!isReverted && (text.equals(myText) || text.equals(theirText)))
                 || (passage.hasOnlyInserts()
                         ? areSeparateWords(passage, text, myText + " " + theirText)
                         : passage.hasSeparateLines(base, text))) {
@@ -125,7 +124,7 @@ final class WordComparison {
                 history.start,
                 history.end,
                 // Either side may have been in the middle of a word.
-                history.isTheirContentMixed
+                history.isInterleaved
                         ? List.of()
                         : List.of(
                                 createWording(

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class ConflictPropertyTest {
@@ -46,9 +47,10 @@ class ConflictPropertyTest {
             List<String> merged = listNumbers(scenario.getHead());
 
             List<List<String>> expected = IntStream.range(0, FIELD_COUNT)
-                    .filter(index -> !merged.get(index).equals(mine.get(index))
-                            && (!merged.get(index).equals(theirs.get(index))
-                                    || theirs.get(index).equals(base.get(index))))
+                    .filter(index ->
+                            Stream.of(mine.get(index), theirs.get(index)).noneMatch(merged.get(index)::equals)
+                                    || (merged.get(index).equals(base.get(index))
+                                            && !mine.get(index).equals(theirs.get(index))))
                     .mapToObj(index -> List.of(merged.get(index), "them:" + theirs.get(index), "me:" + mine.get(index)))
                     .toList();
             assertThat(scenario.findMarks())

@@ -11,6 +11,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class MarkTableTest {
     private final MarkTable table = new MarkTable();
@@ -34,6 +35,8 @@ class MarkTableTest {
             [Pay 300500 >]now[> Pay 300500]                           | 300500
             [Pay 300500 now>]; [>Pay 300500 now]                      | 300500
             [Pay 300500 now>]; [>Pay 3005000 now]                     |
+            Pay [300500>]; [>Order 300500. ]Pay                       |
+            Pay [300500 >]; [>Order 300500. ]Pay                      |
             Pay 300[>,]500                                            | 300,500
             [Pay >]300500[ now>]                                      | 300500
             """)
@@ -72,6 +75,22 @@ class MarkTableTest {
         assertThat(updateTable(List.of()).opened())
                 .singleElement()
                 .matches(conflict -> conflict.wordings().isEmpty());
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void offersNoCollisionOfTwoOthersAsAWording(boolean isReportedFirst) {
+        scenario = new BatchScenario("Pay 250 now\n");
+        scenario.addLocalEdit(BatchScenario.parseEdit("Pay [250>500]"));
+        scenario.logRemoteEdit("a", BatchScenario.parseEdit("Pay [250>300]"));
+        scenario.logRemoteEdit("b", Delta.insertAt(7, "400"));
+        scenario.logLocalEdit();
+        var collision = StoredMark.withoutText(new Conflict(1, 3, 4, 10, List.of("b", "a"), List.of()));
+
+        updateTable(isReportedFirst ? List.of(collision) : scenario.findMarks());
+        MarkTable.Update update = updateTable(isReportedFirst ? scenario.findMarks() : List.of(collision));
+
+        assertThat(update.opened()).map(BatchScenario::listWordings).containsExactly(List.of("me:500"));
     }
 
     @Test

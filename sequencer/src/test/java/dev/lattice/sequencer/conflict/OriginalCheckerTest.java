@@ -41,6 +41,7 @@ class OriginalCheckerTest {
             A/[Old>Other] term/B     | A/[>New/]Old term/B      | OtherNew/{them:Other, me:New/Old}
             in [>30 ]days            | in [>60 ]days            | 30 60 {them:30 , me:60 }
             is [>not ]lawful         | is [>un]lawful           | not unlawful{them:not lawful, me:unlawful}
+            is [not >]so             | [is not so>is not so]    | is not so{them:is so, me:is not so}
             [is not so>is not so]    | is [not >]so             | is not so{them:is not so, me:is so}
             A/[Old/>]B               | A/[>New/]Old/B           | ""
             A/Old/[>New/]B           | A/[Old/>]B               | ""
@@ -94,6 +95,19 @@ class OriginalCheckerTest {
         scenario.logLocalEdit();
 
         assertThat(describeMarks(scenario)).isEqualTo("925012{}");
+    }
+
+    @Test
+    void offersNoWordingsIfTheyWereStillTyping() {
+        var scenario = new BatchScenario("Pay 250 now\n");
+        scenario.addLocalEdit(BatchScenario.parseEdit("Pay [250>5]"));
+        scenario.addLocalEdit(Delta.insertAt(5, "00"));
+        scenario.logRemoteEdit("them", BatchScenario.parseEdit("Pay [250>3]"));
+        scenario.logLocalEdit();
+        scenario.logRemoteEdit("them", Delta.insertAt(5, "00"));
+        scenario.logLocalEdit();
+
+        assertThat(describeMarks(scenario)).isEqualTo("300500{}");
     }
 
     @Test
