@@ -30,6 +30,7 @@ time of writing; [docs/](../README.md#documentation) has the current ones.
 | [feature-levels](feature-levels.md) | Changing stored formats and protocols during a rolling upgrade |
 | [degraded-nodes](degraded-nodes.md) | One outlier rule that takes the work from a slow node |
 | [judging-nodes](judging-nodes.md) | Noticing stalls and loss, evicting the worst node, and probing within cells |
+| [latency-split](latency-split.md) | Measuring the latency that users get, and dividing it among client, gateway, owner and replicas |
 | [cells](cells.md) | Groups of sequencers and gateways, routing by document, and co-location |
 | [fair-shares](fair-shares.md) | A share of memory and threads for each user's large requests |
 
