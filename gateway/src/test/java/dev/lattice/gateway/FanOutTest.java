@@ -44,10 +44,7 @@ class FanOutTest {
 
     @Test
     void batchesEntriesInLargeRoom() {
-        List<FakeConnection> readers = IntStream.range(0, 300)
-                .mapToObj(index -> fixture.startOpen(fixture.createEditorToken("user-" + index)))
-                .toList();
-        fixture.runMillis(100);
+        List<FakeConnection> readers = openReaders(300);
 
         for (int count = 0; count < 1_000; count++) {
             fixture.first.commitInsert(DOCUMENT, "x");
@@ -57,16 +54,14 @@ class FanOutTest {
 
         assertThat(readers).allSatisfy(reader -> {
             assertThat(reader.received.getSeq()).isEqualTo(1_001);
-            assertThat(reader.sentArrays.size()).isBetween(50, 120);
+            assertThat(reader.sentArrays.size()).isBetween(35, 55);
         });
     }
 
     @Test
     void flushesCommitOfRoomOnArrivalAfterLateCommit() {
-        List<FakeConnection> readers = IntStream.range(0, 150)
-                .mapToObj(index -> fixture.startOpen(fixture.createEditorToken("user-" + index)))
-                .toList();
-        fixture.runMillis(100);
+        List<FakeConnection> readers = openReaders(150);
+        fixture.first.replicationMicros = 12_000;
 
         fixture.first.commitInsert(DOCUMENT, "x");
         fixture.runMillis(7);
@@ -75,6 +70,23 @@ class FanOutTest {
 
         assertThat(readers)
                 .allSatisfy(reader -> assertThat(reader.received.getSeq()).isEqualTo(3));
+    }
+
+    @Test
+    void delaysFirstEntryByAtMostThirtyMillisecondsAndForgetsTheLoadAtOnce() {
+        List<FakeConnection> readers = openReaders(1_000);
+        FakeConnection observer = readers.get(0);
+
+        fixture.first.commitInsert(DOCUMENT, "x");
+        fixture.runMillis(25);
+        assertThat(observer.received.getSeq()).isEqualTo(1);
+        fixture.runMillis(7);
+        assertThat(observer.received.getSeq()).isEqualTo(2);
+
+        readers.stream().skip(1).forEach(reader -> reader.listener.onClose());
+        fixture.first.commitInsert(DOCUMENT, "y");
+        fixture.runMillis(2);
+        assertThat(observer.received.getSeq()).isEqualTo(3);
     }
 
     @Test
@@ -209,5 +221,13 @@ class FanOutTest {
 
         String expectedText = randomized.getStoredText();
         assertThat(clients).allMatch(client -> client.received.getText().equals(expectedText));
+    }
+
+    private List<FakeConnection> openReaders(int readerCount) {
+        List<FakeConnection> readers = IntStream.range(0, readerCount)
+                .mapToObj(index -> fixture.startOpen(fixture.createEditorToken("user-" + index)))
+                .toList();
+        fixture.runMillis(100);
+        return readers;
     }
 }

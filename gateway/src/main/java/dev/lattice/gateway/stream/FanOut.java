@@ -39,8 +39,6 @@ final class FanOut extends TimerWheel.Task {
     private long presenceDueNanos = Long.MAX_VALUE;
     private long checksumSeq = -1;
     private int checksum;
-    /** Set by the {@link FlushScheduler}. */
-    long dueNanos;
 
     FanOut(StreamContext context, DocumentStream stream, EntryCache cache, FlushScheduler scheduler) {
         this.context = context;
@@ -82,12 +80,12 @@ final class FanOut extends TimerWheel.Task {
         }
     }
 
-    /** Schedules a flush of the entries through the stream's head. */
-    void scheduleFlush() {
+    /** Schedules a flush of the entries through the stream's head, which waited {@code ageNanos} at the owner. */
+    void scheduleFlush(long ageNanos) {
         if (!flushScheduled && flushedSeq < stream.getHeadSeq() && !readers.isEmpty()) {
             flushScheduled = true;
             firstUnflushedNanos = context.loop().getNanoTime();
-            scheduler.scheduleFlush(this, firstUnflushedNanos);
+            scheduler.scheduleFlush(this, firstUnflushedNanos, ageNanos);
         }
     }
 

@@ -10,52 +10,57 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Decides when each document's new entries are written to its readers. A socket write costs far more than the entries
- * in it, so all documents are flushed on one tick, whose length is the {@link BatchDelay}. The first entry after a pause
- * is flushed at once.
+ * in it, so a document waits for the {@link BatchDelay} from its first unflushed entry. On a quiet loop that is zero.
  */
 final class FlushScheduler {
 
     private static final int MAX_WRITES_PER_TURN = 256;
 
-    /** Limits one room to about a third of the loop's time, even if nothing else is waiting. */
+    /** Limits one room to about a third of the loop's time, however old its entries are. */
     private static final long INTERVAL_PER_READER_NANOS = TimeUnit.MICROSECONDS.toNanos(30);
+
+    /** Due times are rounded down to this, so that documents share a wakeup. */
+    private static final long SLOT_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
+
+    private record Flush(FanOut fanOut, int writeCount, long dueNanos) {}
 
     private final EventLoop loop;
     private final BatchDelay batchDelay;
-    private final ArrayDeque<FanOut> dueFlushes = new ArrayDeque<>();
-    private final PriorityQueue<FanOut> delayedFlushes =
-            new PriorityQueue<>(Comparator.comparingLong(fanOut -> fanOut.dueNanos));
+    private final ArrayDeque<Flush> dueFlushes = new ArrayDeque<>();
+    private final PriorityQueue<Flush> delayedFlushes = new PriorityQueue<>(Comparator.comparingLong(Flush::dueNanos));
     private final Runnable queuedTurn = this::runQueuedTurn;
     private boolean turnQueued;
     private EventLoop.@Nullable Timer timer;
     private long timerNanos;
-    private long tickNanos;
+    private int pendingWriteCount;
 
     FlushScheduler(EventLoop loop, BatchDelay batchDelay) {
         this.batchDelay = batchDelay;
         this.loop = loop;
     }
 
-    /** Calls {@link FanOut#flush} once. {@code fanOut} must not be scheduled already. */
-    void scheduleFlush(FanOut fanOut, long nowNanos) {
-        fanOut.dueNanos = computeDueNanos(fanOut, nowNanos);
-        if (fanOut.dueNanos > nowNanos) {
-            delayedFlushes.add(fanOut);
-            armTimer(fanOut.dueNanos, nowNanos);
+    /**
+     * Calls {@link FanOut#flush} once. {@code fanOut} must not be scheduled already.
+     *
+     * @param ageNanos how long the first unflushed entry waited at the owner
+     */
+    void scheduleFlush(FanOut fanOut, long nowNanos, long ageNanos) {
+        int writeCount = fanOut.getReaderCount();
+        pendingWriteCount += writeCount;
+        long dueNanos = Math.max(
+                nowNanos + batchDelay.computeNanos(pendingWriteCount, ageNanos),
+                fanOut.getLastFlushNanos() + writeCount * INTERVAL_PER_READER_NANOS);
+        var flush = new Flush(fanOut, writeCount, dueNanos - dueNanos % SLOT_NANOS);
+        if (flush.dueNanos() > nowNanos) {
+            delayedFlushes.add(flush);
+            armTimer(flush.dueNanos(), nowNanos);
         } else {
-            dueFlushes.add(fanOut);
+            dueFlushes.add(flush);
             if (!turnQueued) {
                 turnQueued = true;
                 loop.execute(queuedTurn);
             }
         }
-    }
-
-    private long computeDueNanos(FanOut fanOut, long nowNanos) {
-        if (tickNanos < nowNanos) {
-            tickNanos = Math.max(nowNanos, tickNanos + batchDelay.getNanos());
-        }
-        return Math.max(tickNanos, fanOut.getLastFlushNanos() + fanOut.getReaderCount() * INTERVAL_PER_READER_NANOS);
     }
 
     private void runQueuedTurn() {
@@ -65,22 +70,23 @@ final class FlushScheduler {
 
     private void runTurn() {
         long startNanos = loop.getNanoTime();
-        while (!delayedFlushes.isEmpty() && delayedFlushes.peek().dueNanos <= startNanos) {
+        while (!delayedFlushes.isEmpty() && delayedFlushes.peek().dueNanos() <= startNanos) {
             dueFlushes.add(delayedFlushes.remove());
         }
         // The batch grows with the backlog, or arrivals could outpace the turns.
         int maxWriteCount = Math.max(MAX_WRITES_PER_TURN, dueFlushes.size());
         for (int writeCount = 0; writeCount < maxWriteCount && !dueFlushes.isEmpty(); ) {
-            FanOut fanOut = dueFlushes.remove();
-            writeCount += fanOut.getReaderCount();
-            fanOut.flush(startNanos);
+            Flush flush = dueFlushes.remove();
+            writeCount += flush.writeCount();
+            pendingWriteCount -= flush.writeCount();
+            flush.fanOut().flush(startNanos);
         }
         long endNanos = loop.getNanoTime();
 
         if (!dueFlushes.isEmpty()) {
             armTimer(endNanos + EventLoop.YIELD_NANOS, endNanos);
         } else if (!delayedFlushes.isEmpty()) {
-            armTimer(delayedFlushes.peek().dueNanos, endNanos);
+            armTimer(delayedFlushes.peek().dueNanos(), endNanos);
         }
     }
 

@@ -69,6 +69,7 @@ final class Ownership {
 
     long appendEntry(byte[] payload) {
         services.scheduler().markDirty(shard);
+        services.storage().getGroupCommit().countAppend();
         return replica.appendEntry(record.epoch(), payload);
     }
 

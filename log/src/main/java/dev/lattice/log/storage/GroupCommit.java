@@ -42,6 +42,7 @@ public final class GroupCommit {
     private long writtenBytes;
     private long nextFlushNanos;
     private long writeStartNanos;
+    private int appendCount;
     private boolean flushRequested;
     private boolean syncRequested;
     private boolean writing;
@@ -71,6 +72,11 @@ public final class GroupCommit {
     public void runAfterSync(Runnable callback) {
         openCallbacks.add(callback);
         requestFlush();
+    }
+
+    /** Counts a record that this node has appended as an owner. Many of them lengthen the next interval. */
+    public void countAppend() {
+        appendCount++;
     }
 
     public void requestFlush() {
@@ -153,7 +159,9 @@ public final class GroupCommit {
         if (closed) {
             return;
         }
-        nextFlushNanos = loop.getNanoTime() + Math.max(context.settings().flushIntervalNanos(), batchDelay.getNanos());
+        nextFlushNanos = loop.getNanoTime()
+                + Math.max(context.settings().flushIntervalNanos(), batchDelay.computeNanos(appendCount, 0));
+        appendCount = 0;
         flushListener.run();
         flushRequested = false;
         syncRequested = true;

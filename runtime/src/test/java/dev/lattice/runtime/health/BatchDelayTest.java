@@ -17,7 +17,7 @@ class BatchDelayTest {
         probePeers(10, 80, 80, 500);
         probePeers(2, 400, 400, 400);
 
-        assertThat(delay.getNanos()).isZero();
+        assertThat(delay.computeNanos(0, 0)).isZero();
     }
 
     @Test
@@ -25,11 +25,22 @@ class BatchDelayTest {
         probePeers(10, 2, 2, 2);
 
         probePeers(4, 10, 10, 10);
-        assertThat(MILLISECONDS.toNanos(24) - delay.getNanos()).isBetween(0L, MILLISECONDS.toNanos(1));
+        assertThat(MILLISECONDS.toNanos(16) - delay.computeNanos(0, 0)).isBetween(0L, MILLISECONDS.toNanos(1));
         probePeers(4, 900, 900, 900);
-        assertThat(delay.getNanos()).isEqualTo(BatchDelay.MAX_NANOS);
+        assertThat(delay.computeNanos(0, 0)).isEqualTo(BatchDelay.MAX_NANOS);
         probePeers(4, 2, 2, 2);
-        assertThat(delay.getNanos()).isZero();
+        assertThat(delay.computeNanos(0, 0)).isZero();
+    }
+
+    @Test
+    void countsAgeAgainstCpuBudgetButNotAgainstQueueing() {
+        assertThat(delay.computeNanos(150, 0)).isEqualTo(MILLISECONDS.toNanos(12));
+        assertThat(delay.computeNanos(10_000, MILLISECONDS.toNanos(10))).isEqualTo(MILLISECONDS.toNanos(20));
+        assertThat(delay.computeNanos(10_000, MILLISECONDS.toNanos(80))).isZero();
+
+        probePeers(10, 2, 2, 2);
+        probePeers(4, 900, 900, 900);
+        assertThat(delay.computeNanos(10_000, MILLISECONDS.toNanos(80))).isEqualTo(BatchDelay.MAX_NANOS);
     }
 
     @Test
@@ -38,7 +49,7 @@ class BatchDelayTest {
 
         probePeers(1_100, 22, 22, 22);
 
-        assertThat(delay.getNanos()).isZero();
+        assertThat(delay.computeNanos(0, 0)).isZero();
     }
 
     private void probePeers(int roundCount, long... roundTripMillis) {
