@@ -54,14 +54,13 @@ class FanOutTest {
 
         assertThat(readers).allSatisfy(reader -> {
             assertThat(reader.received.getSeq()).isEqualTo(1_001);
-            assertThat(reader.sentArrays.size()).isBetween(35, 55);
+            assertThat(reader.sentArrays.size()).isBetween(50, 65);
         });
     }
 
     @Test
     void flushesCommitOfRoomOnArrivalAfterLateCommit() {
         List<FakeConnection> readers = openReaders(150);
-        fixture.first.replicationMicros = 12_000;
 
         fixture.first.commitInsert(DOCUMENT, "x");
         fixture.runMillis(7);
@@ -73,20 +72,22 @@ class FanOutTest {
     }
 
     @Test
-    void delaysFirstEntryByAtMostThirtyMillisecondsAndForgetsTheLoadAtOnce() {
-        List<FakeConnection> readers = openReaders(1_000);
-        FakeConnection observer = readers.get(0);
+    void batchesFromSecondEntryOfBurstAndStopsAfterIt() {
+        FakeConnection observer = openReaders(500).get(0);
 
         fixture.first.commitInsert(DOCUMENT, "x");
-        fixture.runMillis(25);
-        assertThat(observer.received.getSeq()).isEqualTo(1);
-        fixture.runMillis(7);
-        assertThat(observer.received.getSeq()).isEqualTo(2);
-
-        readers.stream().skip(1).forEach(reader -> reader.listener.onClose());
-        fixture.first.commitInsert(DOCUMENT, "y");
         fixture.runMillis(2);
+        assertThat(observer.received.getSeq()).isEqualTo(2);
+        fixture.first.commitInsert(DOCUMENT, "y");
+        fixture.runMillis(19);
+        assertThat(observer.received.getSeq()).isEqualTo(2);
+        fixture.runMillis(6);
         assertThat(observer.received.getSeq()).isEqualTo(3);
+
+        fixture.runMillis(35);
+        fixture.first.commitInsert(DOCUMENT, "z");
+        fixture.runMillis(2);
+        assertThat(observer.received.getSeq()).isEqualTo(4);
     }
 
     @Test

@@ -262,7 +262,7 @@ final class DocumentStream extends TimerWheel.Task implements SubscriptionListen
         latency.handleEntries(entries, replicationMicros);
         cache.addEntries(firstSeq, entries);
         headSeq = Math.max(headSeq, firstSeq + entries.size() - 1);
-        fanOut.scheduleFlush(TimeUnit.MICROSECONDS.toNanos(replicationMicros));
+        fanOut.scheduleFlush();
     }
 
     @Override

@@ -80,12 +80,12 @@ final class FanOut extends TimerWheel.Task {
         }
     }
 
-    /** Schedules a flush of the entries through the stream's head, which waited {@code ageNanos} at the owner. */
-    void scheduleFlush(long ageNanos) {
+    /** Schedules a flush of the entries through the stream's head. */
+    void scheduleFlush() {
         if (!flushScheduled && flushedSeq < stream.getHeadSeq() && !readers.isEmpty()) {
             flushScheduled = true;
             firstUnflushedNanos = context.loop().getNanoTime();
-            scheduler.scheduleFlush(this, firstUnflushedNanos, ageNanos);
+            scheduler.scheduleFlush(this, firstUnflushedNanos);
         }
     }
 

@@ -16,13 +16,16 @@ final class FlushScheduler {
 
     private static final int MAX_WRITES_PER_TURN = 256;
 
-    /** Limits one room to about a third of the loop's time, however old its entries are. */
+    /** Limits one room to about a third of the loop's time. */
     private static final long INTERVAL_PER_READER_NANOS = TimeUnit.MICROSECONDS.toNanos(30);
+
+    /** What a flush costs apart from its writes, in writes: reading and forwarding an edit, and receiving its entry. */
+    private static final int OVERHEAD_WRITE_COUNT = 4;
 
     /** Due times are rounded down to this, so that documents share a wakeup. */
     private static final long SLOT_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
 
-    private record Flush(FanOut fanOut, int writeCount, long dueNanos) {}
+    private record Flush(FanOut fanOut, long dueNanos) {}
 
     private final EventLoop loop;
     private final BatchDelay batchDelay;
@@ -32,25 +35,20 @@ final class FlushScheduler {
     private boolean turnQueued;
     private EventLoop.@Nullable Timer timer;
     private long timerNanos;
-    private int pendingWriteCount;
 
     FlushScheduler(EventLoop loop, BatchDelay batchDelay) {
         this.batchDelay = batchDelay;
         this.loop = loop;
     }
 
-    /**
-     * Calls {@link FanOut#flush} once. {@code fanOut} must not be scheduled already.
-     *
-     * @param ageNanos how long the first unflushed entry waited at the owner
-     */
-    void scheduleFlush(FanOut fanOut, long nowNanos, long ageNanos) {
-        int writeCount = fanOut.getReaderCount();
-        pendingWriteCount += writeCount;
+    /** Calls {@link FanOut#flush} once. {@code fanOut} must not be scheduled already. */
+    void scheduleFlush(FanOut fanOut, long nowNanos) {
+        int readerCount = fanOut.getReaderCount();
         long dueNanos = Math.max(
-                nowNanos + batchDelay.computeNanos(pendingWriteCount, ageNanos),
-                fanOut.getLastFlushNanos() + writeCount * INTERVAL_PER_READER_NANOS);
-        var flush = new Flush(fanOut, writeCount, dueNanos - dueNanos % SLOT_NANOS);
+                nowNanos + batchDelay.getNanos(nowNanos),
+                fanOut.getLastFlushNanos() + readerCount * INTERVAL_PER_READER_NANOS);
+        batchDelay.recordItems(readerCount + OVERHEAD_WRITE_COUNT, nowNanos);
+        var flush = new Flush(fanOut, dueNanos - dueNanos % SLOT_NANOS);
         if (flush.dueNanos() > nowNanos) {
             delayedFlushes.add(flush);
             armTimer(flush.dueNanos(), nowNanos);
@@ -76,10 +74,9 @@ final class FlushScheduler {
         // The batch grows with the backlog, or arrivals could outpace the turns.
         int maxWriteCount = Math.max(MAX_WRITES_PER_TURN, dueFlushes.size());
         for (int writeCount = 0; writeCount < maxWriteCount && !dueFlushes.isEmpty(); ) {
-            Flush flush = dueFlushes.remove();
-            writeCount += flush.writeCount();
-            pendingWriteCount -= flush.writeCount();
-            flush.fanOut().flush(startNanos);
+            FanOut fanOut = dueFlushes.remove().fanOut();
+            writeCount += fanOut.getReaderCount();
+            fanOut.flush(startNanos);
         }
         long endNanos = loop.getNanoTime();
 

@@ -159,8 +159,9 @@ public final class GroupCommit {
         if (closed) {
             return;
         }
-        nextFlushNanos = loop.getNanoTime()
-                + Math.max(context.settings().flushIntervalNanos(), batchDelay.computeNanos(appendCount, 0));
+        long nowNanos = loop.getNanoTime();
+        batchDelay.recordItems(appendCount, nowNanos);
+        nextFlushNanos = nowNanos + Math.max(context.settings().flushIntervalNanos(), batchDelay.getNanos(nowNanos));
         appendCount = 0;
         flushListener.run();
         flushRequested = false;

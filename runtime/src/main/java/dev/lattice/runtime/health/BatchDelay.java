@@ -8,9 +8,8 @@ import java.util.concurrent.TimeUnit;
  * How long output should collect before it is written. See journal/batching-controller.md. There are two reasons to wait.
  *
  * <ul>
- *   <li>The CPU budget grants each waiting item a fixed time, up to a latency that nobody notices. The waiting items are
- *       their rate times the delay, so the delay stays near zero below one item per that time, and otherwise grows
- *       within a few batches.
+ *   <li>The CPU budget is a leaky bucket. Each item of work adds a fixed time, and the delay is the time that has not yet
+ *       passed. It is zero on a quiet node, and reaches its limit within tens of milliseconds of a rise in load.
  *   <li>The queueing delay of probes is their round trip less the shortest one seen. It rises with the load on an event
  *       loop, a CPU or the network, whichever is the limit, and larger batches lower it again. Distance delays nothing.
  * </ul>
@@ -28,6 +27,7 @@ public final class BatchDelay {
     private final int queueingMultiple;
     private int nextRoundIndex;
     private long queueingNanos;
+    private long bucketEmptyNanos;
 
     private BatchDelay(Duration timePerItem, Duration maxBudget, int queueingMultiple) {
         nanosPerItem = timePerItem.toNanos();
@@ -35,25 +35,23 @@ public final class BatchDelay {
         this.queueingMultiple = queueingMultiple;
     }
 
-    /** Creates the delay of a gateway's writes to clients. An item is one write, which costs an eighth of its time. */
+    /** Creates the delay of a gateway's writes to clients. An item is one write, so the budget is 16,700 a second. */
     public static BatchDelay createForFanOut() {
-        return new BatchDelay(Duration.ofNanos(80_000), Duration.ofMillis(30), 2);
+        return new BatchDelay(Duration.ofNanos(60_000), Duration.ofMillis(25), 2);
     }
 
-    /** Creates the delay between an owner's commits. An item is one record of the previous commit. */
+    /** Creates the delay between an owner's commits. An item is one record, so the budget is 500 a second. */
     public static BatchDelay createForCommits() {
-        return new BatchDelay(Duration.ofMillis(1), Duration.ofMillis(12), 1);
+        return new BatchDelay(Duration.ofMillis(2), Duration.ofMillis(12), 1);
     }
 
-    /**
-     * Returns the longer of the two delays.
-     *
-     * @param ageNanos how long the output has waited at earlier nodes, which counts against the CPU budget's latency
-     */
-    public long computeNanos(long itemCount, long ageNanos) {
-        return Math.max(
-                Math.min(maxBudgetNanos, itemCount * nanosPerItem) - ageNanos,
-                Math.min(MAX_NANOS, queueingMultiple * queueingNanos));
+    public long getNanos(long nowNanos) {
+        return Math.max(getBudgetDelayNanos(nowNanos), Math.min(MAX_NANOS, queueingMultiple * queueingNanos));
+    }
+
+    /** Charges {@code itemCount} items to the CPU budget. */
+    public void recordItems(int itemCount, long nowNanos) {
+        bucketEmptyNanos = nowNanos + getBudgetDelayNanos(nowNanos) + itemCount * nanosPerItem;
     }
 
     /** Adds one round of probes, with the queueing delay to each peer. One slow peer does not change the result. */
@@ -61,6 +59,10 @@ public final class BatchDelay {
         queueingByRound[nextRoundIndex] = findMedian(queueingByPeer);
         nextRoundIndex = (nextRoundIndex + 1) % ROUND_COUNT;
         queueingNanos = findMedian(queueingByRound);
+    }
+
+    private long getBudgetDelayNanos(long nowNanos) {
+        return Math.min(maxBudgetNanos, Math.max(0, bucketEmptyNanos - nowNanos));
     }
 
     private static long findMedian(long[] values) {

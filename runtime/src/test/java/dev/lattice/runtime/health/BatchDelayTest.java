@@ -17,7 +17,7 @@ class BatchDelayTest {
         probePeers(10, 80, 80, 500);
         probePeers(2, 400, 400, 400);
 
-        assertThat(delay.computeNanos(0, 0)).isZero();
+        assertThat(delay.getNanos(nowNanos)).isZero();
     }
 
     @Test
@@ -25,22 +25,21 @@ class BatchDelayTest {
         probePeers(10, 2, 2, 2);
 
         probePeers(4, 10, 10, 10);
-        assertThat(MILLISECONDS.toNanos(16) - delay.computeNanos(0, 0)).isBetween(0L, MILLISECONDS.toNanos(1));
+        assertThat(MILLISECONDS.toNanos(16) - delay.getNanos(nowNanos)).isBetween(0L, MILLISECONDS.toNanos(1));
         probePeers(4, 900, 900, 900);
-        assertThat(delay.computeNanos(0, 0)).isEqualTo(BatchDelay.MAX_NANOS);
+        assertThat(delay.getNanos(nowNanos)).isEqualTo(BatchDelay.MAX_NANOS);
         probePeers(4, 2, 2, 2);
-        assertThat(delay.computeNanos(0, 0)).isZero();
+        assertThat(delay.getNanos(nowNanos)).isZero();
     }
 
     @Test
-    void countsAgeAgainstCpuBudgetButNotAgainstQueueing() {
-        assertThat(delay.computeNanos(150, 0)).isEqualTo(MILLISECONDS.toNanos(12));
-        assertThat(delay.computeNanos(10_000, MILLISECONDS.toNanos(10))).isEqualTo(MILLISECONDS.toNanos(20));
-        assertThat(delay.computeNanos(10_000, MILLISECONDS.toNanos(80))).isZero();
+    void staysNearZeroWithinCpuBudgetAndReachesItsLimitAbove() {
+        recordItemsEachMillisecond(1_000, 15);
+        assertThat(delay.getNanos(nowNanos)).isLessThan(MILLISECONDS.toNanos(1));
 
-        probePeers(10, 2, 2, 2);
-        probePeers(4, 900, 900, 900);
-        assertThat(delay.computeNanos(10_000, MILLISECONDS.toNanos(80))).isEqualTo(BatchDelay.MAX_NANOS);
+        recordItemsEachMillisecond(30, 34);
+        assertThat(delay.getNanos(nowNanos)).isEqualTo(MILLISECONDS.toNanos(25));
+        assertThat(delay.getNanos(nowNanos + MILLISECONDS.toNanos(28))).isZero();
     }
 
     @Test
@@ -49,7 +48,14 @@ class BatchDelayTest {
 
         probePeers(1_100, 22, 22, 22);
 
-        assertThat(delay.computeNanos(0, 0)).isZero();
+        assertThat(delay.getNanos(nowNanos)).isZero();
+    }
+
+    private void recordItemsEachMillisecond(int durationMillis, int itemCount) {
+        for (int millis = 0; millis < durationMillis; millis++) {
+            nowNanos += MILLISECONDS.toNanos(1);
+            delay.recordItems(itemCount, nowNanos);
+        }
     }
 
     private void probePeers(int roundCount, long... roundTripMillis) {
