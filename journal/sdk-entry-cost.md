@@ -50,7 +50,7 @@ A tombstone also covers what others insert at its index. That is the only text t
 
 The owner compares real versions for late edits. For the others, the SDK keeps the last eight words that its user changed, and the selection. An entry further than one character from all of them only moves them.
 
-- **A word is judged 2 s after its last keystroke.** Earlier, `10` to `15` and `20` is only two Backspaces, and two typists who both begin with "the" look like `the the`. The price is that a tab which closes within those 2 s stores no mark.
+- **A word is judged 2 s after its last keystroke,** unless both users replaced it ([review](conflict-review.md)). Earlier, `10` to `15` and `20` is only two Backspaces, and two typists who both begin with "the" look like `the the`. The price is that a tab which closes within those 2 s stores no mark.
 - **A Backspace by someone who has just typed is a correction,** not a replacement. That one rule stands in for the origin of each character.
 - **The first version remembered when every author had typed.** With 100 copies of a room of 1,500 in one process, that map cost 1.48 µs per entry against 1.06 for 0.1.0. Recording only typists within 64 characters gave 1.17 against 1.15.
 - **Wrong guess: any insert beside a deletion collides.** That marked a new clause before a deleted one. It now needs deleted words on that side, or an insert strictly inside the pending deletion.

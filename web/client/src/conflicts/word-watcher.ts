@@ -83,6 +83,12 @@ export class WordWatcher {
     if (local.insertedLength > 0) this.#typedAtMillis.set(author, nowMillis);
   }
 
+  /** Returns whether `edit`, which applies to the local copy, spans or touches a word whose change is pending. */
+  touchesPendingWord(edit: Edit): boolean {
+    const { firstPendingClientSeq } = this.#state;
+    return this.#words.some((word) => word.clientSeq >= firstPendingClientSeq && measureDistance(edit, word) <= 0);
+  }
+
   /** Reports a collision that an undo or an editor has found, widened to whole words. */
   reportCollision({ user, start, end }: Overlap): void {
     const length = this.#copy.getLength();

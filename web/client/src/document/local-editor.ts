@@ -3,7 +3,9 @@ import { findUndisplayedOverlaps } from "../conflicts/editor-rebase.js";
 import { RestoredRanges } from "../conflicts/restored-ranges.js";
 import { WordWatcher } from "../conflicts/word-watcher.js";
 import { Delta, type DeltaLike } from "../delta/delta.js";
-import { Edit } from "../delta/edit.js";
+import { Edit, type RangeReader } from "../delta/edit.js";
+import { getHunks } from "../delta/hunks.js";
+import { getRunText } from "../delta/runs.js";
 import type { Author } from "../protocol/authors.js";
 import { requireArgument } from "../settings.js";
 import type { SyncState } from "../sync/sync-state.js";
@@ -109,6 +111,13 @@ export class LocalEditor {
    */
   applyRemoteEntry(author: Author, logged: Edit, local: Edit): Edit {
     const repair = this.lineFormats.computeRepair(logged, local);
+    if (
+      local.deletedLength > 0 &&
+      this.watcher.touchesPendingWord(local) &&
+      deletesNewline(logged, this.#copy.getStoredContent().readRange)
+    ) {
+      this.#state.originals.requestCheck();
+    }
     this.#copy.applyEntry(logged);
     this.#followEdit(local, author.user);
     const duplicates = this.#restored.findDuplicates(local);
@@ -142,7 +151,9 @@ export class LocalEditor {
 
   #publishEdit(edit: Edit, { startsEntry, insertsFirst, isRestoring, overlaps = [] }: EditOrigin): Promise<number> {
     const queueEdit = () => this.#state.addLocalEdit(edit, !startsEntry, !isRestoring, insertsFirst).clientSeq;
+    const needsCheck = deletesNewline(edit, this.#copy.readRange);
     this.watcher.trackLocalEdit(edit, () => this.#conflicts.trackLocalEdit(edit, isRestoring === true, queueEdit));
+    if (needsCheck) this.#state.originals.requestCheck();
     const { clientSeq, saved } = this.#state.pendingEdits.at(-1)!;
     this.#restored.transformRanges(edit);
     if (isRestoring) this.#restored.addEdit(edit, clientSeq);
@@ -150,4 +161,9 @@ export class LocalEditor {
     this.#listener.handleLocalEdit(edit);
     return saved.promise;
   }
+}
+
+/** Watched words cannot show what a moved, deleted or joined line does to another change, so the owner checks that. */
+function deletesNewline(edit: Edit, readBase: RangeReader): boolean {
+  return getHunks(edit).some(({ from, to }) => from < to && getRunText(readBase(from, to)).includes("\n"));
 }

@@ -20,10 +20,11 @@ export class Originals {
     this.#state = state;
   }
 
-  /** Makes every pending edit late. */
-  handleOpened(): void {
+  /** Makes every pending edit late, so that the owner checks it if a remote entry overtakes it. */
+  requestCheck(): void {
     for (const pendingEdit of this.#state.pendingEdits) pendingEdit.createdAtMillis = -Infinity;
     if (this.#held !== null) this.#held.lateAtMillis = -Infinity;
+    this.#reportIfLate();
   }
 
   prepareRemoteEntry(): void {

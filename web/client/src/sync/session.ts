@@ -165,7 +165,7 @@ export class Session implements StreamListener {
     }
     state.user = opened.user;
     state.featureLevel = opened.featureLevel;
-    state.originals.handleOpened();
+    state.originals.requestCheck();
     this.sender.stop();
     this.#snapshot = opened.sendsSnapshot ? { opened, offset: opened.snapshotOffset } : null;
     if (opened.snapshotOffset === 0 && this.#download?.opened) this.#download = null;

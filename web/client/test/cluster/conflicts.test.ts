@@ -4,7 +4,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { afterAll, beforeAll, describe, expect, it, vi } from "vitest";
 import { startLocalCluster, type LocalCluster } from "../../../test-support/local-cluster.js";
 import { Delta, LatticeClient, type LatticeDocument } from "../../src/node.js";
-import { applyChange, describeConflicts } from "../support/conflict-pairs.js";
+import { applyChange, describeConflicts, parseEdit } from "../support/conflict-pairs.js";
 import { insertAt } from "../support/fake-cluster.js";
 
 const CLAUSE = "The seller is not liable for delay.\n";
@@ -198,6 +198,19 @@ describe.concurrent("a conflict", () => {
     applyChange(carol, "[375,000|300,000]");
     await waitForConflicts(alice, []);
     await expect(freezeDocument(id)).resolves.toHaveProperty("seq");
+  });
+
+  it.for(
+    [
+      ["is [not |]", `[${CLAUSE}|]It is valid.\n[|${CLAUSE}]`],
+      ["[|So ]The seller", `[${CLAUSE}|]`],
+      ["[|New.\n]The seller", "months.[\n|]"],
+    ].flatMap((pair) => [pair, pair.toReversed()]),
+  )("follows %j and %j by two users who are online", async ([first, second]) => {
+    const { id, alice, bob } = await openCopies();
+    await Promise.all([alice.submit(parseEdit(CONTRACT, first!)), bob.submit(parseEdit(CONTRACT, second!))]);
+    await Promise.all([alice.waitUntilSaved(), bob.waitUntilSaved()]);
+    await expect(freezeDocument(id)).rejects.toMatchObject({ code: "open_conflicts" });
   });
 
   it("follows an undo of an amount that another user has replaced again", async () => {

@@ -11,12 +11,23 @@ export async function openPair(text: string | Delta, latencyMillis = 75) {
   return { cluster, alice: await cluster.openDocument(), bob: await cluster.openDocument({ user: "bob" }) };
 }
 
-/** Applies an edit written as "before[deleted|inserted]after", whose context occurs in the text. */
-export function applyChange(document: LatticeDocument, change: string): void {
-  const [, before = "", deleted = "", inserted = "", after = ""] = /^(.*)\[(.*)\|(.*)\](.*)$/s.exec(change)!;
-  const index = document.getText().indexOf(before + deleted + after);
+/** Returns the edit of `text` that is written as "before[deleted|inserted]after", with one or more brackets. */
+export function parseEdit(text: string, change: string): Delta {
+  const parts = change.split(/[[|\]]/);
+  const index = text.indexOf(parts.filter((_, partIndex) => partIndex % 3 !== 2).join(""));
   expect(index).toBeGreaterThanOrEqual(0);
-  void document.submit(insertAt(index + before.length, inserted).delete(deleted.length), { undo: "step" });
+  const edit = new Delta().retain(index);
+  for (let partIndex = 0; partIndex + 2 < parts.length; partIndex += 3) {
+    edit
+      .retain(parts[partIndex]!.length)
+      .insert(parts[partIndex + 2]!)
+      .delete(parts[partIndex + 1]!.length);
+  }
+  return edit;
+}
+
+export function applyChange(document: LatticeDocument, change: string): void {
+  void document.submit(parseEdit(document.getText(), change), { undo: "step" });
 }
 
 /** Types `keys` at `index`, with "<" for Backspace. The caret follows remote edits as an editor's does. */
