@@ -40,6 +40,8 @@ public final class Placement {
     private final Counter planChanges;
     private final ShardLoads loads = new ShardLoads();
     private final Map<String, Versioned<ShardRecord>> shards = new TreeMap<>();
+    private final Map<String, Versioned<ShardPlan>> plans = new TreeMap<>();
+    private final ReplicaPlanCache replicaPlans;
     private @Nullable ClusterConfig config;
     private long contactStartNanos = NO_CONTACT;
 
@@ -54,6 +56,7 @@ public final class Placement {
         this.settings = settings;
         this.isElected = isElected;
         nodeTracker = new NodeTracker(loop, settings);
+        replicaPlans = new ReplicaPlanCache(settings);
         gauges = new ClusterGauges(metrics);
         planChanges = Counter.builder("lattice.coordination.plan.changes")
                 .description("Changes of a shard's planned owner or replicas")
@@ -65,6 +68,7 @@ public final class Placement {
         nodeTracker.watchNodes(store);
         store.watchTable(MetadataTable.CLUSTER, (key, record) -> config = record.value());
         store.watchTable(MetadataTable.SHARDS, shards::put);
+        store.watchTable(MetadataTable.PLANS, plans::put);
         scheduleRound();
     }
 
@@ -80,10 +84,11 @@ public final class Placement {
         }
         int shardCount = config.shardCount();
         long startNanos = loop.getNanoTime();
-        store.readTable(MetadataTable.PLANS, plans -> {
+        // The read needs a quorum, so it proves contact. The watches supply the records.
+        store.readRecord(MetadataTable.PLANS, "0", result -> {
             // After a slow read this process may have been paused, and its watches may be behind.
-            if (plans.isPresent() && loop.getNanoTime() - startNanos < 2 * ROUND_INTERVAL_NANOS) {
-                runRound(plans.get(), shardCount);
+            if (result.isPresent() && loop.getNanoTime() - startNanos < 2 * ROUND_INTERVAL_NANOS) {
+                runRound(shardCount);
             } else {
                 suspendPlanning();
             }
@@ -96,7 +101,7 @@ public final class Placement {
         gauges.setView(null);
     }
 
-    private void runRound(Map<String, Versioned<ShardPlan>> plans, int shardCount) {
+    private void runRound(int shardCount) {
         if (contactStartNanos == NO_CONTACT) {
             contactStartNanos = loop.getNanoTime();
         }
@@ -108,7 +113,7 @@ public final class Placement {
         }
         gauges.setView(cluster);
         loads.recordRound(cluster);
-        Map<Integer, List<String>> targets = ReplicaPlanner.planReplicas(cluster, settings);
+        Map<Integer, List<String>> targets = replicaPlans.getTargets(cluster);
         Map<Integer, String> owners = OwnerPlanner.planOwners(
                 cluster, targets, loads, nodeTracker::isInSlowStart, settings.maxHandoversPerSecond());
         for (ShardView shard : cluster.shards()) {
@@ -117,15 +122,15 @@ public final class Placement {
                     Objects.requireNonNull(owners.get(shard.getShard())),
                     Objects.requireNonNull(targets.get(shard.getShard())));
             if (!plan.equals(shard.plan())) {
-                writePlan(plan, plans);
+                writePlan(plan);
             }
         }
     }
 
-    /** A write that fails needs no retry: the next round reads the plans again. */
-    private void writePlan(ShardPlan plan, Map<String, Versioned<ShardPlan>> currentPlans) {
+    /** A write that fails needs no retry: the next round plans again. */
+    private void writePlan(ShardPlan plan) {
         String key = Integer.toString(plan.shard());
-        Versioned<ShardPlan> current = Objects.requireNonNull(currentPlans.get(key));
+        Versioned<ShardPlan> current = Objects.requireNonNull(plans.get(key));
         store.compareAndSet(MetadataTable.PLANS, key, current.version(), plan, outcome -> {
             if (outcome == MetadataStore.Outcome.APPLIED) {
                 planChanges.increment();

@@ -70,12 +70,14 @@ final class ControlClient implements AutoCloseable {
                 lostMembers.stream().map(MemberAddress::toString).collect(Collectors.joining(",")));
     }
 
-    /** Tries once. A member that is down, or of a release without witnesses, is left out. */
-    void sendPosition(MemberAddress member, WitnessedPosition position) {
+    /** Tries once. Returns false if {@code member} is down, or of a release without witnesses. */
+    boolean trySendPosition(MemberAddress member, WitnessedPosition position) {
         try {
             putBody(member, ControlServer.WITNESS_PATH, Json.encodeValue(position), REPORT_TIMEOUT_MILLIS);
+            return true;
         } catch (IOException exception) {
             LOGGER.debug("Cannot send position={} to coordinator={}: {}", position, member, exception.toString());
+            return false;
         }
     }
 

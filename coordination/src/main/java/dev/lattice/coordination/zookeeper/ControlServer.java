@@ -87,6 +87,10 @@ final class ControlServer implements AutoCloseable {
             int status = executeRequest(
                     exchange.getRequestMethod() + " " + exchange.getRequestURI().getPath(),
                     exchange.getRequestBody().readNBytes(MAX_BODY_BYTES));
+            if (status == HttpURLConnection.HTTP_NO_CONTENT) {
+                exchange.sendResponseHeaders(status, -1);
+                return;
+            }
             byte[] body = Json.encodeValue(supervisor.getReport());
             exchange.getResponseHeaders().set("Content-Type", "application/json");
             exchange.sendResponseHeaders(status, body.length);
@@ -105,8 +109,10 @@ final class ControlServer implements AutoCloseable {
                     supervisor.setLostMembers(Arrays.stream(new String(body, StandardCharsets.UTF_8).split(","))
                             .map(ensemble::getMember)
                             .collect(Collectors.toSet()));
-                case "PUT " + WITNESS_PATH ->
+                case "PUT " + WITNESS_PATH -> {
                     supervisor.recordPeerPosition(Json.decodeValue(body, WitnessedPosition.class));
+                    return HttpURLConnection.HTTP_NO_CONTENT;
+                }
                 default -> {
                     return HttpURLConnection.HTTP_NOT_FOUND;
                 }

@@ -161,7 +161,12 @@ final class MemberSupervisor implements AutoCloseable {
                 return;
             }
             if (positionSender == null) {
-                positionSender = new PositionSender(ensemble, self, marker, controlClient);
+                positionSender = new PositionSender(
+                        ensemble,
+                        self,
+                        marker,
+                        controlClient,
+                        () -> report.state().isServing());
             }
             server = new EmbeddedZooKeeper(ensemble, self, disk.getDatabaseDirectory(), marker);
         }

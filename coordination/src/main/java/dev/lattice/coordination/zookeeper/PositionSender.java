@@ -3,11 +3,18 @@ package dev.lattice.coordination.zookeeper;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 
-/** Tells the peers this member's position while its server runs. Each has a thread, so a silent one delays no other. */
+/**
+ * Tells the peers this member's position while its server runs. Each has a thread, so a silent one delays no other.
+ *
+ * <p>A serving member does not repeat a position that was delivered. A peer that has forgotten it becomes a witness again
+ * only after an election or a write, and both change the position of every serving member.
+ */
 final class PositionSender {
     private static final long INTERVAL_MILLIS = 250;
     private static final long STOP_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
@@ -16,8 +23,16 @@ final class PositionSender {
     private final MemberMarker marker;
     private final ControlClient controlClient;
     private final Map<MemberAddress, ScheduledExecutorService> executorsByPeer = new LinkedHashMap<>();
+    private final Map<MemberAddress, WitnessedPosition> deliveredPositions = new ConcurrentHashMap<>();
+    private final BooleanSupplier isServing;
 
-    PositionSender(Ensemble ensemble, MemberAddress self, MemberMarker marker, ControlClient controlClient) {
+    PositionSender(
+            Ensemble ensemble,
+            MemberAddress self,
+            MemberMarker marker,
+            ControlClient controlClient,
+            BooleanSupplier isServing) {
+        this.isServing = isServing;
         this.self = self;
         this.marker = marker;
         this.controlClient = controlClient;
@@ -46,7 +61,10 @@ final class PositionSender {
     }
 
     private void sendPosition(MemberAddress peer, boolean stopped) {
-        controlClient.sendPosition(
-                peer, new WitnessedPosition(self, marker.readPosition().orElse(SyncedPosition.START), stopped));
+        var position = new WitnessedPosition(self, marker.readPosition().orElse(SyncedPosition.START), stopped);
+        boolean isRedundant = isServing.getAsBoolean() && position.equals(deliveredPositions.get(peer));
+        if (!isRedundant && controlClient.trySendPosition(peer, position)) {
+            deliveredPositions.put(peer, position);
+        }
     }
 }
