@@ -156,6 +156,41 @@ class DegradedNodeTest {
     }
 
     @Test
+    void eachCellEvictsItsOwnSlowSequencer() {
+        ClusterRun cells = startRun(1, 2, 3);
+        List<SequencerHost> slowHosts = List.of(
+                cells.cluster.getSequencers().get(0),
+                cells.cluster.getSequencers().get(3));
+        assertThat(slowHosts).map(SequencerHost::getCell).doesNotHaveDuplicates();
+
+        slowHosts.forEach(host -> cells.cluster.getNetwork().impairHost(host.getName(), Duration.ofMillis(150), 0));
+        cells.runFor(Duration.ofSeconds(5));
+
+        for (SequencerHost host : slowHosts) {
+            assertOwnsNothing(cells, host, Duration.ofSeconds(5));
+        }
+        assertThat(cells.context.getPathCounts()).containsEntry(EVICTIONS + "sequencer", 6L);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1_400, 3_000, 20_000})
+    void outageAfterOneShortPauseEvictsNoGateway(int outageMillis) {
+        ClusterRun cell = startRun(1, 1, 6);
+        GatewayHost gateway = cell.cluster.getGateways().get(0);
+        gateway.pause();
+        cell.runFor(Duration.ofMillis(300));
+        gateway.resume();
+        cell.runFor(Duration.ofSeconds(3));
+
+        gateway.pause();
+        cell.runFor(Duration.ofMillis(outageMillis));
+        gateway.resume();
+        cell.runFor(Duration.ofSeconds(10));
+
+        assertThat(cell.context.getPathCounts()).doesNotContainKey(EVICTIONS + "gateway");
+    }
+
+    @Test
     void outsideObserversEvictSequencerOfCellWithoutGateways() {
         ClusterRun cells = startRun(1, 4, 2);
         SequencerHost owner = cells.faults.pickOwner();

@@ -31,7 +31,6 @@ public final class OutlierDetector {
 
     private static final int MEDIAN_MULTIPLE = 3;
 
-    /** One stall that is shorter than {@link #SILENCE_NANOS} reaches two. */
     private static final int MIN_SLOW_SECOND_COUNT = 3;
 
     /** Holds three stalls that are 5 s apart. */
@@ -62,15 +61,21 @@ public final class OutlierDetector {
             return sumNanos;
         }
 
-        /** Returns how many of the latest samples hold {@link #MIN_SLOW_SECOND_COUNT} slow ones a second apart, or 0. */
+        /** Returns how many of the latest samples hold {@link #MIN_SLOW_SECOND_COUNT} slow ones of separate seconds and probes, or 0. */
         int measureSlowSpan() {
             int slowSecondCount = 0;
-            for (int age = 0; age < WINDOW_SAMPLE_COUNT; age += isSlow[getIndex(age)] ? SAMPLES_PER_SECOND : 1) {
+            for (int age = 0; age < WINDOW_SAMPLE_COUNT; age += isSlow[getIndex(age)] ? countCoveredSamples(age) : 1) {
                 if (isSlow[getIndex(age)] && ++slowSecondCount == MIN_SLOW_SECOND_COUNT) {
                     return age + 1;
                 }
             }
             return 0;
+        }
+
+        /** Every sample during one stall shows the same unanswered probe, so the stall counts once, however long it is. */
+        private int countCoveredSamples(int age) {
+            long stallSampleCount = Math.min(WINDOW_SAMPLE_COUNT, delayNanos[getIndex(age)] / SAMPLE_INTERVAL_NANOS);
+            return Math.max(SAMPLES_PER_SECOND, (int) stallSampleCount + 1);
         }
     }
 
