@@ -22,8 +22,7 @@ public record Deployment(int cellCount, boolean usesCells, int featureLevel) {
             case CELL_ADDITION -> new Deployment(random.nextInt(1, 3), true, featureLevel);
             case CELL_REMOVAL, CELL_GATEWAYS_KILL, CELL_GATEWAYS_POWER_LOSS, CELL_GATEWAYS_PARTITION ->
                 new Deployment(2, true, featureLevel);
-            // At level 1 a typist cannot ping, and may notice a silent gateway as late as an idle reader.
-            case ZONE_ISOLATION, ZONE_PARTITION -> new Deployment(random.nextInt(1, 4), true, FeatureLevel.HIGHEST);
+            case ZONE_ISOLATION, ZONE_PARTITION -> new Deployment(random.nextInt(1, 4), true, featureLevel);
             default -> new Deployment(random.nextInt(3) == 0 ? 2 : 1, random.nextInt(4) > 0, featureLevel);
         };
     }
