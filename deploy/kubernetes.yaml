@@ -242,7 +242,6 @@ data:
         timeout http-request 10s
         timeout client 130s
         timeout server 130s
-        option forwardfor
         option http-no-delay
         retry-on conn-failure
         option redispatch 1

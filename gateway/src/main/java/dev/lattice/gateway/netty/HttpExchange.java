@@ -6,7 +6,6 @@ import dev.lattice.gateway.http.ApiRequest;
 import dev.lattice.gateway.http.ApiResponse;
 import dev.lattice.gateway.http.HttpApi;
 import dev.lattice.gateway.http.Json;
-import dev.lattice.gateway.stream.StreamHub;
 import dev.lattice.protocol.ErrorCode;
 import dev.lattice.protocol.codec.ByteChunks;
 import dev.lattice.runtime.budget.Job;
@@ -131,11 +130,6 @@ final class HttpExchange {
 
     private void openStream(String documentId) {
         HttpApi.requireValidDocumentId(documentId);
-        // A load balancer tries another gateway after a 503, but cannot see a refusal within the stream.
-        if (worker.core().getHealth().isDegraded()
-                && (head.headers().contains("X-Forwarded-For") || head.headers().contains("Forwarded"))) {
-            throw StreamHub.createDegradedRefusal();
-        }
         if (head.method().equals(HttpMethod.POST)) {
             connection.upgradeAfterRequest(channel -> HttpStream.install(worker, channel, documentId, allowedOrigin));
         } else {

@@ -135,7 +135,7 @@ public final class StreamHub {
         }
     }
 
-    public static RefusalException createDegradedRefusal() {
+    private static RefusalException createDegradedRefusal() {
         return new RefusalException(ErrorCode.UNAVAILABLE, "The gateway is much slower than the others", 0);
     }
 

@@ -16,7 +16,7 @@ class DegradedServerTest {
             BlockingWebSocket.createHandshake("deal", "lattice.v1", "X-Forwarded-For: 192.0.2.1\r\n");
 
     @Test
-    void failsReadinessAndRefusesProxiedHandshakes() throws IOException {
+    void failsReadinessButCompletesHandshakesOfLastResort() throws IOException {
         try (var fixture = new ServerFixture(config -> {})) {
             assertThat(readStatusLine(fixture, PROXIED_HANDSHAKE)).isEqualTo("HTTP/1.1 101");
 
@@ -29,7 +29,7 @@ class DegradedServerTest {
 
             assertThat(readStatusLine(fixture, "GET /readyz HTTP/1.1\r\nHost: gateway\r\n\r\n"))
                     .isEqualTo("HTTP/1.1 503");
-            assertThat(readStatusLine(fixture, PROXIED_HANDSHAKE)).isEqualTo("HTTP/1.1 503");
+            assertThat(readStatusLine(fixture, PROXIED_HANDSHAKE)).isEqualTo("HTTP/1.1 101");
             assertThat(readStatusLine(fixture, DIRECT_HANDSHAKE)).isEqualTo("HTTP/1.1 101");
         }
     }
