@@ -155,6 +155,11 @@ export class Run {
         });
       }
     };
+    const expectEviction = async (node: ClusterNode) => {
+      if (!(await node.isDegraded())) {
+        this.#violations.push({ rule: "a stalling node is evicted", detail: `${node.id} kept its work in ${name}` });
+      }
+    };
 
     printProgress(`${name} (the owner of ${record.id} is ${owner.id})`);
     const interval: FaultInterval = {
@@ -167,7 +172,7 @@ export class Run {
     };
     this.faults.push(interval);
     const reportSlowGateway = (gateway: ClusterNode) => (interval.slowGatewayUrl = `http://${gateway.getAddress()}`);
-    await fault.inject({ cluster, random, owner, followers, expectNewOwner, reportSlowGateway });
+    await fault.inject({ cluster, random, owner, followers, expectNewOwner, expectEviction, reportSlowGateway });
     interval.removedAt = getNowMillis();
     await cluster.waitUntilReady();
     interval.endedAt = getNowMillis();

@@ -15,6 +15,8 @@ export interface FaultContext {
   followers: [ClusterNode, ClusterNode];
   /** Reports a violation if `owner` still owns that document. */
   expectNewOwner: () => Promise<void>;
+  /** Reports a violation unless `node` is degraded. */
+  expectEviction: (node: ClusterNode) => Promise<void>;
   /** Names the gateway that a slowdown has chosen. */
   reportSlowGateway: (gateway: ClusterNode) => void;
 }
@@ -166,7 +168,7 @@ function createSlowdownFault(slowDown: Slowdown, target: "owner" | "follower" | 
   return {
     evictionMillis,
     needsNamespaces: slowDown !== starveNode && slowDown !== stallNode,
-    async inject({ cluster, random, owner, followers, reportSlowGateway }) {
+    async inject({ cluster, random, owner, followers, reportSlowGateway, expectEviction }) {
       const findTarget = {
         owner: () => owner,
         follower: () => followers[0],
@@ -178,7 +180,11 @@ function createSlowdownFault(slowDown: Slowdown, target: "owner" | "follower" | 
       if (target === "gateway") {
         reportSlowGateway(node);
       }
-      await slowDown(node, evictionMillis + SLOWDOWN_MILLIS);
+      await Promise.all([
+        slowDown(node, evictionMillis + SLOWDOWN_MILLIS),
+        // These stalls delay under 1% of the deliveries by 200 ms, so the p99 would not show a missing eviction.
+        slowDown === stallNode && sleep(evictionMillis).then(() => expectEviction(node)),
+      ]);
     },
   };
 }

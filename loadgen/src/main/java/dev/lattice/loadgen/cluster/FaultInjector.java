@@ -22,12 +22,15 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 
 /** Injects a workload's faults into a local cluster, one at a time, and checks that each had its intended effect. */
 public final class FaultInjector {
     private static final int READY_TIMEOUT_SECONDS = 60;
     private static final String LEADER_METRIC = "lattice_coordination_zookeeper_leader";
+    private static final Map<String, String> DEGRADED_METRICS_BY_ROLE =
+            Map.of("gateway", "lattice_gateway_degraded", "sequencer", "lattice_log_degraded");
     private static final String OWNER_ZONE = "owner-zone";
 
     private record ScheduledFault(int second, FaultSpec spec) {}
@@ -174,6 +177,9 @@ public final class FaultInjector {
                 checkOwnershipMoves(label, placement, restoreSecond);
             }
             clock.sleepUntilSecond(restoreSecond);
+            if (kind == Kind.STALL && spec.downSeconds() >= FaultEvent.STALL_DETECTION_SECONDS) {
+                checkEvictions(label, nodes);
+            }
         } finally {
             for (String nodeId : nodeIds) {
                 restore.apply(nodeId);
@@ -183,6 +189,16 @@ public final class FaultInjector {
             waitUntilReady(nodeIds);
         } finally {
             events.add(new FaultEvent(label, kind, startSecond, clock.getElapsedSeconds()));
+        }
+    }
+
+    /** Short, rare stalls delay under 1% of the deliveries by 200 ms, so the p99 would not show a missing eviction. */
+    private void checkEvictions(String label, List<Node> nodes) throws InterruptedException {
+        for (Node node : nodes) {
+            String metric = DEGRADED_METRICS_BY_ROLE.get(node.role());
+            if (metric != null && NodeProbe.sumSeries(probe.readMetrics(node), metric, "") == 0) {
+                violations.add(Check.TARGETS, "node=%s was not evicted at the end of '%s'".formatted(node.id(), label));
+            }
         }
     }
 

@@ -9,7 +9,7 @@ public record FaultEvent(String label, Kind kind, double startSecond, double end
     private static final int DEGRADATION_SECONDS = 5;
 
     /** How long a stalling node may keep its work. */
-    private static final int STALL_DETECTION_SECONDS = 15;
+    public static final int STALL_DETECTION_SECONDS = 15;
 
     public enum Kind {
         /** The cluster must recover within 10 s of the start, even while the fault lasts. */
