@@ -201,6 +201,10 @@ tests:
       - {series: 'lattice_gateway_keystroke_latency_seconds_bucket{document="busy",le="0.5"}', values: 0+1000x20}
       - {series: 'lattice_gateway_keystroke_latency_seconds_bucket{document="busy",le="+Inf"}', values: 0+1000x20}
       - {series: 'lattice_gateway_keystroke_latency_seconds_count{document="busy"}', values: 0+1000x20}
+      - {series: 'lattice_gateway_delivery_stall_seconds_bucket{document="busy",le="0.1"}', values: 0+1000x20}
+      - {series: 'lattice_gateway_delivery_stall_seconds_bucket{document="busy",le="0.2"}', values: 0+1000x20}
+      - {series: 'lattice_gateway_delivery_stall_seconds_bucket{document="busy",le="0.5"}', values: 0+1000x20}
+      - {series: 'lattice_gateway_delivery_stall_seconds_bucket{document="busy",le="+Inf"}', values: 0+1000x20}
     alert_rule_test:
       - alertname: LatticeTypingSlow
         eval_time: 15m
@@ -216,8 +220,31 @@ tests:
       - {series: 'lattice_gateway_keystroke_latency_seconds_bucket{document="busy",le="0.5"}', values: 0+1000x20}
       - {series: 'lattice_gateway_keystroke_latency_seconds_bucket{document="busy",le="+Inf"}', values: 0+1000x20}
       - {series: 'lattice_gateway_keystroke_latency_seconds_count{document="busy"}', values: 0+1000x20}
+      - {series: 'lattice_gateway_delivery_stall_seconds_bucket{document="busy",le="0.1"}', values: 0+1000x20}
+      - {series: 'lattice_gateway_delivery_stall_seconds_bucket{document="busy",le="0.2"}', values: 0+1000x20}
+      - {series: 'lattice_gateway_delivery_stall_seconds_bucket{document="busy",le="0.5"}', values: 0+1000x20}
+      - {series: 'lattice_gateway_delivery_stall_seconds_bucket{document="busy",le="+Inf"}', values: 0+1000x20}
     alert_rule_test:
       - {alertname: LatticeTypingSlow, eval_time: 15m, exp_alerts: []}
+  # 0.7% are, and a stalling gateway delays as many deliveries.
+  - interval: 1m
+    input_series:
+      - {series: 'lattice_gateway_keystroke_latency_seconds_bucket{document="busy",le="0.1"}', values: 0+993x20}
+      - {series: 'lattice_gateway_keystroke_latency_seconds_bucket{document="busy",le="0.2"}', values: 0+993x20}
+      - {series: 'lattice_gateway_keystroke_latency_seconds_bucket{document="busy",le="0.5"}', values: 0+1000x20}
+      - {series: 'lattice_gateway_keystroke_latency_seconds_bucket{document="busy",le="+Inf"}', values: 0+1000x20}
+      - {series: 'lattice_gateway_keystroke_latency_seconds_count{document="busy"}', values: 0+1000x20}
+      - {series: 'lattice_gateway_delivery_stall_seconds_bucket{document="busy",le="0.1"}', values: 0+993x20}
+      - {series: 'lattice_gateway_delivery_stall_seconds_bucket{document="busy",le="0.2"}', values: 0+993x20}
+      - {series: 'lattice_gateway_delivery_stall_seconds_bucket{document="busy",le="0.5"}', values: 0+1000x20}
+      - {series: 'lattice_gateway_delivery_stall_seconds_bucket{document="busy",le="+Inf"}', values: 0+1000x20}
+    alert_rule_test:
+      - alertname: LatticeTypingSlow
+        eval_time: 15m
+        exp_alerts:
+          - exp_labels: {severity: warning, document: busy}
+            exp_annotations:
+              summary: Over 1% of keystrokes take more than 200 ms. See "Typing is slow" in the runbook.
   # A lone typist has a slow link.
   - interval: 1m
     input_series:
@@ -226,6 +253,10 @@ tests:
       - {series: 'lattice_gateway_keystroke_latency_seconds_bucket{document="busy",le="0.5"}', values: 0+120x20}
       - {series: 'lattice_gateway_keystroke_latency_seconds_bucket{document="busy",le="+Inf"}', values: 0+120x20}
       - {series: 'lattice_gateway_keystroke_latency_seconds_count{document="busy"}', values: 0+120x20}
+      - {series: 'lattice_gateway_delivery_stall_seconds_bucket{document="busy",le="0.1"}', values: 0+1000x20}
+      - {series: 'lattice_gateway_delivery_stall_seconds_bucket{document="busy",le="0.2"}', values: 0+1000x20}
+      - {series: 'lattice_gateway_delivery_stall_seconds_bucket{document="busy",le="0.5"}', values: 0+1000x20}
+      - {series: 'lattice_gateway_delivery_stall_seconds_bucket{document="busy",le="+Inf"}', values: 0+1000x20}
     alert_rule_test:
       - {alertname: LatticeTypingSlow, eval_time: 15m, exp_alerts: []}
   # One failover, in the tenth minute.
@@ -236,6 +267,10 @@ tests:
       - {series: 'lattice_gateway_keystroke_latency_seconds_bucket{document="busy",le="0.5"}', values: 0+1000x20}
       - {series: 'lattice_gateway_keystroke_latency_seconds_bucket{document="busy",le="+Inf"}', values: 0+1000x20}
       - {series: 'lattice_gateway_keystroke_latency_seconds_count{document="busy"}', values: 0+1000x20}
+      - {series: 'lattice_gateway_delivery_stall_seconds_bucket{document="busy",le="0.1"}', values: 0+1000x20}
+      - {series: 'lattice_gateway_delivery_stall_seconds_bucket{document="busy",le="0.2"}', values: 0+1000x20}
+      - {series: 'lattice_gateway_delivery_stall_seconds_bucket{document="busy",le="0.5"}', values: 0+1000x20}
+      - {series: 'lattice_gateway_delivery_stall_seconds_bucket{document="busy",le="+Inf"}', values: 0+1000x20}
     alert_rule_test:
       - {alertname: LatticeTypingSlow, eval_time: 11m, exp_alerts: []}
   # The owners delay 2% of edits.

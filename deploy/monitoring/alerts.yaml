@@ -44,8 +44,9 @@ groups:
         annotations:
           summary: A sequencer cannot read a document. See its log, and run `lattice admin verify`.
       # Promise 5, as clients report it. Their own links count too, so it needs more than a lone typist.
+      # The product of two cumulative histograms is that of the longer wait: for the acknowledgement, or for the reader's gateway.
       - alert: LatticeTypingSlow
-        expr: histogram_quantile(0.99, sum by (le, document) (rate(lattice_gateway_keystroke_latency_seconds_bucket[2m]))) > 0.2 and sum by (document) (rate(lattice_gateway_keystroke_latency_seconds_count[2m])) > 5
+        expr: histogram_quantile(0.99, sum by (le, document) (rate(lattice_gateway_keystroke_latency_seconds_bucket[2m])) * sum by (le, document) (rate(lattice_gateway_delivery_stall_seconds_bucket[2m]))) > 0.2 and sum by (document) (rate(lattice_gateway_keystroke_latency_seconds_count[2m])) > 5
         for: 5m
         labels: {severity: warning}
         annotations:

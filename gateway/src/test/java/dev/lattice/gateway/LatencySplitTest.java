@@ -14,6 +14,7 @@ import dev.lattice.protocol.link.DocumentActivity;
 import dev.lattice.protocol.link.GatewayMessage;
 import dev.lattice.protocol.link.OwnerMessage;
 import dev.lattice.protocol.link.SlowEdit;
+import io.micrometer.core.instrument.Timer;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
@@ -63,6 +64,37 @@ class LatencySplitTest {
         sendReport(alice, 1, 400, 400);
 
         assertStages(getOnlySlowEdit(), 0, 0, 400, 0, 0);
+    }
+
+    @Test
+    void timesDeliveriesThatWaitForItsOwnStall() {
+        for (int index = 1; index < 16; index++) {
+            fixture.openEditor("reader-" + index);
+        }
+        commitForMillis(2_000);
+        Timer timer = fixture.registry
+                .get("lattice.gateway.delivery.stall")
+                .tag("document", "busy")
+                .timer();
+        assertThat(timer.totalTime(TimeUnit.MILLISECONDS)).isZero();
+        long countBefore = timer.count();
+
+        fixture.gatewayProcess.pause();
+        commitForMillis(500);
+        fixture.gatewayProcess.resume();
+        commitForMillis(500);
+
+        // 500 entries for 16 readers, of which one delivery in 32 is timed. Half of them wait 250 ms on average.
+        assertThat(timer.count() - countBefore).isCloseTo(250, within(3L));
+        assertThat(timer.totalTime(TimeUnit.MILLISECONDS) / 250).isCloseTo(125, within(20.0));
+
+        // Readers have left a gateway that was silent for this long.
+        double totalMillis = timer.totalTime(TimeUnit.MILLISECONDS);
+        fixture.gatewayProcess.pause();
+        commitForMillis(2_000);
+        fixture.gatewayProcess.resume();
+        commitForMillis(100);
+        assertThat(timer.totalTime(TimeUnit.MILLISECONDS)).isEqualTo(totalMillis);
     }
 
     @Test
@@ -119,6 +151,13 @@ class LatencySplitTest {
 
         assertThat(alice.received.getLast(ServerMessage.Failure.class).message())
                 .contains("keystrokeMicros=60001000 exceeds 60000000");
+    }
+
+    private void commitForMillis(int durationMillis) {
+        for (int elapsedMillis = 0; elapsedMillis < durationMillis; elapsedMillis += 2) {
+            fixture.first.commitInsert(DOCUMENT, "a");
+            fixture.runMillis(2);
+        }
     }
 
     private void stallGateway() {

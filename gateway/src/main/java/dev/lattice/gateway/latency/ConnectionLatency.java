@@ -41,7 +41,7 @@ public final class ConnectionLatency {
 
     public void handleReport(LatencyReport report, long nowNanos) {
         for (int index = 0; index < report.getKeystrokeCount(); index++) {
-            document.selectKeystrokeTimer(nowNanos).record(report.getKeystrokeMicros(index), TimeUnit.MICROSECONDS);
+            document.selectTimers(nowNanos).keystroke().record(report.getKeystrokeMicros(index), TimeUnit.MICROSECONDS);
         }
         EditTiming timing = getSlot(report.getClientSeq());
         long roundTripNanos = TimeUnit.MICROSECONDS.toNanos(report.getRoundTripMicros());

@@ -2,7 +2,6 @@ package dev.lattice.gateway.latency;
 
 import dev.lattice.gateway.latency.EditTiming.State;
 import dev.lattice.protocol.Entry;
-import io.micrometer.core.instrument.Timer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -44,9 +43,10 @@ public final class DocumentLatency {
     }
 
     /** @param replicationMicros how long the owner waited for a quorum to store {@code entries} */
-    public void handleEntries(List<byte[]> entries, int replicationMicros) {
+    public void handleEntries(List<byte[]> entries, int replicationMicros, int readerCount) {
         long nowNanos = monitor.loop.getNanoTime();
         countEntries(entries.size(), nowNanos);
+        monitor.recordDeliveries(selectTimers(nowNanos).deliveryStall(), (long) entries.size() * readerCount, nowNanos);
         if (connectionsByAuthor.isEmpty()) {
             return;
         }
@@ -76,8 +76,8 @@ public final class DocumentLatency {
     }
 
     /** Busy documents have their own histogram: they are few, and one's owner may be slow while most keystrokes are not. */
-    Timer selectKeystrokeTimer(long nowNanos) {
-        return nowNanos - busyUntilNanos < 0 ? monitor.metrics.busyKeystroke : monitor.metrics.quietKeystroke;
+    LatencyMetrics.DocumentTimers selectTimers(long nowNanos) {
+        return nowNanos - busyUntilNanos < 0 ? monitor.metrics.busy : monitor.metrics.quiet;
     }
 
     private void countEntries(int entryCount, long nowNanos) {

@@ -4,6 +4,7 @@ import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
 import java.time.Duration;
+import java.util.function.BiFunction;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
@@ -14,8 +15,11 @@ public final class LatencyMetrics {
 
     private static final int[] COARSE_STEPS = {100, 200, 500};
 
-    final Timer busyKeystroke;
-    final Timer quietKeystroke;
+    /** The histograms of busy or of quiet documents. They have the same buckets, which the dashboard multiplies. */
+    record DocumentTimers(Timer keystroke, Timer deliveryStall) {}
+
+    final DocumentTimers busy;
+    final DocumentTimers quiet;
     final Timer clientWait;
     final Timer clientLink;
     final Timer gateway;
@@ -24,8 +28,8 @@ public final class LatencyMetrics {
     final Counter slowEdits;
 
     public LatencyMetrics(MeterRegistry registry) {
-        busyKeystroke = createKeystrokeTimer(registry, "busy");
-        quietKeystroke = createKeystrokeTimer(registry, "quiet");
+        busy = createDocumentTimers(registry, "busy");
+        quiet = createDocumentTimers(registry, "quiet");
         clientWait = createStageTimer(registry, "client_wait");
         clientLink = createStageTimer(registry, "client_link");
         gateway = createStageTimer(registry, "gateway");
@@ -36,13 +40,19 @@ public final class LatencyMetrics {
                 .register(registry);
     }
 
-    private static Timer createKeystrokeTimer(MeterRegistry registry, String documentClass) {
-        return Timer.builder("lattice.gateway.keystroke.latency")
-                .description(
-                        "From a keystroke to its acknowledgement, as clients report it. A busy document has 20 edits/s or more")
+    private static DocumentTimers createDocumentTimers(MeterRegistry registry, String documentClass) {
+        BiFunction<String, String, Timer> createTimer = (name, description) -> Timer.builder(name)
+                .description(description)
                 .tag("document", documentClass)
                 .serviceLevelObjectives(listBounds(FINE_STEPS))
                 .register(registry);
+        return new DocumentTimers(
+                createTimer.apply(
+                        "lattice.gateway.keystroke.latency",
+                        "From a keystroke to its acknowledgement, as clients report it. A busy document has 20 edits/s or more"),
+                createTimer.apply(
+                        "lattice.gateway.delivery.stall",
+                        "How long an entry waited for this gateway to run, for a sample of the deliveries to readers"));
     }
 
     private static Timer createStageTimer(MeterRegistry registry, String stage) {

@@ -3,6 +3,7 @@ package dev.lattice.gateway.latency;
 import dev.lattice.protocol.client.LatencyReport;
 import dev.lattice.runtime.EventLoop;
 import dev.lattice.runtime.health.StallMeter;
+import io.micrometer.core.instrument.Timer;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -13,12 +14,16 @@ public final class LatencyMonitor {
     /** The bound of promise 5. */
     private static final long SLOW_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
+    /** One delivery in this many is timed, so that a large room does not pay for a histogram update per reader. */
+    private static final int DELIVERY_SAMPLE_PERIOD = 32;
+
     final EventLoop loop;
     final LatencyMetrics metrics;
     final StallMeter stalls;
 
     private final SlowEditLog slowEdits;
     private final LatencyReport report = new LatencyReport();
+    private long unsampledDeliveryCount;
 
     public LatencyMonitor(EventLoop loop, LatencyMetrics metrics) {
         this.loop = loop;
@@ -38,6 +43,14 @@ public final class LatencyMonitor {
 
     public SlowEditLog getSlowEdits() {
         return slowEdits;
+    }
+
+    /** A stall of this gateway also delays other gateways' edits to its readers, which no acknowledgement shows. */
+    void recordDeliveries(Timer timer, long deliveryCount, long nowNanos) {
+        unsampledDeliveryCount += deliveryCount;
+        for (; unsampledDeliveryCount >= DELIVERY_SAMPLE_PERIOD; unsampledDeliveryCount -= DELIVERY_SAMPLE_PERIOD) {
+            timer.record(stalls.sampleSocketWaitNanos(nowNanos), TimeUnit.NANOSECONDS);
+        }
     }
 
     /** Records the stages that a report can change, and frees {@code timing}. */

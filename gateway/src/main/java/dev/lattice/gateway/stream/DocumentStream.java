@@ -259,7 +259,7 @@ final class DocumentStream extends TimerWheel.Task implements SubscriptionListen
 
     @Override
     public void onEntries(long firstSeq, List<byte[]> entries, int replicationMicros) {
-        latency.handleEntries(entries, replicationMicros);
+        latency.handleEntries(entries, replicationMicros, fanOut.getReaderCount());
         cache.addEntries(firstSeq, entries);
         headSeq = Math.max(headSeq, firstSeq + entries.size() - 1);
         fanOut.scheduleFlush();

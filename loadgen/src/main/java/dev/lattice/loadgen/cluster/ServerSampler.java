@@ -2,6 +2,7 @@ package dev.lattice.loadgen.cluster;
 
 import dev.lattice.loadgen.cluster.ClusterControl.Node;
 import dev.lattice.loadgen.measure.RunClock;
+import dev.lattice.loadgen.report.DashboardSample;
 import dev.lattice.loadgen.report.ServerUsage;
 import dev.lattice.loadgen.workload.Workload;
 import java.io.IOException;
@@ -40,8 +41,9 @@ public final class ServerSampler {
         cpuThread.setDaemon(true);
         cpuThread.start();
 
-        var counters = new IncreaseTracker();
-        var buckets = new IncreaseTracker();
+        var counters = new IncreaseTracker<String>();
+        var buckets = new IncreaseTracker<DashboardSample.Bucket>();
+        var dashboardSamples = new ArrayList<DashboardSample>();
         var samples = new ArrayList<ServerUsage.NodeSample>();
         int stepSeconds = Math.max(2, workload.durationSeconds() / MAX_METRICS_SAMPLES);
         for (int second = workload.warmupSeconds();
@@ -56,20 +58,24 @@ public final class ServerSampler {
                     String name = NodeProbe.getMetricName(series);
                     if (name.startsWith("lattice_") && name.endsWith("_total")) {
                         counters.addSample(name, node.pid() + series, value, isFirst);
-                    } else if (name.equals("lattice_gateway_keystroke_latency_seconds_bucket")) {
-                        buckets.addSample(series.replaceAll(".*le=\"|\".*", ""), node.pid() + series, value, isFirst);
+                    } else if (name.equals(DashboardSample.KEYSTROKE_METRIC)
+                            || name.equals(DashboardSample.STALL_METRIC)) {
+                        buckets.addSample(
+                                DashboardSample.Bucket.parseSeries(name, series), node.pid() + series, value, isFirst);
                     }
                 });
                 if (!metrics.isEmpty()) {
                     sampleNode(node, sampleSecond, metrics).ifPresent(samples::add);
                 }
             }
+            dashboardSamples.add(new DashboardSample(sampleSecond, Map.copyOf(buckets.increases)));
         }
-        return new ServerUsage(cpuSecondsByRole.get(), counters.increases, buckets.increases, samples);
+        return new ServerUsage(
+                new TreeMap<>(cpuSecondsByRole.get()), new TreeMap<>(counters.increases), dashboardSamples, samples);
     }
 
     private Map<String, Double> sampleCpuSeconds() throws InterruptedException {
-        var cpuSeconds = new IncreaseTracker();
+        var cpuSeconds = new IncreaseTracker<String>();
         for (int second = workload.warmupSeconds(); second <= workload.computeStopSecond(); second++) {
             clock.sleepUntilSecond(second);
             boolean isFirst = second == workload.warmupSeconds();
@@ -107,14 +113,14 @@ public final class ServerSampler {
     }
 
     /** Sums the increases of cumulative values. A source that appears after the first sample started at zero. */
-    private static final class IncreaseTracker {
+    private static final class IncreaseTracker<K> {
         private final Map<String, Double> previousValues = new HashMap<>();
-        private final Map<String, Double> increases = new TreeMap<>();
+        private final Map<K, Double> increases = new HashMap<>();
 
-        void addSample(String name, String source, double value, boolean isFirst) {
+        void addSample(K key, String source, double value, boolean isFirst) {
             double increase = isFirst ? 0 : value - previousValues.getOrDefault(source, 0.0);
             previousValues.put(source, value);
-            increases.merge(name, increase, Double::sum);
+            increases.merge(key, increase, Double::sum);
         }
     }
 }

@@ -152,22 +152,45 @@ final class LatencyAnalysis {
         return targets;
     }
 
-    /** Compares the dashboard with the generators, over all keystrokes of a run that has a stall or a lost zone. */
-    Optional<TargetResult> compareDashboard(ServerUsage usage) {
-        if (usage.keystrokeBuckets().isEmpty()
-                || faults.stream()
-                        .noneMatch(fault ->
-                                fault.kind() == FaultEvent.Kind.STALL || fault.kind() == FaultEvent.Kind.ZONE)) {
+    /** Compares the dashboard with the generators' keystroke-to-screen p99 of the worst group, over each stall and lost zone. */
+    List<TargetResult> compareDashboard(List<DashboardSample> samples) {
+        var targets = new ArrayList<TargetResult>();
+        for (FaultEvent fault : faults) {
+            if (fault.kind() == FaultEvent.Kind.STALL || fault.kind() == FaultEvent.Kind.ZONE) {
+                compareDashboard(samples, fault).ifPresent(targets::add);
+            }
+        }
+        return targets;
+    }
+
+    /** Returns nothing if the gateways export no latency, as those of release 0.2.0. */
+    private Optional<TargetResult> compareDashboard(List<DashboardSample> samples, FaultEvent fault) {
+        DashboardSample start = samples.get(0);
+        DashboardSample end = start;
+        for (DashboardSample sample : samples) {
+            start = sample.second() <= fault.startSecond() ? sample : start;
+            end = fault.affectsSecond(end.second()) || end.second() < fault.startSecond() ? sample : end;
+        }
+        if (end.counts().isEmpty()) {
             return Optional.empty();
         }
-        var saves = new LatencyTimeline();
-        latencyClasses.forEach(latencyClass ->
-                saves.addAll(measurements.getTimeline(Measurements.buildSaveName(latencyClass.name()))));
-        double generatorMillis = saves.summarize(this::isMeasured).p99Millis();
-        double dashboardMillis = usage.computeKeystrokeP99Millis();
+        int firstSecond = start.second();
+        int untilSecond = end.second();
+        double generatorMillis = 0;
+        for (DocumentGroup group : workload.groups()) {
+            var deliveries = new LatencyTimeline();
+            listClassNames(group).forEach(name -> deliveries.addAll(measurements.getTimeline(name)));
+            generatorMillis = Math.max(
+                    generatorMillis,
+                    deliveries
+                            .summarize(second -> second >= firstSecond && second < untilSecond)
+                            .p99Millis());
+        }
+        double dashboardMillis = end.computeP99Millis(start);
         return Optional.of(new TargetResult(
-                "Error of the dashboard's p99 (%s ms; all saves, faults included: %s ms)"
+                "Error of the dashboard's p99 in '%s' (%s ms, against %s)"
                         .formatted(
+                                fault.label(),
                                 ReportFormatter.formatMillis(dashboardMillis),
                                 ReportFormatter.formatMillis(generatorMillis)),
                 100 * Math.abs(dashboardMillis / generatorMillis - 1),

@@ -109,7 +109,7 @@ public final class ResultMerger {
         var targets = new ArrayList<>(analysis.listFaultTargets());
         targets.addAll(costs.listTargets());
         if (serverUsage != null) {
-            analysis.compareDashboard(serverUsage).ifPresent(targets::add);
+            targets.addAll(analysis.compareDashboard(serverUsage.dashboardSamples()));
         }
         targets.stream()
                 .filter(target -> !target.isMet())

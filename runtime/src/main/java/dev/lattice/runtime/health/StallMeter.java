@@ -15,6 +15,7 @@ public final class StallMeter {
     private long lastRunNanos;
     private long stallStartNanos;
     private long stallEndNanos;
+    private boolean isFirstTurn;
 
     public StallMeter(EventLoop loop) {
         this.loop = loop;
@@ -41,6 +42,18 @@ public final class StallMeter {
                 : 0;
     }
 
+    /**
+     * Draws the time that a message which is read at {@code nowNanos} has waited for a stall. The loop's first turn after a
+     * stall reads what arrived during it, at evenly distributed times. A stall of {@link OutlierDetector#SILENCE_NANOS} is
+     * an outage and counts as no wait, because clients and peers have then stopped waiting for this node.
+     */
+    public long sampleSocketWaitNanos(long nowNanos) {
+        recordRun(nowNanos);
+        return isFirstTurn && stallEndNanos - stallStartNanos < OutlierDetector.SILENCE_NANOS
+                ? nowNanos - loop.getRandom().nextLong(stallStartNanos, stallEndNanos)
+                : 0;
+    }
+
     private void handleTick() {
         recordRun(loop.getNanoTime());
         loop.schedule(TICK_NANOS, this::handleTick);
@@ -51,6 +64,9 @@ public final class StallMeter {
         if (nowNanos - lastRunNanos >= MIN_STALL_NANOS) {
             stallStartNanos = lastRunNanos;
             stallEndNanos = nowNanos;
+            isFirstTurn = true;
+            // A timer that is not yet due runs only after the sockets have been read.
+            loop.schedule(TimeUnit.MILLISECONDS.toNanos(1), () -> isFirstTurn = false);
         }
         lastRunNanos = Math.max(lastRunNanos, nowNanos);
     }
