@@ -11,6 +11,11 @@ public final class JavaLauncher {
 
     /** Returns the command for {@code lattice ARGUMENTS}. The first argument selects conf/NAME.jvm. */
     public static List<String> createCommand(List<String> arguments) {
+        return createCommand(arguments, List.of());
+    }
+
+    /** Like {@link #createCommand(List)}, and adds conf/NAME.jvm for each of {@code extraProfiles}. */
+    public static List<String> createCommand(List<String> arguments, List<String> extraProfiles) {
         String homeDirectory = System.getProperty("lattice.home");
         if (homeDirectory == null) {
             throw new IllegalStateException(
@@ -18,11 +23,13 @@ public final class JavaLauncher {
         }
         var command = new ArrayList<String>();
         command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
-        command.add("@" + Path.of(homeDirectory, "conf", arguments.get(0) + ".jvm"));
+        var profiles = new ArrayList<>(List.of(arguments.get(0)));
         if (System.getProperty("os.name").equals("Linux")
                 && List.of("gateway", "sequencer").contains(arguments.get(0))) {
-            command.add("@" + Path.of(homeDirectory, "conf", "linux.jvm"));
+            profiles.add("linux");
         }
+        profiles.addAll(extraProfiles);
+        profiles.forEach(profile -> command.add("@" + Path.of(homeDirectory, "conf", profile + ".jvm")));
         Arrays.stream(System.getenv().getOrDefault("LATTICE_JAVA_OPTS", "").split("\\s+"))
                 .filter(option -> !option.isEmpty())
                 .forEach(command::add);

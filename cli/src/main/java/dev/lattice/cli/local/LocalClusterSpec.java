@@ -77,6 +77,11 @@ public record LocalClusterSpec(
                 .toList();
     }
 
+    /** Returns the files in conf/ that every node adds to its role's, on a machine with {@code coreCount} cores. */
+    List<String> listJvmProfiles(int coreCount) {
+        return coreCount < listNodes().size() ? List.of("shared-cores") : List.of();
+    }
+
     public List<String> listAddresses(String role) {
         return listNodes().stream()
                 .filter(node -> node.role().equals(role))

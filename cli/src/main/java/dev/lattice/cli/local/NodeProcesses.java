@@ -63,7 +63,8 @@ final class NodeProcesses {
                 arguments.add("--advertise-url=" + manifest.spec().getAdvertisedUrl(spec));
             }
         }
-        List<String> command = JavaLauncher.createCommand(arguments);
+        List<String> command = JavaLauncher.createCommand(
+                arguments, manifest.spec().listJvmProfiles(Runtime.getRuntime().availableProcessors()));
         command.add(1, LocalNode.createProcessLabel(node.dataDir()));
         try {
             Files.createDirectories(Path.of(node.dataDir()));
