@@ -62,7 +62,7 @@ final class CheckRunner {
         long afterSeq = lastCheckedSeq;
         document.getTasks()
                 .readCommitted(
-                        TaskClass.LOOKUP,
+                        TaskClass.CHECK_LOOKUP,
                         reader ->
                                 reader.getConflicts().findPendingCheck(afterSeq).orElseThrow(),
                         check -> runCheck(check, 1),
