@@ -67,7 +67,7 @@ run_suite() {
     release) scripts/test-release.sh ;;
     java)
       # Error Prone sees only the files that are compiled, so incremental compilation state is removed first.
-      rm -rf ./*/target/maven-status
+      rm -rf ./*/target/{maven-status,classes,test-classes}
       mvn -B --no-transfer-progress --fail-at-end -Plint -T 0.5C "-DargLine=-Djava.io.tmpdir='$TMPDIR'" spotless:check test
       ;;
   esac
