@@ -26,9 +26,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** The sequencer's side of the gateway links, for a cluster with one shard. */
 public final class FakeSequencer {
@@ -58,6 +61,9 @@ public final class FakeSequencer {
 
     /** While set, subscriptions wait for {@link #answerHeldSubscriptions}. */
     public boolean holdsSubscriptions;
+
+    /** If set, converts whole documents off the loop, as an owner does, which therefore keeps answering probes. */
+    public @Nullable Executor contentExecutor;
 
     List<String> outlierGateways = List.of();
 
@@ -281,7 +287,21 @@ public final class FakeSequencer {
             if (request instanceof DocumentRequest.Cancel) {
                 return;
             }
-            DocumentResponse realResponse = answerRequest(documentId, request);
+            if (contentExecutor != null
+                    && (request instanceof DocumentRequest.CreateFromParts
+                            || request instanceof DocumentRequest.ReadContent)) {
+                CompletableFuture.supplyAsync(() -> answerRequest(documentId, request), contentExecutor)
+                        .thenAcceptAsync(response -> sendResponse(link, requestId, response), loop::execute)
+                        .exceptionally(failure -> {
+                            loop.execute(link::close);
+                            return null;
+                        });
+            } else {
+                sendResponse(link, requestId, answerRequest(documentId, request));
+            }
+        }
+
+        private void sendResponse(Link link, long requestId, DocumentResponse realResponse) {
             DocumentResponse response = forcedResponses.isEmpty() ? realResponse : forcedResponses.remove();
             if (splitsContents && response instanceof DocumentResponse.Content content) {
                 var part = new DocumentResponse.ContentPart(

@@ -18,6 +18,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ForkJoinPool;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -76,6 +77,7 @@ class HttpServerTest {
                 200,
                 "{'id':'empty','seq':1,'content':{'ops':[{'insert':'\\n'}]}}");
 
+        fixture.runOnSequencer(owner -> owner.contentExecutor = ForkJoinPool.commonPool());
         String text = "合".repeat(10_000_000);
         HttpRequest.Builder request = createRequest("PUT", "/v1/documents/large", ADMIN, "{'text':'" + text + "'}");
         assertThat(send(request.expectContinue(true)).statusCode()).isEqualTo(201);
