@@ -298,7 +298,7 @@ export class LiveDocument extends Emitter<Api.DocumentEvents> implements Api.Lat
     if (message.type === "heartbeat") {
       if (message.hasChecksum && message.seq === this.seq) this.#copy.verifyChecksum(message.checksum);
     } else if (message.type === "presence") {
-      this.#participants?.handleUpdates(message.updates);
+      this.#participants?.handleMessage(message);
       this.#selection.handleUpdates(message.updates);
     } else if (message.type === "opened") {
       this.#participants?.handleOpened(message.headSeq);

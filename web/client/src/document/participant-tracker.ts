@@ -1,11 +1,11 @@
 import type { Edit } from "../delta/edit.js";
 import type { Author } from "../protocol/authors.js";
-import type { PresenceUpdate } from "../protocol/server-messages.js";
+import type { MessageOf } from "../protocol/server-messages.js";
 import type { SyncState } from "../sync/sync-state.js";
 import type { Participant } from "../types.js";
 import { Timer } from "../util/timer.js";
 
-/** A little over the interval at which participants repeat their selections. */
+/** A little over the interval at which participants repeat their selections if the servers hold no list. */
 const EXPIRY_CHECK_MILLIS = 21_000;
 /** A participant is forgotten after this many whole check intervals without news. */
 const MAX_SILENT_CHECK_COUNT = 3;
@@ -21,8 +21,9 @@ interface TrackedParticipant {
   end: number;
   /** Whether the head of the selection is its start. */
   isBackward: boolean;
-  /** The participant's last entry that moved its cursor. */
-  lastEditSeq: number;
+  /** The version of the last report, or of the participant's last entry that moved its cursor. */
+  movedSeq: number;
+  isListed: boolean;
   silentCheckCount: number;
 }
 
@@ -69,15 +70,16 @@ export class ParticipantTracker {
     const participant = known ?? (seq > this.#headSeqAtOpen ? this.#addParticipant(author) : undefined);
     if (participant === undefined) return;
     if (seq > this.#headSeqAtOpen) participant.silentCheckCount = 0;
-    const changesText = logged.insertedLength + logged.deletedLength > 0;
-    if (changesText && seq > participant.seq) {
-      participant.seq = participant.lastEditSeq = seq;
-      participant.start = participant.end = logged.index + logged.baseLength + logged.lengthChange;
+    const cursor = findAuthorCursor(logged);
+    if (cursor !== null && seq > participant.seq) {
+      participant.seq = participant.movedSeq = seq;
+      participant.start = participant.end = cursor;
     }
   }
 
-  handleUpdates(updates: readonly PresenceUpdate[]): void {
+  handleMessage({ updates, startsList, endsList }: MessageOf<"presence">): void {
     const { user, clientId } = this.#state;
+    if (startsList) for (const participant of this.#participants.values()) participant.isListed = false;
     for (const { author, name, isPresent, seq, anchor, head } of updates) {
       if (author.user === user && author.clientId === clientId) continue;
       if (!isPresent) {
@@ -86,16 +88,21 @@ export class ParticipantTracker {
       }
       const participant = this.#participants.get(author.key) ?? this.#addParticipant(author);
       if (participant === undefined) continue;
-      Object.assign(participant, { name, silentCheckCount: 0 });
+      Object.assign(participant, { name, isListed: true, silentCheckCount: 0 });
       // A report from before the participant's last edit would move its cursor back.
-      const minSeq = Math.max(participant.lastEditSeq, this.#state.recentEntries.firstSeq);
-      if (seq < minSeq) continue;
+      if (seq < Math.max(participant.movedSeq, this.#state.recentEntries.firstSeq)) continue;
       Object.assign(participant, {
         seq,
+        movedSeq: seq,
         start: Math.min(anchor, head),
         end: Math.max(anchor, head),
         isBackward: head < anchor,
       });
+    }
+    if (endsList) {
+      for (const [key, { name, isListed }] of this.#participants) {
+        if (name !== null && !isListed) this.#participants.delete(key);
+      }
     }
     this.#hasChanged = true;
   }
@@ -141,7 +148,8 @@ export class ParticipantTracker {
       start: 0,
       end: 0,
       isBackward: false,
-      lastEditSeq: 0,
+      movedSeq: 0,
+      isListed: false,
       silentCheckCount: 0,
     };
     this.#participants.set(author.key, participant);
@@ -152,11 +160,17 @@ export class ParticipantTracker {
   #removeSilentParticipants(): void {
     const previousCount = this.#participants.size;
     for (const [key, participant] of this.#participants) {
+      if (participant.name !== null && this.#state.receivesPresenceList) continue;
       if (++participant.silentCheckCount > MAX_SILENT_CHECK_COUNT) this.#participants.delete(key);
     }
     if (this.#participants.size > 0) this.#expiryTimer.setDelay(EXPIRY_CHECK_MILLIS);
     if (this.#participants.size < previousCount) this.#onChange(false);
   }
+}
+
+/** Returns where `edit` leaves its author's cursor, or null if it changes no text. */
+export function findAuthorCursor(edit: Edit): number | null {
+  return edit.insertedLength + edit.deletedLength > 0 ? edit.index + edit.baseLength + edit.lengthChange : null;
 }
 
 function transformSelection(participant: TrackedParticipant, logged: Edit): void {

@@ -5,10 +5,11 @@ import type { Stream } from "../sync/stream.js";
 import type { SyncState } from "../sync/sync-state.js";
 import type { Selection } from "../types.js";
 import { Timer } from "../util/timer.js";
+import { findAuthorCursor } from "./participant-tracker.js";
 
 const MIN_INTERVAL_MILLIS = 500;
 const KEEPALIVE_INTERVAL_MILLIS = 20_000;
-/** Every client answers a newcomer, so the answers are spread out and at most this frequent. */
+/** Without a list every client answers a newcomer, so the answers are spread out and at most this frequent. */
 const INTRODUCTION_INTERVAL_MILLIS = 2000;
 
 /** Follows this user's selection through edits, and reports it by the rules under "Presence" in docs/protocol.md. */
@@ -20,7 +21,7 @@ export class SelectionPublisher {
   #selection: Selection | null = null;
   #sentAtMillis = -Infinity;
   #dueAtMillis = Infinity;
-  /** Whether the last report was made with pending edits, whose text a reported position cannot point into. */
+  /** Whether others will misplace the selection once the pending edits are logged. */
   #isReportApproximate = false;
 
   constructor(state: SyncState, stream: Stream) {
@@ -42,6 +43,10 @@ export class SelectionPublisher {
       anchor: edit.transformPosition(anchor, !isOwnEdit),
       head: edit.transformPosition(head, !isOwnEdit),
     };
+    const cursor = isOwnEdit ? findAuthorCursor(edit) : null;
+    if (cursor !== null && (cursor !== this.#selection.anchor || cursor !== this.#selection.head)) {
+      this.#isReportApproximate = true;
+    }
   }
 
   handleAcknowledgement(): void {
@@ -51,9 +56,8 @@ export class SelectionPublisher {
   /** After a change of gateway, the previous one's report of a departure can follow this client's selection. */
   handleUpdates(updates: readonly PresenceUpdate[]): void {
     const { user, clientId } = this.#state;
-    if (updates.some(({ author, isPresent }) => !isPresent && author.user === user && author.clientId === clientId)) {
-      this.requestReport();
-    }
+    const own = updates.find(({ author }) => author.user === user && author.clientId === clientId);
+    if (own !== undefined && (!own.isPresent || own.needsReport)) this.requestReport();
   }
 
   requestReport(): void {
@@ -61,6 +65,7 @@ export class SelectionPublisher {
   }
 
   requestIntroduction(): void {
+    if (this.#state.receivesPresenceList) return;
     const jitteredMillis = performance.now() + (Math.random() * INTRODUCTION_INTERVAL_MILLIS) / 2;
     this.#scheduleReport(Math.max(this.#sentAtMillis + INTRODUCTION_INTERVAL_MILLIS, jitteredMillis));
   }
@@ -83,6 +88,6 @@ export class SelectionPublisher {
     this.#isReportApproximate = state.pendingEdits.length > 0;
     this.#sentAtMillis = performance.now();
     this.#dueAtMillis = Infinity;
-    this.#scheduleReport(this.#sentAtMillis + KEEPALIVE_INTERVAL_MILLIS);
+    if (!state.receivesPresenceList) this.#scheduleReport(this.#sentAtMillis + KEEPALIVE_INTERVAL_MILLIS);
   }
 }

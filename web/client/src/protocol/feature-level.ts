@@ -10,4 +10,6 @@ export const FEATURE_LEVELS = {
   originals: 3,
   marks: 3,
   latencyReports: 3,
+  presenceLists: 3,
+  stableHeartbeatInterval: 3,
 } as const;

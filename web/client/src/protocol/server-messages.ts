@@ -60,7 +60,12 @@ const DECODERS = {
   }),
   // MOVE, which gateways of release 0.2.0 send.
   24: () => ({ type: "route" as const, redirects: false, urls: [] as string[], key: 0, movesNow: true }),
-  25: (reader: ByteReader) => ({ type: "presence" as const, updates: readPresenceUpdates(reader) }),
+  25: (reader: ByteReader) => ({
+    type: "presence" as const,
+    updates: readPresenceUpdates(reader),
+    startsList: readAppendedVarint(reader, 0) === 1,
+    endsList: readAppendedVarint(reader, 0) === 1,
+  }),
   26: (reader: ByteReader) => ({
     type: "tokenAccepted" as const,
     role: reader.readString() as Role,
@@ -141,5 +146,6 @@ function readPresenceUpdate(reader: ByteReader) {
     seq: reader.readVarint(),
     anchor: reader.readVarint(),
     head: reader.readVarint(),
+    needsReport: readAppendedVarint(reader, 0) === 1,
   };
 }

@@ -53,6 +53,7 @@ export class Connection implements SocketListener, InboxHandler {
   #pingAtMillis = performance.now() + PING_INTERVAL_MILLIS;
   #isSilenceSuspected = false;
   #acceptsReports = false;
+  #hasStableInterval = false;
   #queuedReports: ByteWriter | null = null;
 
   constructor(
@@ -136,7 +137,7 @@ export class Connection implements SocketListener, InboxHandler {
 
   handleEntry(seq: number, author: Author, clientSeq: number, edit: Edit): void {
     this.isEstablished = true;
-    this.#intervalMillis = ACTIVE_INTERVAL_MILLIS;
+    if (!this.#hasStableInterval) this.#intervalMillis = ACTIVE_INTERVAL_MILLIS;
     this.#receiver.handleEntry(seq, author, clientSeq, edit);
   }
 
@@ -146,6 +147,7 @@ export class Connection implements SocketListener, InboxHandler {
       this.#intervalMillis = message.intervalMillis;
     } else if (message.type === "opened") {
       this.#acceptsReports = message.featureLevel >= FEATURE_LEVELS.latencyReports;
+      this.#hasStableInterval = message.featureLevel >= FEATURE_LEVELS.stableHeartbeatInterval;
       this.supportsParts = message.featureLevel >= FEATURE_LEVELS.transferParts;
     }
     this.#listener.handleMessage(this, message);

@@ -76,6 +76,11 @@ export class SyncState {
     return this.pendingEdits.reduceRight((result, { edit }) => edit.revertPosition(result), index);
   }
 
+  /** Whether the servers hold the list of participants, so that nobody repeats a selection or answers a newcomer. */
+  get receivesPresenceList(): boolean {
+    return this.featureLevel >= FEATURE_LEVELS.presenceLists;
+  }
+
   /** Throws unless another local edit fits in the queue. */
   requireCapacity(): void {
     if (this.pendingEdits.length >= MAX_PENDING_EDIT_COUNT) {

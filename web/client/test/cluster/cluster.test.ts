@@ -106,6 +106,9 @@ describe("without faults", () => {
     await expect
       .poll(() => reader.getParticipants())
       .toMatchObject([{ name: "alice", selection: { anchor: 1, head: 3 } }]);
+    await reader.submit(new Delta().insert("Oh, "));
+    const newcomer = await second!.openDocument("basic");
+    await expect.poll(() => newcomer.getParticipants()).toMatchObject([{ selection: { anchor: 5, head: 7 } }]);
     writer.close();
     await expect.poll(() => reader.getParticipants()).toEqual([]);
   });

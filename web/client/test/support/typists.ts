@@ -8,6 +8,7 @@ const FIRST_KEY_CODE = 0x3400;
 /** Promise 4 allows 10 s for a fault. */
 export const RECOVERY_TIMEOUT_MILLIS = 10_000;
 const CONVERGENCE_TIMEOUT_MILLIS = 2000;
+const IDLE_HEARTBEAT_MILLIS = 4000;
 
 /** Inserts unique characters, and formats text, in every copy. Returns a function that stops and returns the keys. */
 export function startTyping(documents: readonly LatticeDocument[]): () => string[] {
@@ -58,6 +59,6 @@ export async function expectConvergence(
       .sort(),
   ).toEqual(keys);
   // By then, heartbeats have carried the stored checksum.
-  await sleep(CONVERGENCE_TIMEOUT_MILLIS);
+  await sleep(IDLE_HEARTBEAT_MILLIS);
   expect(getStatuses()).toEqual(expectedStatuses);
 }

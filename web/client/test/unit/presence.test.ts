@@ -1,11 +1,12 @@
 import { expect, it } from "vitest";
 import { Delta } from "../../src/delta/delta.js";
+import { ByteWriter } from "../../src/protocol/byte-writer.js";
 import { advanceTime, FakeCluster, insertAt, recordEvents, useFakeTimers } from "../support/fake-cluster.js";
 
 useFakeTimers();
 
-async function openTwoUsers(text: string) {
-  const cluster = new FakeCluster(text);
+async function openTwoUsers(text: string, featureLevel = 3) {
+  const cluster = Object.assign(new FakeCluster(text), { featureLevel });
   return { cluster, alice: await cluster.openDocument(), bob: await cluster.openDocument({ user: "bob" }) };
 }
 
@@ -37,8 +38,8 @@ it("does not list the author of an entry who is not present", async () => {
   expect([alice.getText(), alice.getParticipants()]).toEqual(["RBab\n", []]);
 });
 
-it("forgets a participant who left while this client was offline, and keeps the others", async () => {
-  const { cluster, alice, bob } = await openTwoUsers("ab\n");
+it("forgets a participant who left while this client was offline, and keeps the others, at level 2", async () => {
+  const { cluster, alice, bob } = await openTwoUsers("ab\n", 2);
   const carol = await cluster.openDocument({ user: "carol" });
   bob.setSelection(0);
   carol.setSelection(0);
@@ -110,8 +111,8 @@ it("sends at most two updates a second", async () => {
   expect(cluster.getConnection(bob).receivedTypes.filter((type) => type === 3)).toHaveLength(4);
 });
 
-it("introduces itself to a newcomer", async () => {
-  const cluster = new FakeCluster("ab\n");
+it("introduces itself to a newcomer at level 2", async () => {
+  const cluster = Object.assign(new FakeCluster("ab\n"), { featureLevel: 2 });
   (await cluster.openDocument()).setSelection(1);
   await advanceTime(5000);
   const bob = await cluster.openDocument({ user: "bob" });
@@ -120,8 +121,8 @@ it("introduces itself to a newcomer", async () => {
   expect(bob.getParticipants()).toMatchObject([{ user: "alice", selection: { anchor: 1, head: 1 } }]);
 });
 
-it("keeps an idle participant, and forgets one that left or went silent", async () => {
-  const { cluster, alice, bob } = await openTwoUsers("ab\n");
+it("keeps an idle participant, and forgets one that left or went silent, at level 2", async () => {
+  const { cluster, alice, bob } = await openTwoUsers("ab\n", 2);
   const carol = await cluster.openDocument({ user: "carol" });
   bob.setSelection(0);
   carol.setSelection(0);
@@ -143,4 +144,39 @@ it("reports its selection again after its previous gateway reports its departure
   for (const document of [alice, bob]) cluster.getConnection(document).sendPresence(cluster.getConnection(bob), false);
   await advanceTime(600);
   expect(alice.getParticipants()).toMatchObject([{ user: "bob" }]);
+});
+
+it("sends no keepalive or introduction, and keeps a silent participant until a list omits it", async () => {
+  const { cluster, alice, bob } = await openTwoUsers("ab\n");
+  alice.setSelection(1);
+  await advanceTime(5000);
+  bob.setSelection(0);
+  await advanceTime(200_000);
+  const connection = cluster.getConnection(alice);
+  expect(connection.receivedTypes.filter((type) => type === 3)).toHaveLength(1);
+  connection.sendMessage(25, new ByteWriter().writeVarint(0).writeBoolean(true).writeBoolean(false));
+  await advanceTime(20);
+  expect(alice.getParticipants()).toMatchObject([{ user: "bob" }]);
+  connection.sendMessage(25, new ByteWriter().writeVarint(0).writeBoolean(false).writeBoolean(true));
+  await advanceTime(20);
+  expect(alice.getParticipants()).toEqual([]);
+});
+
+it("reports its selection again after its own edit elsewhere", async () => {
+  const { alice, bob } = await openTwoUsers("abcd\n");
+  bob.setSelection(2, 4);
+  await advanceTime(1000);
+  void bob.submit(insertAt(0, "X"));
+  await advanceTime(100);
+  expect(alice.getParticipants()[0]?.selection).toEqual({ anchor: 3, head: 5 });
+});
+
+it("reports its selection again if the owner asks for it", async () => {
+  const { cluster, bob } = await openTwoUsers("ab\n");
+  bob.setSelection(1);
+  await advanceTime(1000);
+  const connection = cluster.getConnection(bob);
+  connection.sendPresence(connection, true, [1, 1, 1, 1]);
+  await advanceTime(1000);
+  expect(connection.receivedTypes.filter((type) => type === 3)).toHaveLength(2);
 });

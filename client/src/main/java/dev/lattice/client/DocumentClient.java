@@ -206,6 +206,7 @@ public final class DocumentClient {
         role = opened.role();
         featureLevel = opened.featureLevel();
         pendingEdits.handleOpened(Feature.CONFLICT_CHECKS.isEnabledAt(featureLevel));
+        presence.handleOpened(Feature.PRESENCE_LISTS.isEnabledAt(featureLevel));
         stream.setAuthor(user, clientId);
         sender.stop();
         catchUpSeq = NOT_CATCHING_UP;

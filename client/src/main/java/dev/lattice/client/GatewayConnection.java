@@ -55,6 +55,7 @@ final class GatewayConnection implements ClientTransport.Listener {
     private boolean upgraded;
     private boolean supportsParts;
     private boolean acceptsReports;
+    private boolean hasStableInterval;
     /** Latency reports that travel with the next message. */
     private @Nullable ByteWriter queuedReports;
 
@@ -221,7 +222,9 @@ final class GatewayConnection implements ClientTransport.Listener {
         if (reader.getBuffer()[reader.getPosition()] == ServerMessage.Edits.TYPE) {
             reader.skipBytes(1);
             ByteReader fields = reader.readDelimited();
-            setHeartbeatInterval(ACTIVE_HEARTBEAT_INTERVAL_NANOS);
+            if (!hasStableInterval) {
+                setHeartbeatInterval(ACTIVE_HEARTBEAT_INTERVAL_NANOS);
+            }
             handler.onEntries(this, fields.readVarint(), fields.readVarint32(), fields);
             return;
         }
@@ -233,6 +236,7 @@ final class GatewayConnection implements ClientTransport.Listener {
             setHeartbeatInterval(IDLE_HEARTBEAT_INTERVAL_NANOS);
         } else if (message instanceof ServerMessage.Opened opened) {
             acceptsReports = Feature.LATENCY_REPORTS.isEnabledAt(opened.featureLevel());
+            hasStableInterval = Feature.STABLE_HEARTBEAT_INTERVAL.isEnabledAt(opened.featureLevel());
             supportsParts = Feature.TRANSFER_PARTS.isEnabledAt(opened.featureLevel());
         }
         if (message != null) {

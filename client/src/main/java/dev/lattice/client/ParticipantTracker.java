@@ -3,6 +3,7 @@ package dev.lattice.client;
 import dev.lattice.ot.Delta;
 import dev.lattice.ot.Schema;
 import dev.lattice.protocol.Participant;
+import dev.lattice.protocol.Participant.Key;
 import dev.lattice.runtime.EventLoop;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -10,35 +11,64 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 
 /** The selections of other participants, kept in the coordinates of the last applied entry. */
 final class ParticipantTracker {
     static final int MAX_PARTICIPANT_COUNT = 10_000;
+    static final int UNMOVED = -1;
     private static final int RECENT_ENTRY_COUNT = 1024;
     private static final long EXPIRY_NANOS = TimeUnit.SECONDS.toNanos(60);
 
-    record Key(String user, String clientId) {}
+    private record RecentEntry(long seq, Key author, Delta delta) {}
 
     private static final class Selection {
+        final Key key;
         String name = "";
-        long seq;
+
+        /** The version of the last report, or of the participant's last entry that moved its cursor. */
+        long seq = -1;
+
         int anchor;
         int head;
         long lastSeenNanos;
+        boolean isListed;
 
-        void transformThrough(Delta entry) {
-            anchor = entry.transformPosition(anchor, true);
-            head = entry.transformPosition(head, true);
+        Selection(Key key) {
+            this.key = key;
+        }
+
+        void applyEntry(RecentEntry entry) {
+            if (entry.seq() <= seq) {
+                return;
+            }
+            int cursor = entry.author().equals(key) ? findAuthorCursor(entry.delta()) : UNMOVED;
+            if (cursor == UNMOVED) {
+                anchor = entry.delta().transformPosition(anchor, true);
+                head = entry.delta().transformPosition(head, true);
+            } else {
+                seq = entry.seq();
+                anchor = cursor;
+                head = cursor;
+            }
         }
     }
 
     private final EventLoop loop;
+    private final BooleanSupplier receivesList;
     private final Map<Key, Selection> selections = new LinkedHashMap<>();
-    private final ArrayDeque<Delta> recentEntries = new ArrayDeque<>();
+    private final ArrayDeque<RecentEntry> recentEntries = new ArrayDeque<>();
     private long seq;
 
-    ParticipantTracker(EventLoop loop) {
+    ParticipantTracker(EventLoop loop, BooleanSupplier receivesList) {
         this.loop = loop;
+        this.receivesList = receivesList;
+    }
+
+    /** Returns where {@code edit} leaves its author's cursor, or {@link #UNMOVED} if it changes no text. */
+    static int findAuthorCursor(Delta edit) {
+        boolean changesText = edit.getInsertedLength() > 0 || edit.getLengthChange() != 0;
+        return changesText ? edit.getBaseLength() + edit.getLengthChange() : UNMOVED;
     }
 
     void reset(long snapshotSeq) {
@@ -49,31 +79,30 @@ final class ParticipantTracker {
 
     void applyEntry(ReceivedEntry entry) {
         seq = entry.getSeq();
-        Delta delta = entry.getDelta();
+        var recentEntry = new RecentEntry(seq, new Key(entry.getUser(), entry.getClientId()), entry.getDelta());
         if (recentEntries.size() == RECENT_ENTRY_COUNT) {
             recentEntries.removeFirst();
         }
-        recentEntries.addLast(delta);
-        for (Selection selection : selections.values()) {
-            if (selection.seq < seq) {
-                selection.transformThrough(delta);
-            }
-        }
-        Selection author = selections.get(new Key(entry.getUser(), entry.getClientId()));
+        recentEntries.addLast(recentEntry);
+        selections.values().forEach(selection -> selection.applyEntry(recentEntry));
+        Selection author = selections.get(recentEntry.author());
         if (author != null) {
             author.lastSeenNanos = loop.getNanoTime();
-            if (author.seq < seq
-                    && !delta.isEmpty()
-                    && !delta.getComponent(delta.getComponentCount() - 1).isRetain()) {
-                author.anchor = delta.getBaseLength() + delta.getLengthChange();
-                author.head = author.anchor;
-            }
         }
+    }
+
+    void startList() {
+        selections.values().forEach(selection -> selection.isListed = false);
+    }
+
+    /** Forgets the participants without an update since {@link #startList}. */
+    void endList() {
+        selections.values().removeIf(selection -> !selection.isListed);
     }
 
     /** Returns whether {@code participant} was unknown. A selection older than the recent entries is approximate. */
     boolean updateParticipant(Participant participant) {
-        var key = new Key(participant.user(), participant.clientId());
+        Key key = participant.getKey();
         if (!participant.present()) {
             selections.remove(key);
             return false;
@@ -85,19 +114,16 @@ final class ParticipantTracker {
                 return false;
             }
         }
-        var selection = new Selection();
+        Selection selection = selections.computeIfAbsent(key, Selection::new);
         selection.name = participant.name();
-        selection.seq = participant.seq();
-        selection.anchor = Math.min(participant.anchor(), Schema.MAX_DOCUMENT_LENGTH);
-        selection.head = Math.min(participant.head(), Schema.MAX_DOCUMENT_LENGTH);
         selection.lastSeenNanos = loop.getNanoTime();
-        long entrySeq = seq - recentEntries.size();
-        for (Delta entry : recentEntries) {
-            if (++entrySeq > participant.seq()) {
-                selection.transformThrough(entry);
-            }
+        selection.isListed = true;
+        if (unknown || participant.seq() >= Math.max(selection.seq, seq - recentEntries.size())) {
+            selection.seq = participant.seq();
+            selection.anchor = Math.min(participant.anchor(), Schema.MAX_DOCUMENT_LENGTH);
+            selection.head = Math.min(participant.head(), Schema.MAX_DOCUMENT_LENGTH);
+            recentEntries.forEach(selection::applyEntry);
         }
-        selections.put(key, selection);
         return unknown;
     }
 
@@ -125,7 +151,9 @@ final class ParticipantTracker {
     }
 
     private void removeExpiredParticipants() {
-        long nowNanos = loop.getNanoTime();
-        selections.values().removeIf(selection -> nowNanos - selection.lastSeenNanos > EXPIRY_NANOS);
+        if (!receivesList.getAsBoolean()) {
+            long nowNanos = loop.getNanoTime();
+            selections.values().removeIf(selection -> nowNanos - selection.lastSeenNanos > EXPIRY_NANOS);
+        }
     }
 }

@@ -19,10 +19,11 @@ public final class Presence {
     private final SelectionPublisher.Sender sender;
     private final @Nullable ParticipantTracker tracker;
 
-    /** Without a tracker, a client that announces its selection still has to answer each newcomer. */
-    private final Set<ParticipantTracker.Key> untrackedParticipants = new HashSet<>();
+    /** Without a tracker or a list, a client that announces its selection still has to answer each newcomer. */
+    private final Set<Participant.Key> untrackedParticipants = new HashSet<>();
 
     private @Nullable SelectionPublisher publisher;
+    private boolean receivesList;
     private boolean closed;
 
     Presence(
@@ -34,7 +35,8 @@ public final class Presence {
         this.copy = copy;
         this.pendingEdits = pendingEdits;
         this.sender = sender;
-        this.tracker = environment.settings().tracksPresence() ? new ParticipantTracker(loop) : null;
+        this.tracker =
+                environment.settings().tracksPresence() ? new ParticipantTracker(loop, () -> receivesList) : null;
     }
 
     /** Announces the selection. It follows later edits by itself. Before the first call, nothing is announced. */
@@ -45,7 +47,7 @@ public final class Presence {
             return;
         }
         if (publisher == null) {
-            publisher = new SelectionPublisher(loop, pendingEdits, sender);
+            publisher = new SelectionPublisher(loop, pendingEdits, sender, () -> receivesList);
         }
         publisher.setSelection(anchor, head);
     }
@@ -58,6 +60,10 @@ public final class Presence {
         return tracker.getParticipants(pendingEdits.getDeltas(), copy.getLength());
     }
 
+    void handleOpened(boolean newReceivesList) {
+        receivesList = newReceivesList;
+    }
+
     void handleSnapshot(long seq) {
         if (tracker != null) {
             tracker.reset(seq);
@@ -66,13 +72,13 @@ public final class Presence {
 
     void handleLocalChange(Delta change) {
         if (publisher != null) {
-            publisher.transformSelection(change, false);
+            publisher.handleLocalChange(change);
         }
     }
 
     void handleEntry(ReceivedEntry entry) {
         if (publisher != null) {
-            publisher.transformSelection(entry.getChange(), true);
+            publisher.handleEntry(entry);
         }
         if (tracker != null) {
             tracker.applyEntry(entry);
@@ -84,18 +90,25 @@ public final class Presence {
         if (tracker == null && publisher == null) {
             return false;
         }
+        if (tracker != null && message.startsList()) {
+            tracker.startList();
+        }
         for (byte[] encoded : message.participants()) {
             Participant participant = Participant.readFrom(new ByteReader(encoded));
             boolean own =
                     participant.user().equals(ownUser) && participant.clientId().equals(ownClientId);
-            // After a change of gateway, the previous one's report of a departure can follow this client's selection.
             if (own) {
-                if (!participant.present()) {
+                // After a change of gateway, the previous one's report of a departure can follow this client's
+                // selection.
+                if (!participant.present() || participant.needsReport()) {
                     announceSelection();
                 }
-            } else if (updateParticipant(participant) && publisher != null) {
+            } else if (updateParticipant(participant) && publisher != null && !receivesList) {
                 publisher.scheduleIntroduction();
             }
+        }
+        if (tracker != null && message.endsList()) {
+            tracker.endList();
         }
         return tracker != null;
     }
@@ -105,8 +118,8 @@ public final class Presence {
         if (tracker != null) {
             return tracker.updateParticipant(participant);
         }
-        var key = new ParticipantTracker.Key(participant.user(), participant.clientId());
-        if (!participant.present()) {
+        Participant.Key key = participant.getKey();
+        if (receivesList || !participant.present()) {
             untrackedParticipants.remove(key);
             return false;
         }

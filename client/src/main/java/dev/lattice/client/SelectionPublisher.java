@@ -4,6 +4,7 @@ import dev.lattice.ot.Component;
 import dev.lattice.ot.Delta;
 import dev.lattice.runtime.EventLoop;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 
 /** Follows the client's own selection through edits, and announces it at the rate that the protocol allows. */
 final class SelectionPublisher {
@@ -13,36 +14,50 @@ final class SelectionPublisher {
     }
 
     private static final long MIN_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
-    private static final long MAX_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(20);
+    private static final long KEEPALIVE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(20);
 
-    /** Every client answers a newcomer, so the answers are at most this frequent. */
+    /** Without a list every client answers a newcomer, so the answers are at most this frequent. */
     private static final long INTRODUCTION_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(2);
 
     private final EventLoop loop;
     private final PendingEdits pendingEdits;
     private final Sender sender;
+    private final BooleanSupplier receivesList;
     private final DeadlineTimer timer;
     private long earliestSendNanos;
-    private int anchor;
-    private int head;
+    private int anchor = -1;
+    private int head = -1;
 
-    SelectionPublisher(EventLoop loop, PendingEdits pendingEdits, Sender sender) {
+    /** Whether others will misplace the selection once the pending edits are logged. */
+    private boolean isReportApproximate;
+
+    SelectionPublisher(EventLoop loop, PendingEdits pendingEdits, Sender sender, BooleanSupplier receivesList) {
         this.loop = loop;
         this.pendingEdits = pendingEdits;
         this.sender = sender;
+        this.receivesList = receivesList;
         this.timer = new DeadlineTimer(loop, this::publishSelection);
     }
 
     void setSelection(int newAnchor, int newHead) {
-        anchor = newAnchor;
-        head = newHead;
-        schedulePublication();
+        if (newAnchor != anchor || newHead != head) {
+            anchor = newAnchor;
+            head = newHead;
+            schedulePublication();
+        }
     }
 
-    /** The selection moves after the client's own insert, and stays before a remote one. */
-    void transformSelection(Delta change, boolean isRemote) {
-        anchor = change.transformPosition(anchor, isRemote);
-        head = change.transformPosition(head, isRemote);
+    void handleLocalChange(Delta change) {
+        transformSelection(change, false);
+        int cursor = ParticipantTracker.findAuthorCursor(change);
+        isReportApproximate |= cursor != ParticipantTracker.UNMOVED && (cursor != anchor || cursor != head);
+    }
+
+    void handleEntry(ReceivedEntry entry) {
+        transformSelection(entry.getChange(), true);
+        if (isReportApproximate && pendingEdits.isEmpty()) {
+            schedulePublication();
+        }
     }
 
     void schedulePublication() {
@@ -57,10 +72,19 @@ final class SelectionPublisher {
         timer.cancel();
     }
 
+    /** The selection moves after the client's own insert, and stays before a remote one. */
+    private void transformSelection(Delta change, boolean isRemote) {
+        anchor = change.transformPosition(anchor, isRemote);
+        head = change.transformPosition(head, isRemote);
+    }
+
     private void publishSelection() {
         long nowNanos = loop.getNanoTime();
         earliestSendNanos = nowNanos + MIN_INTERVAL_NANOS;
-        timer.scheduleBy(nowNanos + MAX_INTERVAL_NANOS);
+        isReportApproximate = !pendingEdits.isEmpty();
+        if (!receivesList.getAsBoolean()) {
+            timer.scheduleBy(nowNanos + KEEPALIVE_INTERVAL_NANOS);
+        }
         sender.sendSelection(getConfirmedIndex(anchor), getConfirmedIndex(head));
     }
 

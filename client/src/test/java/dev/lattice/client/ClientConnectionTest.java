@@ -21,6 +21,8 @@ import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ClientConnectionTest {
     private static final Entry REMOTE_ENTRY = createRemoteEntry(Delta.insertAt(0, "x"));
@@ -59,6 +61,7 @@ class ClientConnectionTest {
 
     @Test
     void leavesSilentGatewayAfterAnnouncedIntervalPlusMargin() {
+        fixture.featureLevel = 2;
         FakeSocket idle = fixture.openDocument("\n");
         fixture.advanceMillis(5400);
         assertThat(idle.closed).isFalse();
@@ -73,6 +76,20 @@ class ClientConnectionTest {
         assertThat(active.closed).isFalse();
         fixture.advanceMillis(100);
         assertThat(active.closed).isTrue();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {500, 4000})
+    void entriesLeaveAnnouncedIntervalUnchanged(int intervalMillis) {
+        FakeSocket socket = fixture.openDocument("\n");
+        socket.deliverMessages(new ServerMessage.Heartbeat(1, intervalMillis, false, 0));
+
+        fixture.deliverEntries(REMOTE_ENTRY);
+
+        fixture.advanceMillis(intervalMillis + 1400);
+        assertThat(socket.closed).isFalse();
+        fixture.advanceMillis(100);
+        assertThat(socket.closed).isTrue();
     }
 
     @Test

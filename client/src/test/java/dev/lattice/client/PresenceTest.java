@@ -15,7 +15,7 @@ import org.junit.jupiter.api.Test;
 class PresenceTest {
     private final ClientFixture fixture =
             new ClientFixture(ClientSettings.forGateways(ClientFixture.GATEWAYS).withPresenceTracking());
-    private final FakeSocket socket = fixture.openDocument("abcd\n");
+    private FakeSocket socket = fixture.openDocument("abcd\n");
     private final Presence presence = fixture.client.getPresence();
 
     @Test
@@ -40,6 +40,7 @@ class PresenceTest {
 
     @Test
     void omitsItselfAndForgetsDepartedAndSilentParticipants() {
+        resumeAtLevel(2);
         deliverSelection(ClientFixture.USER, "client-1", true, 1, 0, 0);
         deliverSelection("bob", "remote", true, 1, 0, 0);
         deliverSelection("carol", "other", true, 1, 0, Integer.MAX_VALUE);
@@ -64,6 +65,7 @@ class PresenceTest {
 
     @Test
     void ownSelectionIsThrottledRepeatedAndAnnouncedToNewParticipants() {
+        resumeAtLevel(2);
         presence.setSelection(0, 0);
         fixture.advanceMillis(100);
         presence.setSelection(1, 1);
@@ -84,6 +86,7 @@ class PresenceTest {
     @Test
     void clientWithoutTrackingAnswersEachNewcomerOnce() {
         var untracked = new ClientFixture(ClientSettings.forGateways(ClientFixture.GATEWAYS));
+        untracked.featureLevel = 2;
         FakeSocket untrackedSocket = untracked.openDocument("abcd\n");
         untracked.client.getPresence().setSelection(0, 0);
         untracked.advanceMillis(0);
@@ -106,6 +109,43 @@ class PresenceTest {
         fixture.advanceMillis(500);
 
         assertThat(socket.getMessages(SetPresence.class)).hasSize(2);
+    }
+
+    @Test
+    void listNeedsNoKeepaliveOrIntroductionAndReplacesParticipants() {
+        presence.setSelection(1, 1);
+        deliverSelection("bob", "remote", true, 1, 0, 0);
+        fixture.advanceWithHeartbeats(100_000);
+        assertThat(socket.getMessages(SetPresence.class)).hasSize(1);
+
+        byte[] carol = new Participant("carol", "other", "Name", true, 1, 0, 0).toBytes();
+        socket.deliverMessages(new ServerMessage.Presence(List.of(carol), true, false));
+        assertThat(presence.getParticipants()).map(Participant::user).containsExactly("bob", "carol");
+        socket.deliverMessages(new ServerMessage.Presence(List.of(), false, true));
+        assertThat(presence.getParticipants()).map(Participant::user).containsExactly("carol");
+    }
+
+    @Test
+    void ownSelectionIsRepeatedAfterEditElsewhere() {
+        presence.setSelection(3, 3);
+        fixture.advanceMillis(500);
+
+        fixture.submit(insertAt(3, "x"));
+        fixture.deliverEntries(fixture.createOwnEntry(1, insertAt(3, "x")));
+        fixture.advanceMillis(500);
+        fixture.submit(insertAt(0, "y"));
+        fixture.deliverEntries(fixture.createOwnEntry(2, insertAt(0, "y")));
+        fixture.advanceMillis(500);
+
+        assertThat(socket.getMessages(SetPresence.class))
+                .containsExactly(new SetPresence(1, 3, 3), new SetPresence(3, 5, 5));
+    }
+
+    private void resumeAtLevel(int featureLevel) {
+        fixture.featureLevel = featureLevel;
+        fixture.client.reconnect();
+        socket = fixture.waitForOpenMessage();
+        socket.deliverMessages(fixture.createOpened(1, false));
     }
 
     private void deliverSelection(String user, String clientId, boolean present, long seq, int anchor, int head) {

@@ -66,6 +66,7 @@ public final class FakeSequencer {
     public @Nullable Executor contentExecutor;
 
     List<String> outlierGateways = List.of();
+    List<byte[]> participants = List.of();
 
     private final List<Runnable> heldSubscriptions = new ArrayList<>();
     private final TreeMap<Integer, byte[]> stagedParts = new TreeMap<>();
@@ -235,6 +236,10 @@ public final class FakeSequencer {
                 heldSubscriptions.add(() -> handleSubscribe(link, subscribe));
                 if (!holdsSubscriptions) {
                     answerHeldSubscriptions();
+                }
+            } else if (message instanceof GatewayMessage.PresenceChanges changes) {
+                if (changes.requestsList()) {
+                    link.send(new OwnerMessage.PresenceList(changes.subscriptionId(), participants, 0, false));
                 }
             } else if (message instanceof GatewayMessage.Probe) {
                 link.send(new OwnerMessage.ProbeReply(commitMicros));

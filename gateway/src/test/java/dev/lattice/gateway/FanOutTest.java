@@ -8,8 +8,7 @@ import dev.lattice.gateway.auth.UserLimits;
 import dev.lattice.ot.Delta;
 import dev.lattice.protocol.Entry;
 import dev.lattice.protocol.ErrorCode;
-import dev.lattice.protocol.Participant;
-import dev.lattice.protocol.client.ClientMessage;
+import dev.lattice.protocol.client.GatewayChoice;
 import dev.lattice.protocol.client.ServerMessage;
 import dev.lattice.protocol.codec.ByteReader;
 import dev.lattice.protocol.link.DocumentRequest;
@@ -130,7 +129,7 @@ class FanOutTest {
 
     @Test
     void keepsEveryPromisedHeartbeatIntervalAndCarriesChecksum() {
-        FakeConnection alice = fixture.openEditor("alice");
+        FakeConnection alice = fixture.openWithChoice(DOCUMENT, 0, GatewayChoice.UNSTATED);
         fixture.first.commitInsert(DOCUMENT, "x");
         fixture.first.publish(DOCUMENT, id -> new OwnerMessage.Checksum(id, 2, 1234));
         fixture.runMillis(10);
@@ -150,25 +149,35 @@ class FanOutTest {
     }
 
     @Test
-    void coalescesPresenceAndReportsDeparture() {
+    void sendsNoHeartbeatBetweenSlowEditsAndChecksumAfterLongInterval() {
         FakeConnection alice = fixture.openEditor("alice");
-        FakeConnection bob = fixture.openEditor("bob");
-        var remote = new Participant("carol", "remote", "Carol", true, 1, 0, 0);
 
-        IntStream.range(0, 5).forEach(index -> alice.sendToGateway(new ClientMessage.SetPresence(1, index, index)));
-        fixture.first.publish(DOCUMENT, id -> new OwnerMessage.Presence(id, List.of(remote.toBytes())));
-        fixture.runMillis(200);
-        alice.disconnect();
-        fixture.runMillis(200);
+        commitInserts(10, 2_000);
+        assertThat(alice.received.getAll(ServerMessage.Heartbeat.class)).hasSize(1);
+        fixture.first.publish(DOCUMENT, id -> new OwnerMessage.Checksum(id, 11, 1234));
+        fixture.runMillis(2_010);
 
-        byte[] latest = new Participant("alice", "client-1", "Name of alice", true, 1, 4, 4).toBytes();
-        byte[] departure = new Participant("alice", "client-1", "Name of alice", false, 0, 0, 0).toBytes();
-        assertThat(bob.received.getAll(ServerMessage.Presence.class).stream()
-                        .flatMap(message -> message.participants().stream()))
-                .containsExactly(latest, remote.toBytes(), departure);
-        assertThat(selectByType(fixture.first.messages, GatewayMessage.Presence.class).stream()
-                        .flatMap(message -> message.participants().stream()))
-                .containsExactly(latest, departure);
+        assertThat(alice.received.getLast(ServerMessage.Heartbeat.class))
+                .isEqualTo(new ServerMessage.Heartbeat(11, 4_000, true, 1234));
+    }
+
+    @Test
+    void promisesShortIntervalWhileDocumentIsBusy() {
+        FakeConnection alice = fixture.openEditor("alice");
+
+        commitInserts(100, 100);
+        fixture.runMillis(410);
+
+        assertThat(alice.received.getAll(ServerMessage.Heartbeat.class))
+                .map(ServerMessage.Heartbeat::intervalMillis)
+                .containsExactly(4_000, 500, 4_000);
+    }
+
+    private void commitInserts(int editCount, int intervalMillis) {
+        for (int index = 0; index < editCount; index++) {
+            fixture.first.commitInsert(DOCUMENT, "x");
+            fixture.runMillis(intervalMillis);
+        }
     }
 
     @Test

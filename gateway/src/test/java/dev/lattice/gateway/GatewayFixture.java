@@ -9,6 +9,7 @@ import dev.lattice.gateway.common.RefusalException;
 import dev.lattice.gateway.stream.UploadStore;
 import dev.lattice.ot.Delta;
 import dev.lattice.protocol.ErrorCode;
+import dev.lattice.protocol.FeatureLevel;
 import dev.lattice.protocol.client.ClientMessage;
 import dev.lattice.protocol.client.GatewayChoice;
 import dev.lattice.protocol.client.PartialDownload;
@@ -58,12 +59,18 @@ final class GatewayFixture {
 
     /** The first sequencer is in the cell of {@code identity}, and the second in the cell "other". */
     GatewayFixture(long seed, UserLimits limits, GatewayIdentity identity) {
+        this(seed, limits, identity, FeatureLevel.HIGHEST);
+    }
+
+    GatewayFixture(long seed, UserLimits limits, GatewayIdentity identity, int featureLevel) {
         simulation = new Simulation(seed);
         network = new SimulatedNetwork(simulation);
         firstProcess = new SimulatedProcess(simulation, "s1");
         first = new FakeSequencer(firstProcess, network.attachProcess(firstProcess), "s1", NODES, store);
         var secondProcess = new SimulatedProcess(simulation, "s2");
         second = new FakeSequencer(secondProcess, network.attachProcess(secondProcess), "s2", NODES, store);
+        first.featureLevel = featureLevel;
+        second.featureLevel = featureLevel;
         first.cell = identity.cell();
         second.cell = "other";
         first.announceOwner(1, "s1");

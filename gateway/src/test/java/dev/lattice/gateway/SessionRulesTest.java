@@ -178,25 +178,23 @@ class SessionRulesTest {
     void dropsExcessPresenceWithoutDelayingEdits() {
         var limited = new GatewayFixture(1, new UserLimits(10, 10));
         FakeConnection alice = limited.openEditor("alice");
-        FakeConnection bob = limited.openEditor("bob");
 
         IntStream.range(0, 1_000).forEach(index -> alice.sendToGateway(new ClientMessage.SetPresence(1, index, index)));
         alice.submitInsert(1, 0, "a");
         limited.runMillis(1_000);
 
         assertThat(limited.getStoredText()).isEqualTo("ahello\n");
-        assertThat(getLastAnchor(bob)).isEqualTo(20);
+        assertThat(getLastAnchor(limited)).isEqualTo(20);
         alice.sendToGateway(new ClientMessage.SetPresence(1, 3, 3));
         limited.runMillis(1_000);
-        assertThat(getLastAnchor(bob)).isEqualTo(3);
+        assertThat(getLastAnchor(limited)).isEqualTo(3);
     }
 
-    private static long getLastAnchor(FakeConnection connection) {
-        byte[] participant = connection
-                .received
-                .getLast(ServerMessage.Presence.class)
-                .participants()
-                .get(0);
+    private static long getLastAnchor(GatewayFixture source) {
+        byte[] participant = selectByType(source.first.messages, GatewayMessage.PresenceChanges.class).stream()
+                .flatMap(changes -> changes.participants().stream())
+                .reduce((earlier, later) -> later)
+                .orElseThrow();
         return Participant.readFrom(new ByteReader(participant)).anchor();
     }
 
@@ -273,14 +271,15 @@ class SessionRulesTest {
 
     @Test
     void neverRelaysPresenceThatJavaScriptCannotDecode() {
-        FakeConnection bystander = fixture.openEditor("bob");
         FakeConnection viewer = fixture.open(fixture.createToken("viewer", DOCUMENT, Role.VIEWER, false, HOUR));
 
         viewer.sendToGateway(new ClientMessage.SetPresence(1L << 53, 0, 0));
         fixture.runMillis(200);
 
         assertThat(viewer.received.getErrorCode()).isEqualTo("malformed_request");
-        assertThat(bystander.received.getAll(ServerMessage.Presence.class)).isEmpty();
+        assertThat(selectByType(fixture.first.messages, GatewayMessage.PresenceChanges.class))
+                .flatMap(GatewayMessage.PresenceChanges::participants)
+                .isEmpty();
     }
 
     @Test

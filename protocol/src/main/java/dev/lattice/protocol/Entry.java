@@ -38,6 +38,14 @@ public record Entry(String user, String clientId, long clientSeq, long timeMilli
         return skipAuthor(new ByteReader(entry)).readVarint();
     }
 
+    /** Returns a reader of the delta of the encoded {@code entry}, without copying it. */
+    public static ByteReader readDelta(byte[] entry) {
+        ByteReader reader = skipAuthor(new ByteReader(entry));
+        reader.readVarint();
+        reader.readVarint();
+        return reader.readDelimited();
+    }
+
     private static ByteReader skipAuthor(ByteReader reader) {
         reader.skipBytes(reader.readVarint32());
         reader.skipBytes(reader.readVarint32());

@@ -21,7 +21,11 @@ public enum Feature {
     /** A gateway probes only the sequencers of a few cells. Older nodes take a link without probes for dead. */
     CELL_PROBES(3),
     /** The owner checks original edits for conflicts, and sends the changes of its list of marks. */
-    CONFLICT_CHECKS(3);
+    CONFLICT_CHECKS(3),
+    /** The owner holds the list of participants, so clients neither repeat their selections nor answer newcomers. */
+    PRESENCE_LISTS(3),
+    /** EDITS leaves the heartbeat interval as it is. */
+    STABLE_HEARTBEAT_INTERVAL(3);
 
     private final int level;
 

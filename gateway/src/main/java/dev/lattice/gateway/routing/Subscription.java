@@ -3,7 +3,7 @@ package dev.lattice.gateway.routing;
 import dev.lattice.protocol.Originals;
 import dev.lattice.protocol.client.ClientMessage;
 import dev.lattice.protocol.link.GatewayMessage;
-import java.util.List;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** One document's stream of committed entries, which follows the document's owner. */
@@ -94,12 +94,13 @@ public final class Subscription {
         }
     }
 
-    /** Forwards encoded participants, or drops them if the link is busy. */
-    public void sendPresence(List<byte[]> participants) {
-        markUsed();
-        if (accepted && link != null && link.isWritable()) {
-            link.send(new GatewayMessage.Presence(id, participants));
+    /** Sends the message that {@code createMessage} returns for this subscription's ID, unless no owner can take it now. */
+    public boolean trySendMessage(IntFunction<GatewayMessage> createMessage) {
+        if (!accepted || link == null || !link.isWritable()) {
+            return false;
         }
+        link.send(createMessage.apply(id));
+        return true;
     }
 
     /** Sends {@code Subscribe}, if the shard has an owner. Does not call the listener before returning. */

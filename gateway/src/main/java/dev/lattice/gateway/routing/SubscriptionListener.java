@@ -33,4 +33,6 @@ public interface SubscriptionListener {
     void onRejected(OwnerMessage.Rejected rejected);
 
     void onPresence(List<byte[]> participants);
+
+    void onPresenceList(OwnerMessage.PresenceList list);
 }

@@ -160,6 +160,8 @@ public final class Subscriptions {
         } else if (message instanceof OwnerMessage.Presence presence) {
             subscription.markUsed();
             listener.onPresence(presence.participants());
+        } else if (message instanceof OwnerMessage.PresenceList list) {
+            listener.onPresenceList(list);
         } else if (message instanceof OwnerMessage.SchemaRaised raised) {
             listener.onSchemaRaised(raised.schemaVersion());
         } else if (message instanceof OwnerMessage.Frozen) {

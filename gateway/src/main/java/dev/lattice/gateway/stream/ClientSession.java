@@ -83,7 +83,9 @@ final class ClientSession extends TimerWheel.Task implements ConnectionListener,
     private int queuedControlCount;
     private int pendingRefreshCount;
     private int unauthenticatedPingCount;
-    private boolean hasPresence;
+    /** Null until the client sends its selection. */
+    private @Nullable Participant participant;
+
     private boolean moving;
     private int routeKey;
     private boolean lacksRoute;
@@ -110,6 +112,11 @@ final class ClientSession extends TimerWheel.Task implements ConnectionListener,
 
     long getConnectionId() {
         return connectionId;
+    }
+
+    @Nullable
+    Participant getParticipant() {
+        return participant;
     }
 
     boolean isOpen() {
@@ -193,9 +200,8 @@ final class ClientSession extends TimerWheel.Task implements ConnectionListener,
             latency.close();
         }
         if (stream != null) {
-            // A client that was asked to move is already present through another gateway.
-            if (hasPresence && !moving) {
-                publishPresence(false, new ClientMessage.SetPresence(0, 0, 0));
+            if (participant != null) {
+                stream.getPresence().removeParticipant(connectionId, participant, moving);
             }
             stream.removeSession(this, reader);
         }
@@ -372,8 +378,7 @@ final class ClientSession extends TimerWheel.Task implements ConnectionListener,
             prepareForwarder(part.submit()).addPart(documentId, part, lastReceiveNanos);
         } else if (state == State.OPEN && message instanceof ClientMessage.SetPresence selection) {
             if (Objects.requireNonNull(quota).tryChargePresence()) {
-                hasPresence = true;
-                publishPresence(true, selection);
+                publishSelection(selection);
             }
         } else if (state == State.OPEN && message instanceof ClientMessage.RefreshToken refresh) {
             handleRefresh(refresh.token());
@@ -501,16 +506,16 @@ final class ClientSession extends TimerWheel.Task implements ConnectionListener,
         context.wheel().schedule(this, expiryNanos);
     }
 
-    private void publishPresence(boolean present, ClientMessage.SetPresence selection) {
-        Objects.requireNonNull(stream)
-                .updatePresence(new Participant(
-                        getGrant().user(),
-                        clientId,
-                        getGrant().name(),
-                        present,
-                        selection.seq(),
-                        selection.anchor(),
-                        selection.head()));
+    private void publishSelection(ClientMessage.SetPresence selection) {
+        participant = new Participant(
+                getGrant().user(),
+                clientId,
+                getGrant().name(),
+                true,
+                selection.seq(),
+                selection.anchor(),
+                selection.head());
+        Objects.requireNonNull(stream).getPresence().updateParticipant(participant);
     }
 
     private long getRemainingLifetimeMillis() {

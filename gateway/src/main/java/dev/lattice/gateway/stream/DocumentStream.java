@@ -8,7 +8,6 @@ import dev.lattice.gateway.routing.SubscriptionListener;
 import dev.lattice.ot.Schema;
 import dev.lattice.protocol.ErrorCode;
 import dev.lattice.protocol.Feature;
-import dev.lattice.protocol.Participant;
 import dev.lattice.protocol.client.ServerMessage;
 import dev.lattice.protocol.link.OwnerMessage;
 import java.util.LinkedHashMap;
@@ -41,6 +40,8 @@ final class DocumentStream extends TimerWheel.Task implements SubscriptionListen
     private final EntryFetcher fetcher;
     private final SnapshotLoader snapshots;
     private final FanOut fanOut;
+    private final Heartbeats heartbeats;
+    private final StreamPresence presence;
     private final DocumentLatency latency;
     private final Subscription subscription;
     private final Map<Long, ClientSession> sessions = new LinkedHashMap<>(4);
@@ -69,6 +70,8 @@ final class DocumentStream extends TimerWheel.Task implements SubscriptionListen
         fetcher = new EntryFetcher(context, this, cache);
         snapshots = new SnapshotLoader(context, this, hub.snapshotLoads);
         latency = new DocumentLatency(context.latency(), documentId);
+        heartbeats = new Heartbeats(context, this);
+        presence = new StreamPresence(context, this);
         fanOut = new FanOut(context, this, cache, hub.flushScheduler);
         subscription = context.subscriptions().createSubscription(documentId, this);
         onInterrupted();
@@ -146,6 +149,8 @@ final class DocumentStream extends TimerWheel.Task implements SubscriptionListen
 
     void addReader(StreamReader reader) {
         fanOut.addReader(reader);
+        heartbeats.handleReader();
+        presence.addReader(reader);
     }
 
     /** Tells a session that has just opened if the document is frozen, and if it may have conflicts. */
@@ -187,12 +192,17 @@ final class DocumentStream extends TimerWheel.Task implements SubscriptionListen
         fetcher.addReader(reader);
     }
 
-    byte[] encodeHeartbeat(long seq) {
-        return fanOut.encodeHeartbeat(seq);
+    /** Returns the list itself, so the caller must not close a session while it iterates. */
+    List<StreamReader> getReaders() {
+        return fanOut.getReaders();
     }
 
-    void updatePresence(Participant participant) {
-        fanOut.preparePresence().addLocal(participant);
+    Heartbeats getHeartbeats() {
+        return heartbeats;
+    }
+
+    StreamPresence getPresence() {
+        return presence;
     }
 
     /** Ends a stream whose entries are no longer a prefix of the stored log. */
@@ -213,6 +223,7 @@ final class DocumentStream extends TimerWheel.Task implements SubscriptionListen
                 return;
             }
             context.metrics().resubscriptions.increment();
+            presence.handleResubscription();
         }
         generation = newGeneration;
         onEntries(newHeadSeq + 1, List.of(), 0);
@@ -267,7 +278,7 @@ final class DocumentStream extends TimerWheel.Task implements SubscriptionListen
 
     @Override
     public void onChecksum(long seq, int checksum) {
-        fanOut.setChecksum(seq, checksum);
+        heartbeats.setChecksum(seq, checksum);
     }
 
     @Override
@@ -317,7 +328,12 @@ final class DocumentStream extends TimerWheel.Task implements SubscriptionListen
 
     @Override
     public void onPresence(List<byte[]> participants) {
-        participants.forEach(participant -> fanOut.preparePresence().addRemote(participant));
+        presence.addChanges(participants);
+    }
+
+    @Override
+    public void onPresenceList(OwnerMessage.PresenceList list) {
+        presence.addList(list);
     }
 
     @Override

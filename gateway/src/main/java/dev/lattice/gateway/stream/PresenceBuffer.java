@@ -1,53 +1,49 @@
 package dev.lattice.gateway.stream;
 
-import dev.lattice.gateway.routing.Subscription;
+import dev.lattice.protocol.Limits;
 import dev.lattice.protocol.Participant;
 import dev.lattice.protocol.client.ServerMessage;
 import dev.lattice.protocol.codec.ByteReader;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 
-/** The selections of one document that changed since they were last sent. Only a client's latest one is kept. */
+/** Encoded participants that changed since they were last sent. Only a client's latest state is kept. */
 final class PresenceBuffer {
-    private static final int MAX_PARTICIPANT_COUNT = 1_024;
+    private final Map<Participant.Key, byte[]> participants = new LinkedHashMap<>(2);
 
-    private record ClientKey(String user, String clientId) {}
-
-    private record Update(byte[] participant, boolean local) {}
-
-    private final Map<ClientKey, Update> updates = new LinkedHashMap<>();
+    /** Returns PRESENCE messages of about {@link Limits#PART_BYTES} each, which a slow link delivers without a timeout. */
+    static List<byte[]> encodeMessages(List<byte[]> participants, boolean isCompleteList) {
+        List<byte[]> messages = new ArrayList<>(1);
+        int end = 0;
+        do {
+            int start = end;
+            for (int byteCount = 0; end < participants.size() && byteCount < Limits.PART_BYTES; end++) {
+                byteCount += participants.get(end).length;
+            }
+            messages.add(new ServerMessage.Presence(
+                            participants.subList(start, end),
+                            isCompleteList && start == 0,
+                            isCompleteList && end == participants.size())
+                    .toBytes());
+        } while (end < participants.size());
+        return messages;
+    }
 
     boolean isEmpty() {
-        return updates.isEmpty();
+        return participants.isEmpty();
     }
 
-    void addLocal(Participant participant) {
-        addUpdate(participant, new Update(participant.toBytes(), true));
+    void addParticipant(byte[] participant) {
+        participants.put(Participant.readFrom(new ByteReader(participant)).getKey(), participant);
     }
 
-    void addRemote(byte[] encodedParticipant) {
-        addUpdate(Participant.readFrom(new ByteReader(encodedParticipant)), new Update(encodedParticipant, false));
+    List<byte[]> copyParticipants() {
+        return List.copyOf(participants.values());
     }
 
-    /** Forwards the local updates to the owner, and returns the message with all updates for local readers. */
-    byte[] drain(Subscription subscription) {
-        List<byte[]> localParticipants = updates.values().stream()
-                .filter(Update::local)
-                .map(Update::participant)
-                .toList();
-        if (!localParticipants.isEmpty()) {
-            subscription.sendPresence(localParticipants);
-        }
-        var message = new ServerMessage.Presence(
-                updates.values().stream().map(Update::participant).toList());
-        updates.clear();
-        return message.toBytes();
-    }
-
-    private void addUpdate(Participant participant, Update update) {
-        if (updates.size() < MAX_PARTICIPANT_COUNT) {
-            updates.put(new ClientKey(participant.user(), participant.clientId()), update);
-        }
+    void clear() {
+        participants.clear();
     }
 }

@@ -41,6 +41,8 @@ final class StreamReader {
     /** The index in the list of {@link FanOut}. */
     int index;
 
+    StreamPresence.ListState presenceState = StreamPresence.ListState.MISSING;
+
     StreamReader(StreamContext context, DocumentStream stream, ClientSession session, ClientConnection connection) {
         this.context = context;
         this.stream = stream;
@@ -76,6 +78,11 @@ final class StreamReader {
         return cursor;
     }
 
+    /** Returns whether the reader has been sent every flushed entry, and its connection can take more. */
+    boolean isCurrent() {
+        return !lagging && connection.isWritable();
+    }
+
     boolean isSendingSnapshot() {
         return snapshot != null;
     }
@@ -97,6 +104,15 @@ final class StreamReader {
         if (snapshot == null && transfer == null && connection.isWritable()) {
             connection.send(message);
         }
+    }
+
+    /** Sends {@code messages} and returns true, unless the reader is behind. */
+    boolean offerIfCurrent(List<byte[]> messages) {
+        boolean isCurrent = isCurrent();
+        if (isCurrent) {
+            messages.forEach(connection::send);
+        }
+        return isCurrent;
     }
 
     /** Starts a catch-up if the reader has missed a flush and none is running. */
@@ -136,15 +152,19 @@ final class StreamReader {
                 stream.fetchEntries(this);
                 break;
             }
-            // After EDITS a client expects a message within 500 ms, which an idle document would not send.
-            sendTogether(prefix, message, isBehind() ? EMPTY : stream.encodeHeartbeat(cursor));
+            // The heartbeat states the current interval, which the reader may have missed.
+            sendTogether(prefix, message, isBehind() ? EMPTY : encodeHeartbeat());
             prefix = EMPTY;
             sentBytes += message.length;
         }
         if (prefix.length > 0) {
-            sendTogether(prefix, EMPTY, isBehind() ? EMPTY : stream.encodeHeartbeat(cursor));
+            sendTogether(prefix, EMPTY, isBehind() ? EMPTY : encodeHeartbeat());
         }
         setLagging(isBehind());
+    }
+
+    private byte[] encodeHeartbeat() {
+        return stream.getHeartbeats().encodeHeartbeat(cursor);
     }
 
     private boolean isBehind() {

@@ -81,9 +81,7 @@ final class Typist extends SimulatedClient {
                             edit.delta().getInsertedText(),
                             edit.deletedText(),
                             client.getSeq()));
-            if (keystroke.movesCaret()) {
-                publishCaret();
-            }
+            publishCaret();
         } catch (InvalidDeltaException | IllegalStateException exception) {
             addError("could not type: " + exception.getMessage());
             client.close();

@@ -23,9 +23,4 @@ public record Keystroke(
         DELETE_WORD,
         FORMAT_WORD
     }
-
-    /** Returns whether the caret moves other than by typing, so that an editor would announce it. */
-    public boolean movesCaret() {
-        return jumps || action == Action.DELETE_WORD || action == Action.FORMAT_WORD;
-    }
 }

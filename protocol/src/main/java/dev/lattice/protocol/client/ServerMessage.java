@@ -51,7 +51,11 @@ public sealed interface ServerMessage extends TypedMessage {
                         fields.readList(ByteReader::readString),
                         fields.readVarint32(),
                         fields.hasRemaining() && fields.readBoolean());
-            case Presence.TYPE -> new Presence(fields.readList(ByteReader::readBytes));
+            case Presence.TYPE ->
+                new Presence(
+                        fields.readList(ByteReader::readBytes),
+                        fields.hasRemaining() && fields.readBoolean(),
+                        fields.hasRemaining() && fields.readBoolean());
             case TokenAccepted.TYPE -> new TokenAccepted(fields.readString(), fields.readVarint());
             case Frozen.TYPE -> new Frozen(fields.readVarint());
             case Queued.TYPE -> new Queued();
@@ -283,9 +287,13 @@ public sealed interface ServerMessage extends TypedMessage {
         }
     }
 
-    /** Encoded participants that changed. */
-    record Presence(List<byte[]> participants) implements ServerMessage {
+    /** Encoded participants. Those from {@code startsList} through {@code endsList} are all that the document has. */
+    record Presence(List<byte[]> participants, boolean startsList, boolean endsList) implements ServerMessage {
         public static final int TYPE = 25;
+
+        public Presence(List<byte[]> changedParticipants) {
+            this(changedParticipants, false, false);
+        }
 
         @Override
         public int getType() {
@@ -294,7 +302,9 @@ public sealed interface ServerMessage extends TypedMessage {
 
         @Override
         public void writeFields(ByteWriter writer) {
-            writer.writeList(participants, ByteWriter::writeBytes);
+            writer.writeList(participants, ByteWriter::writeBytes)
+                    .writeBoolean(startsList)
+                    .writeBoolean(endsList);
         }
     }
 

@@ -32,6 +32,9 @@ public sealed interface GatewayMessage extends TypedMessage {
             case Goodbye.TYPE -> new Goodbye();
             case Inspected.TYPE -> new Inspected(fields.readVarint(), DocumentActivity.readFrom(fields));
             case Presence.TYPE -> new Presence(fields.readVarint32(), fields.readList(ByteReader::readBytes));
+            case PresenceChanges.TYPE ->
+                new PresenceChanges(
+                        fields.readVarint32(), fields.readList(ByteReader::readBytes), fields.readBoolean());
             case Disconnected.TYPE -> new Disconnected(fields.readVarint32(), fields.readVarint());
             // Feature level 1 sends types 6 and 7, which only show that the gateway is alive.
             case Probe.TYPE -> new Probe(HealthReport.readFrom(fields));
@@ -198,7 +201,25 @@ public sealed interface GatewayMessage extends TypedMessage {
         }
     }
 
-    /** Encoded participants, for the document's other subscribers. */
+    /** Encoded participants of this subscription, for the owner's list. {@code requestsList} asks for that list. */
+    record PresenceChanges(int subscriptionId, List<byte[]> participants, boolean requestsList)
+            implements GatewayMessage {
+        public static final int TYPE = 50;
+
+        @Override
+        public int getType() {
+            return TYPE;
+        }
+
+        @Override
+        public void writeFields(ByteWriter writer) {
+            writer.writeVarint(subscriptionId)
+                    .writeList(participants, ByteWriter::writeBytes)
+                    .writeBoolean(requestsList);
+        }
+    }
+
+    /** Encoded participants, for the document's other subscribers. Sent below feature level 3. */
     record Presence(int subscriptionId, List<byte[]> participants) implements GatewayMessage {
         public static final int TYPE = 5;
 

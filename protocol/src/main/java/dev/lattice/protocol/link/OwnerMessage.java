@@ -63,6 +63,12 @@ public sealed interface OwnerMessage extends TypedMessage {
                         fields.readVarint(),
                         fields.readVarint());
             case Presence.TYPE -> new Presence(fields.readVarint32(), fields.readList(ByteReader::readBytes));
+            case PresenceList.TYPE ->
+                new PresenceList(
+                        fields.readVarint32(),
+                        fields.readList(ByteReader::readBytes),
+                        fields.readVarint32(),
+                        fields.readBoolean());
             case DocumentChanged.TYPE -> new DocumentChanged(fields.readString());
             case ConflictsChanged.TYPE ->
                 new ConflictsChanged(
@@ -296,7 +302,31 @@ public sealed interface OwnerMessage extends TypedMessage {
         }
     }
 
-    /** Encoded participants from other subscribers. Dropped while the link is unwritable. */
+    /**
+     * The document's encoded participants.
+     *
+     * @param incompleteMillis for how long gateways may still report participants of the previous owner, or 0
+     * @param followsGap whether changes were dropped, so that every client needs this list
+     */
+    record PresenceList(int subscriptionId, List<byte[]> participants, int incompleteMillis, boolean followsGap)
+            implements SubscriptionMessage {
+        public static final int TYPE = 50;
+
+        @Override
+        public int getType() {
+            return TYPE;
+        }
+
+        @Override
+        public void writeFields(ByteWriter writer) {
+            writer.writeVarint(subscriptionId)
+                    .writeList(participants, ByteWriter::writeBytes)
+                    .writeVarint(incompleteMillis)
+                    .writeBoolean(followsGap);
+        }
+    }
+
+    /** Encoded participants that changed. Dropped while the link is unwritable. */
     record Presence(int subscriptionId, List<byte[]> participants) implements SubscriptionMessage {
         public static final int TYPE = 9;
 

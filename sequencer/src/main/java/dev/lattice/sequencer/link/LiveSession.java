@@ -59,6 +59,11 @@ final class LiveSession implements LinkListener {
             if (subscription != null && subscription.topic != null) {
                 subscription.topic.relayPresence(subscription, presence.participants());
             }
+        } else if (message instanceof GatewayMessage.PresenceChanges changes) {
+            Subscription subscription = subscriptions.get(changes.subscriptionId());
+            if (subscription != null && subscription.topic != null) {
+                subscription.topic.updatePresence(subscription, changes);
+            }
         } else if (message instanceof GatewayMessage.Subscribe subscribe) {
             handleSubscribe(subscribe);
         } else if (message instanceof GatewayMessage.Unsubscribe unsubscribe) {

@@ -24,6 +24,9 @@ final class Subscription {
     /** Whether the gateway has missed a change of the conflicts, so that its clients must list them. */
     boolean missedConflicts;
 
+    /** Whether the gateway has missed a change of the participants, so that it needs their list. */
+    boolean missedPresence;
+
     /** By connection ID, what to run if a connection closes while its edit is being rebased. */
     final Map<Long, Runnable> disconnectHandlers = new HashMap<>(0);
 

@@ -2,11 +2,14 @@ package dev.lattice.sequencer.link;
 
 import dev.lattice.protocol.MarkChanges;
 import dev.lattice.protocol.link.DocumentResponse.Failure;
+import dev.lattice.protocol.link.GatewayMessage;
 import dev.lattice.protocol.link.OwnerMessage;
+import dev.lattice.runtime.EventLoop;
 import dev.lattice.sequencer.conflict.ConflictWorkers;
 import dev.lattice.sequencer.shard.DocumentLog;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,6 +22,10 @@ final class Topic implements DocumentLog.Listener {
     private final int maxFrameBytes;
     private final Runnable onEmpty;
     private final List<Subscription> subscriptions = new ArrayList<>(2);
+    private final EventLoop loop;
+    /** Null until a gateway sends {@link GatewayMessage.PresenceChanges}. */
+    private @Nullable ParticipantList participants;
+
     private long checksumSeq;
     private int checksum;
 
@@ -26,6 +33,7 @@ final class Topic implements DocumentLog.Listener {
         this.document = document;
         this.conflictWorkers = context.conflictWorkers();
         this.maxFrameBytes = context.settings().maxLiveFrameBytes();
+        this.loop = context.loop();
         this.onEmpty = onEmpty;
     }
 
@@ -33,6 +41,10 @@ final class Topic implements DocumentLog.Listener {
     public void onCommitted() {
         for (Subscription subscription : subscriptions) {
             advanceSubscription(subscription);
+        }
+        if (participants != null) {
+            participants.addEntries(
+                    document.getCommittedSeq(), document.getLatestEntries(participants.getSeq(), maxFrameBytes));
         }
         conflictWorkers.watchDocument(document);
     }
@@ -58,6 +70,11 @@ final class Topic implements DocumentLog.Listener {
 
     @Override
     public void onClosed(Failure failure) {
+        if (participants != null) {
+            participants.close();
+            participants = null;
+            closeIfUnused();
+        }
         List.copyOf(subscriptions).forEach(subscription -> subscription.session.endSubscription(subscription, failure));
     }
 
@@ -81,10 +98,10 @@ final class Topic implements DocumentLog.Listener {
 
     void removeSubscription(Subscription subscription) {
         subscriptions.remove(subscription);
-        if (subscriptions.isEmpty()) {
-            onEmpty.run();
-            document.removeListener(this);
+        if (participants != null) {
+            participants.removeSubscription(subscription);
         }
+        closeIfUnused();
     }
 
     void advanceSubscription(Subscription subscription) {
@@ -103,17 +120,66 @@ final class Topic implements DocumentLog.Listener {
             session.sendMessage(new OwnerMessage.ConflictsChanged(subscription.id, List.of(), null));
             subscription.missedConflicts = false;
         }
+        if (subscription.missedPresence) {
+            sendParticipants(subscription);
+        }
         if (checksumSeq == document.getCommittedSeq() && subscription.checksumSeq < checksumSeq) {
             session.sendMessage(new OwnerMessage.Checksum(subscription.id, checksumSeq, checksum));
             subscription.checksumSeq = checksumSeq;
         }
     }
 
-    void relayPresence(Subscription source, List<byte[]> participants) {
+    void updatePresence(Subscription source, GatewayMessage.PresenceChanges changes) {
+        if (participants == null) {
+            participants =
+                    new ParticipantList(loop, document.getCommittedSeq(), this::broadcastPresence, this::closeIfUnused);
+        }
+        participants.applyReports(source, changes.participants());
+        // A gateway repeats a request that gets no answer.
+        if (changes.requestsList() && source.session.isWritable()) {
+            sendParticipants(source);
+        }
+    }
+
+    void relayPresence(Subscription source, List<byte[]> changes) {
         for (Subscription subscription : subscriptions) {
             if (subscription != source && subscription.session.isWritable()) {
-                subscription.session.sendMessage(new OwnerMessage.Presence(subscription.id, participants));
+                subscription.session.sendMessage(new OwnerMessage.Presence(subscription.id, changes));
             }
+        }
+    }
+
+    private void broadcastPresence(List<byte[]> changes) {
+        for (Subscription subscription : subscriptions) {
+            if (subscription.session.isWritable()) {
+                subscription.session.sendMessage(new OwnerMessage.Presence(subscription.id, changes));
+            } else {
+                subscription.missedPresence = true;
+                subscription.session.addLaggingSubscription(subscription);
+            }
+        }
+    }
+
+    private void sendParticipants(Subscription subscription) {
+        if (participants != null) {
+            long incompleteNanos = document.getEpochStartNanos() + ParticipantList.RECOVERY_NANOS - loop.getNanoTime();
+            subscription.session.sendMessage(new OwnerMessage.PresenceList(
+                    subscription.id,
+                    participants.encodeParticipants(),
+                    (int) Math.max(0, TimeUnit.NANOSECONDS.toMillis(incompleteNanos)),
+                    subscription.missedPresence));
+            subscription.missedPresence = false;
+        }
+    }
+
+    /** The list outlives the last subscription, because the clients of a lost gateway return one by one. */
+    private void closeIfUnused() {
+        if (subscriptions.isEmpty() && (participants == null || participants.isEmpty())) {
+            if (participants != null) {
+                participants.close();
+            }
+            onEmpty.run();
+            document.removeListener(this);
         }
     }
 

@@ -87,6 +87,10 @@ public final class DocumentLog {
         return shard.epoch;
     }
 
+    public long getEpochStartNanos() {
+        return shard.startNanos;
+    }
+
     public long getGeneration() {
         return getCommittedHead().computeGeneration(shard.node.config.clusterId(), shard.recoveryEpoch);
     }

@@ -27,7 +27,7 @@ final class ServedShard {
     private final Map<String, DocumentLog> documents = new HashMap<>();
     private final ArrayDeque<AppendedRecord> uncommittedRecords = new ArrayDeque<>();
     private final ArrayDeque<AppendedRecord> unappliedRecords = new ArrayDeque<>();
-    private final long startNanos;
+    final long startNanos;
     private final Set<String> announcedDocumentIds = new HashSet<>();
     private final UploadSweeper uploadSweeper;
     private long commitIndex;

@@ -1,0 +1,116 @@
+package dev.lattice.gateway.stream;
+
+import dev.lattice.gateway.common.TimerWheel;
+import dev.lattice.protocol.Feature;
+import dev.lattice.protocol.client.ServerMessage;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Keeps one document's readers from timing out while no entry is sent. A <em>busy</em> document promises the short
+ * interval, which costs no write until it pauses. Any other gets a heartbeat only after the long one.
+ */
+final class Heartbeats extends TimerWheel.Task {
+    private static final int SHORT_INTERVAL_MILLIS = 500;
+
+    /**
+     * A gateway that stops hearing its clients still delivers one heartbeat, so a reader can stay for twice this time
+     * plus its margin of 1.5 s. That must leave time to resume within 10 s (journal/promise-check.md).
+     */
+    private static final int LONG_INTERVAL_MILLIS = 4_000;
+
+    /** Spreads the writes of documents that were opened together. */
+    private static final int JITTER_MILLIS = 250;
+
+    /** A document is busy after this many flushes without a pause, so its two heartbeats add at most 4% of writes. */
+    private static final int BUSY_FLUSH_COUNT = 50;
+
+    private static final long NEVER = Long.MAX_VALUE;
+
+    private final StreamContext context;
+    private final DocumentStream stream;
+    private long flushCountSincePause;
+    private long shortDeadlineNanos = NEVER;
+    private long longDeadlineNanos = NEVER;
+    private long checksumSeq = -1;
+    private int checksum;
+
+    Heartbeats(StreamContext context, DocumentStream stream) {
+        this.context = context;
+        this.stream = stream;
+    }
+
+    void handleReader() {
+        if (longDeadlineNanos == NEVER) {
+            restartLongInterval(context.loop().getNanoTime());
+            context.wheel().schedule(this, longDeadlineNanos);
+        }
+    }
+
+    void handleFlush(long nowNanos) {
+        if (++flushCountSincePause == BUSY_FLUSH_COUNT) {
+            sendHeartbeats(true);
+        }
+        shortDeadlineNanos = computeDeadlineNanos(nowNanos, SHORT_INTERVAL_MILLIS);
+        restartLongInterval(nowNanos);
+        context.wheel().schedule(this, shortDeadlineNanos);
+    }
+
+    void setChecksum(long seq, int value) {
+        checksumSeq = seq;
+        checksum = value;
+    }
+
+    byte[] encodeHeartbeat(long seq) {
+        boolean hasChecksum = seq == checksumSeq;
+        int intervalMillis = isBusy() ? SHORT_INTERVAL_MILLIS : LONG_INTERVAL_MILLIS;
+        return new ServerMessage.Heartbeat(seq, intervalMillis, hasChecksum, hasChecksum ? checksum : 0).toBytes();
+    }
+
+    @Override
+    protected void handleTimer(long nowNanos) {
+        if (nowNanos >= Math.min(shortDeadlineNanos, longDeadlineNanos)) {
+            boolean isDueForAll = isBusy() || nowNanos >= longDeadlineNanos;
+            flushCountSincePause = 0;
+            shortDeadlineNanos = NEVER;
+            // Silence makes the clients of a gateway that is cut off leave, even if MOVE does not reach them.
+            if (!stream.isCutOff()) {
+                sendHeartbeats(isDueForAll);
+            }
+            if (isDueForAll) {
+                restartLongInterval(nowNanos);
+            }
+        }
+        if (stream.getReaders().isEmpty()) {
+            // A timer that renewed itself would retain a closed document forever.
+            flushCountSincePause = 0;
+            longDeadlineNanos = NEVER;
+        } else {
+            context.wheel().schedule(this, Math.min(shortDeadlineNanos, longDeadlineNanos));
+        }
+    }
+
+    private boolean isBusy() {
+        return flushCountSincePause >= BUSY_FLUSH_COUNT;
+    }
+
+    /** Without {@code isDueForAll}, serves only the readers for which EDITS implies the short interval. */
+    private void sendHeartbeats(boolean isDueForAll) {
+        long flushedSeq = stream.getFlushedSeq();
+        byte[] shared = encodeHeartbeat(flushedSeq);
+        for (StreamReader reader : stream.getReaders()) {
+            if (isDueForAll || !reader.getSession().isEnabled(Feature.STABLE_HEARTBEAT_INTERVAL)) {
+                long cursor = reader.getCursor();
+                reader.offerMessage(cursor == flushedSeq ? shared : encodeHeartbeat(cursor));
+            }
+        }
+    }
+
+    private void restartLongInterval(long nowNanos) {
+        longDeadlineNanos = computeDeadlineNanos(
+                nowNanos, LONG_INTERVAL_MILLIS - context.loop().getRandom().nextInt(JITTER_MILLIS));
+    }
+
+    private static long computeDeadlineNanos(long nowNanos, int delayMillis) {
+        return nowNanos + TimeUnit.MILLISECONDS.toNanos(delayMillis) - TimerWheel.SLOT_NANOS;
+    }
+}

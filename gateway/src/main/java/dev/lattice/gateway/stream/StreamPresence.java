@@ -1,0 +1,243 @@
+package dev.lattice.gateway.stream;
+
+import dev.lattice.gateway.common.TimerWheel;
+import dev.lattice.protocol.Feature;
+import dev.lattice.protocol.Limits;
+import dev.lattice.protocol.Participant;
+import dev.lattice.protocol.client.ServerMessage;
+import dev.lattice.protocol.codec.ByteWriter;
+import dev.lattice.protocol.link.GatewayMessage;
+import dev.lattice.protocol.link.OwnerMessage;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One document's presence on one event loop. It reports its own connections to the owner, and passes the owner's list and
+ * its changes to the readers, after the entries that their selections refer to. Below feature level 3 there is no list, and
+ * changes are only relayed.
+ */
+final class StreamPresence extends TimerWheel.Task {
+    /** What a reader knows of the owner's list. */
+    enum ListState {
+        MISSING,
+        /** It has had every change since a list that may have lacked participants or departures. */
+        INCOMPLETE,
+        COMPLETE
+    }
+
+    /** How long a change waits for others, and for entries to travel with. */
+    private static final long BATCH_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+
+    /** Also the shortest time between two lists for a reader that keeps falling behind. */
+    private static final long RETRY_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+    /** A client without {@link Feature#PRESENCE_LISTS} forgets a participant after 60 s without news. */
+    private static final long REPETITION_NANOS = TimeUnit.SECONDS.toNanos(20);
+
+    private static final long NEVER = Long.MAX_VALUE;
+
+    private final StreamContext context;
+    private final DocumentStream stream;
+    private final PresenceBuffer ownerChanges = new PresenceBuffer();
+    private final PresenceBuffer readerChanges = new PresenceBuffer();
+    private OwnerMessage.@Nullable PresenceList unsentList;
+    private boolean usesList;
+    private boolean awaitsFlush;
+    private long requestNanos = NEVER;
+    private long listCompletionNanos;
+    private long repetitionNanos = NEVER;
+
+    StreamPresence(StreamContext context, DocumentStream stream) {
+        this.context = context;
+        this.stream = stream;
+        usesList = context.clusterLevel().isEnabled(Feature.PRESENCE_LISTS);
+    }
+
+    void addReader(StreamReader reader) {
+        if (needsRepetition(reader) && repetitionNanos == NEVER) {
+            repetitionNanos = context.loop().getNanoTime() + REPETITION_NANOS;
+        }
+        scheduleRequest(BATCH_NANOS);
+    }
+
+    void updateParticipant(Participant participant) {
+        byte[] encoded = participant.toBytes();
+        ownerChanges.addParticipant(encoded);
+        stream.getSubscription().markUsed();
+        if (!usesList) {
+            readerChanges.addParticipant(encoded);
+        }
+        scheduleBatch();
+    }
+
+    /** Reports a departure, unless the client has a later connection. Only an owner's list knows those elsewhere. */
+    void removeParticipant(long connectionId, Participant participant, boolean wasAskedToMove) {
+        boolean hasLaterConnection = stream.streamOpenSessions()
+                .filter(session -> session.getConnectionId() > connectionId)
+                .map(ClientSession::getParticipant)
+                .anyMatch(other -> other != null && other.getKey().equals(participant.getKey()));
+        if (!hasLaterConnection && (usesList || !wasAskedToMove)) {
+            updateParticipant(participant.createDeparture());
+        }
+    }
+
+    /** Reports every connection again, because the owner may be new, and has the readers' lists replaced. */
+    void handleResubscription() {
+        if (usesList) {
+            stream.streamOpenSessions()
+                    .map(ClientSession::getParticipant)
+                    .filter(Objects::nonNull)
+                    .forEach(this::updateParticipant);
+            stream.getReaders().stream()
+                    .filter(reader -> reader.presenceState == ListState.COMPLETE)
+                    .forEach(reader -> reader.presenceState = ListState.INCOMPLETE);
+            listCompletionNanos = context.loop().getNanoTime();
+            scheduleRequest(BATCH_NANOS);
+        }
+    }
+
+    void addChanges(List<byte[]> participants) {
+        participants.forEach(readerChanges::addParticipant);
+        scheduleBatch();
+    }
+
+    void addList(OwnerMessage.PresenceList list) {
+        if (list.followsGap()) {
+            // The list supersedes them, and they would otherwise follow it.
+            readerChanges.clear();
+            stream.getReaders().forEach(this::handleMissedChanges);
+        }
+        unsentList = list;
+        listCompletionNanos = context.loop().getNanoTime() + TimeUnit.MILLISECONDS.toNanos(list.incompleteMillis());
+        sendToReaders();
+    }
+
+    /** Returns the message of {@code page}, followed by the changes if it is the last page and stays one part. */
+    byte[] appendChanges(EntryCache.Page page) {
+        byte[] entries = page.message();
+        if (readerChanges.isEmpty() || unsentList != null || page.lastSeq() < stream.getHeadSeq()) {
+            return entries;
+        }
+        byte[] changes = new ServerMessage.Presence(readerChanges.copyParticipants()).toBytes();
+        if (entries.length + changes.length > Limits.PART_BYTES) {
+            return entries;
+        }
+        readerChanges.clear();
+        return new ByteWriter(entries.length + changes.length)
+                .writeRaw(entries)
+                .writeRaw(changes)
+                .getBuffer();
+    }
+
+    void handleMissedChanges(StreamReader reader) {
+        reader.presenceState = ListState.MISSING;
+        scheduleRequest(RETRY_NANOS);
+    }
+
+    void handleFlush() {
+        if (awaitsFlush) {
+            sendToReaders();
+        }
+    }
+
+    @Override
+    protected void handleTimer(long nowNanos) {
+        if (stream.isClosed()) {
+            return;
+        }
+        if (!usesList && context.clusterLevel().isEnabled(Feature.PRESENCE_LISTS)) {
+            usesList = true;
+            handleResubscription();
+        }
+        if (nowNanos >= repetitionNanos) {
+            repetitionNanos = NEVER;
+            for (StreamReader reader : stream.getReaders()) {
+                if (needsRepetition(reader)) {
+                    handleMissedChanges(reader);
+                    repetitionNanos = nowNanos + REPETITION_NANOS;
+                }
+            }
+        }
+        sendToOwner(nowNanos);
+        sendToReaders();
+        context.wheel().schedule(this, Math.min(requestNanos, repetitionNanos));
+    }
+
+    private void sendToOwner(long nowNanos) {
+        boolean requestsList = nowNanos >= requestNanos && checkListNeed(nowNanos);
+        if (ownerChanges.isEmpty() && !requestsList) {
+            return;
+        }
+        List<byte[]> participants = ownerChanges.copyParticipants();
+        if (stream.getSubscription()
+                .trySendMessage(id -> usesList
+                        ? new GatewayMessage.PresenceChanges(id, participants, requestsList)
+                        : new GatewayMessage.Presence(id, participants))) {
+            ownerChanges.clear();
+        } else {
+            scheduleRequest(RETRY_NANOS);
+        }
+    }
+
+    /** Returns whether a reader needs a list and can take it now. Checks again later while any lacks a complete one. */
+    private boolean checkListNeed(long nowNanos) {
+        requestNanos = NEVER;
+        boolean needsList = false;
+        for (StreamReader reader : stream.getReaders()) {
+            if (usesList && reader.presenceState != ListState.COMPLETE) {
+                requestNanos = nowNanos + RETRY_NANOS;
+                needsList |= reader.isCurrent() && lacksList(reader, nowNanos >= listCompletionNanos);
+            }
+        }
+        return needsList;
+    }
+
+    private void sendToReaders() {
+        awaitsFlush = stream.getFlushedSeq() < stream.getHeadSeq()
+                && !stream.getReaders().isEmpty();
+        if (awaitsFlush) {
+            return;
+        }
+        if (unsentList != null) {
+            sendList(unsentList.participants(), unsentList.incompleteMillis() == 0);
+            unsentList = null;
+        }
+        if (!readerChanges.isEmpty()) {
+            List<byte[]> messages = PresenceBuffer.encodeMessages(readerChanges.copyParticipants(), false);
+            readerChanges.clear();
+            for (StreamReader reader : stream.getReaders()) {
+                if (!reader.offerIfCurrent(messages)) {
+                    handleMissedChanges(reader);
+                }
+            }
+        }
+    }
+
+    private void sendList(List<byte[]> participants, boolean isComplete) {
+        List<byte[]> messages = PresenceBuffer.encodeMessages(participants, isComplete);
+        for (StreamReader reader : stream.getReaders()) {
+            if (lacksList(reader, isComplete) && reader.offerIfCurrent(messages)) {
+                reader.presenceState = isComplete ? ListState.COMPLETE : ListState.INCOMPLETE;
+            }
+        }
+    }
+
+    private void scheduleBatch() {
+        context.wheel().schedule(this, context.loop().getNanoTime() + BATCH_NANOS);
+    }
+
+    private void scheduleRequest(long delayNanos) {
+        requestNanos = Math.min(requestNanos, context.loop().getNanoTime() + delayNanos);
+        context.wheel().schedule(this, requestNanos);
+    }
+
+    private static boolean lacksList(StreamReader reader, boolean isComplete) {
+        return isComplete ? reader.presenceState != ListState.COMPLETE : reader.presenceState == ListState.MISSING;
+    }
+
+    private static boolean needsRepetition(StreamReader reader) {
+        return !reader.getSession().isEnabled(Feature.PRESENCE_LISTS);
+    }
+}

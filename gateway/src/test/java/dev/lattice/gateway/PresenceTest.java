@@ -1,0 +1,120 @@
+package dev.lattice.gateway;
+
+import static dev.lattice.gateway.GatewayFixture.DOCUMENT;
+import static dev.lattice.gateway.GatewayFixture.selectByType;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.lattice.gateway.auth.UserLimits;
+import dev.lattice.protocol.Limits;
+import dev.lattice.protocol.Participant;
+import dev.lattice.protocol.client.ClientMessage;
+import dev.lattice.protocol.client.GatewayChoice;
+import dev.lattice.protocol.client.ServerMessage;
+import dev.lattice.protocol.link.GatewayIdentity;
+import dev.lattice.protocol.link.GatewayMessage;
+import dev.lattice.protocol.link.OwnerMessage;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class PresenceTest {
+    private final GatewayFixture fixture = new GatewayFixture();
+
+    @Test
+    void sendsListOnceInPartsButRepeatsItForOlderClient() {
+        fixture.first.participants = IntStream.range(0, 1_000)
+                .mapToObj(PresenceTest::encodeParticipant)
+                .toList();
+        FakeConnection current = fixture.openEditor("alice");
+        FakeConnection older = fixture.openWithChoice(DOCUMENT, 0, GatewayChoice.UNSTATED);
+
+        fixture.runMillis(45_000);
+
+        assertThat(getMessages(current))
+                .flatMap(ServerMessage.Presence::participants)
+                .containsExactlyElementsOf(fixture.first.participants);
+        assertThat(getMessages(current)).map(ServerMessage.Presence::startsList).containsExactly(true, false);
+        assertThat(getMessages(current)).map(ServerMessage.Presence::endsList).containsExactly(false, true);
+        assertThat(current.sentArrays).allMatch(message -> message.length < Limits.PART_BYTES + 1_024);
+        assertThat(getMessages(older))
+                .filteredOn(ServerMessage.Presence::endsList)
+                .hasSize(3);
+    }
+
+    @Test
+    void sendsChangesInsideWriteOfEntries() {
+        FakeConnection alice = fixture.openEditor("alice");
+        fixture.runMillis(200);
+        int writeCount = alice.sentArrays.size();
+
+        publishChange();
+        fixture.first.commitInsert(DOCUMENT, "x");
+        fixture.runMillis(200);
+
+        assertThat(alice.sentArrays).hasSize(writeCount + 1);
+        assertThat(alice.received.getLast(ServerMessage.Presence.class).participants())
+                .containsExactly(encodeParticipant(0));
+    }
+
+    @Test
+    void sendsReaderThatIsBehindNoChangeAndThenWholeList() {
+        FakeConnection alice = fixture.openEditor("alice");
+        fixture.runMillis(200);
+        alice.setWritable(false);
+
+        publishChange();
+        fixture.first.commitInsert(DOCUMENT, "x");
+        fixture.runMillis(3_000);
+        assertThat(getMessages(alice)).hasSize(1);
+        alice.setWritable(true);
+        fixture.runMillis(1_100);
+
+        assertThat(getMessages(alice)).map(ServerMessage.Presence::endsList).containsExactly(true, true);
+    }
+
+    @Test
+    void sendsListThatFollowsGapToEveryReader() {
+        FakeConnection alice = fixture.openEditor("alice");
+        fixture.runMillis(200);
+
+        fixture.first.publish(DOCUMENT, id -> new OwnerMessage.PresenceList(id, List.of(), 0, true));
+        fixture.runMillis(50);
+
+        assertThat(getMessages(alice)).map(ServerMessage.Presence::endsList).containsExactly(true, true);
+    }
+
+    @Test
+    void relaysCoalescedChangesAndDepartureAtLevelTwo() {
+        var relaying = new GatewayFixture(1, UserLimits.DEFAULT, new GatewayIdentity("gateway"), 2);
+        FakeConnection alice = relaying.openEditor("alice");
+        FakeConnection bob = relaying.openEditor("bob");
+        var remote = new Participant("carol", "remote", "Carol", true, 1, 0, 0);
+
+        IntStream.range(0, 5).forEach(index -> alice.sendToGateway(new ClientMessage.SetPresence(1, index, index)));
+        relaying.first.publish(DOCUMENT, id -> new OwnerMessage.Presence(id, List.of(remote.toBytes())));
+        relaying.runMillis(200);
+        alice.disconnect();
+        relaying.runMillis(200);
+
+        byte[] latest = new Participant("alice", "client-1", "Name of alice", true, 1, 4, 4).toBytes();
+        byte[] departure = new Participant("alice", "client-1", "Name of alice", false, 0, 0, 0).toBytes();
+        assertThat(bob.received.getAll(ServerMessage.Presence.class).stream()
+                        .flatMap(message -> message.participants().stream()))
+                .containsExactly(latest, remote.toBytes(), departure);
+        assertThat(selectByType(relaying.first.messages, GatewayMessage.Presence.class).stream()
+                        .flatMap(message -> message.participants().stream()))
+                .containsExactly(latest, departure);
+    }
+
+    private void publishChange() {
+        fixture.first.publish(DOCUMENT, id -> new OwnerMessage.Presence(id, List.of(encodeParticipant(0))));
+    }
+
+    private static byte[] encodeParticipant(int index) {
+        return new Participant("user-" + index, "client", "Name", true, 1, 0, 0).toBytes();
+    }
+
+    private static List<ServerMessage.Presence> getMessages(FakeConnection connection) {
+        return connection.received.getAll(ServerMessage.Presence.class);
+    }
+}
