@@ -161,7 +161,7 @@ final class GatewayConnection implements ClientTransport.Listener {
         if (!closed) {
             closed = true;
             timer.cancel();
-            if (queuedReports != null) {
+            if (queuedReports != null && queuedReports.size() > 0) {
                 // A client that leaves a slow gateway has just had its slowest edits acknowledged.
                 socket.send(queuedReports.toByteArray());
             }
