@@ -4,6 +4,8 @@ import type { Connection } from "./connection.js";
 const MAX_ATTEMPT_COUNT = 3;
 const MIN_STAGGER_MILLIS = 250;
 const MAX_STAGGER_MILLIS = 1000;
+/** A handshake can wait behind an upload's window, which is about a second of the link's time. */
+const UPLOAD_STAGGER_MILLIS = 2000;
 const MIN_UPGRADE_TIMEOUT_MILLIS = 3000;
 const MAX_UPGRADE_TIMEOUT_MILLIS = 24_000;
 
@@ -27,6 +29,7 @@ export class ConnectionRace {
   readonly #timer = new Timer(() => this.startAttempt());
   #handshakeMillis = MIN_STAGGER_MILLIS;
   #timeoutCount = 0;
+  #resumesUpload = false;
 
   constructor(handler: RaceHandler) {
     this.#handler = handler;
@@ -34,6 +37,11 @@ export class ConnectionRace {
 
   scheduleAttempt(delayMillis: number): void {
     this.#timer.setDelay(delayMillis);
+  }
+
+  /** Gives the next attempt a longer lead, because any other gateway would need the upload from its start. */
+  prepareUploadResume(): void {
+    this.#resumesUpload = true;
   }
 
   startAttempt(): void {
@@ -48,7 +56,10 @@ export class ConnectionRace {
     );
     if (connection === null) return;
     this.attempts = [...this.attempts, connection];
-    const staggerMillis = Math.max(MIN_STAGGER_MILLIS, Math.min(2 * this.#handshakeMillis, MAX_STAGGER_MILLIS));
+    const staggerMillis = this.#resumesUpload
+      ? UPLOAD_STAGGER_MILLIS
+      : Math.max(MIN_STAGGER_MILLIS, Math.min(2 * this.#handshakeMillis, MAX_STAGGER_MILLIS));
+    this.#resumesUpload = false;
     this.scheduleAttempt(Math.max(staggerMillis * (1 + Math.random() / 4), this.#handler.drawBackoffMillis()));
   }
 
@@ -81,6 +92,7 @@ export class ConnectionRace {
     this.#timer.cancel();
     for (const attempt of this.attempts) attempt.close();
     this.attempts = [];
+    this.#resumesUpload = false;
     this.candidate = null;
   }
 }

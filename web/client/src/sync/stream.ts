@@ -176,6 +176,7 @@ export class Stream implements ConnectionListener, ProbeHandler, RaceHandler {
       // That gateway holds the start of the upload.
       const keepsGateway = isLinkFailure && this.#listener.getUnfinishedUpload()?.isPartlyConfirmed;
       this.#requireConnection(keepsGateway ? "reconnect" : "leave", retryAfterMillis);
+      if (keepsGateway && this.#reason === "reconnect") this.#race.prepareUploadResume();
       this.#listener.handleConnectionLoss(error);
     } else if (this.#race.attempts.includes(connection)) {
       this.#handleAttemptFailure(connection, error, retryAfterMillis);

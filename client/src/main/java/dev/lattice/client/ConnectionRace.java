@@ -26,6 +26,10 @@ final class ConnectionRace {
     private static final int MAX_ATTEMPT_COUNT = 3;
     private static final long MIN_STAGGER_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
     private static final long MAX_STAGGER_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+    /** A handshake can wait behind an upload's window, which is about a second of the link's time. */
+    private static final long UPLOAD_STAGGER_NANOS = TimeUnit.SECONDS.toNanos(2);
+
     private static final long MIN_UPGRADE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
     private static final int MAX_UPGRADE_TIMEOUT_EXPONENT = 3;
 
@@ -38,6 +42,7 @@ final class ConnectionRace {
     private @Nullable GatewayConnection candidate;
     private long handshakeNanos = MIN_STAGGER_NANOS;
     private int timeoutCount;
+    private boolean resumesUpload;
 
     ConnectionRace(ClientEnvironment environment, String documentId, Handler handler) {
         this.environment = environment;
@@ -57,6 +62,11 @@ final class ConnectionRace {
         timer.scheduleBy(loop.getNanoTime() + delayNanos);
     }
 
+    /** Gives the next attempt a longer lead, because any other gateway would need the upload from its start. */
+    void prepareUploadResume() {
+        resumesUpload = true;
+    }
+
     void startAttempt() {
         URI url = attempts.size() < MAX_ATTEMPT_COUNT
                 ? handler.selectUrl(
@@ -71,7 +81,10 @@ final class ConnectionRace {
         // Additional attempts give up sooner, so that three silent gateways do not hold every slot for that long.
         attempts.add(new GatewayConnection(
                 environment, url, documentId, attempts.isEmpty() ? timeoutNanos : timeoutNanos / 2, handler));
-        long staggerNanos = Math.max(MIN_STAGGER_NANOS, Math.min(2 * handshakeNanos, MAX_STAGGER_NANOS));
+        long staggerNanos = resumesUpload
+                ? UPLOAD_STAGGER_NANOS
+                : Math.max(MIN_STAGGER_NANOS, Math.min(2 * handshakeNanos, MAX_STAGGER_NANOS));
+        resumesUpload = false;
         scheduleAttempt(
                 Math.max(staggerNanos + loop.getRandom().nextLong(staggerNanos / 4), handler.drawBackoffNanos()));
     }
@@ -109,6 +122,7 @@ final class ConnectionRace {
         timer.cancel();
         attempts.forEach(GatewayConnection::close);
         attempts.clear();
+        resumesUpload = false;
         candidate = null;
     }
 }

@@ -278,6 +278,9 @@ final class GatewayConnector implements ConnectionRace.Handler, GatewayProbe.Han
             clearAttemptsIfStable();
             active = null;
             requireConnection(keepsGateway ? Reason.RECONNECT : Reason.LEAVE, minDelayNanos);
+            if (keepsGateway && reason == Reason.RECONNECT) {
+                race.prepareUploadResume();
+            }
             handler.onDisconnected();
         } else if (reason == Reason.RETURN) {
             selector.handleReturnFailure();
