@@ -76,6 +76,7 @@ time of writing; [docs/](../README.md#documentation) has the current ones.
 | [gateway-selection](gateway-selection.md) | A lost zone and its return: one ranked list, staggered attempts, browsers; a gateway's wrong clock |
 | [conflict-detection](conflict-detection.md) | The detector in the SDK of 0.2.0, since replaced |
 | [conflict-checks](conflict-checks.md) | Comparing real versions on the owner: originals, wordings and marks |
+| [conflict-review](conflict-review.md) | An independent review in three browsers and by seeded negotiations, its fixes, and what remains |
 | [editor-binding](editor-binding.md) | The caret and input method composition under remote edits |
 | [editor-stale-state](editor-stale-state.md) | Stale view state, and edits that the user did not make |
 | [editor-page-states](editor-page-states.md) | The editor page's origin and token |

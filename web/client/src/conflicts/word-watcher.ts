@@ -176,7 +176,7 @@ export class WordWatcher {
           word.joinsText(hunk) ||
           (word.hasOwnDeletion && (this.#replacesNeighbor(word, hunk) || this.#isInsidePendingDeletion(hunk)));
         const removesContext =
-          hasSharedDeletion && word.hasOwnDeletion && from < to && (from === word.end || to === word.start);
+          hasSharedDeletion && word.hasOwnDeletion && from <= word.end && to >= word.start && to - from > deletedLength;
         if (text === "" && !removesContext && (to <= word.start || from >= word.end)) continue;
         word.hasLostContext ||= removesContext;
         word.isMarked &&= !joinsText;

@@ -131,6 +131,15 @@ describe("typing", () => {
     expect(cluster.conflicts.listMarkedTexts()).toContainEqual(expect.stringMatching(/^44/));
   });
 
+  it("after Backspaces that another user's deletion has overtaken leaves a mark", async () => {
+    const { cluster, alice, bob } = await openPair("Pay USD 2500 now.\n");
+    applyChange(bob, "[2500 |]");
+    void typeKeys(alice, 12, "<<<<44");
+    await advanceTime(SETTLE_MILLIS);
+    expect(cluster.log.getText()).toBe("Pay US44now.\n");
+    expect(cluster.conflicts.listMarkedTexts()).toEqual([expect.stringContaining("44")]);
+  });
+
   it("where another user has just replaced the selection leaves a mark", async () => {
     const { cluster, alice, bob } = await openPair("The seller pays.\n");
     const overlaps = recordOverlaps(alice);
