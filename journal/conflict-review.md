@@ -7,7 +7,7 @@ A model that wrote none of the conflict code reviewed it on a local cluster, thr
 | Check | Size | Oracle |
 |---|---|---|
 | The reported faults and their relatives, in Chromium and Firefox, with key and mouse events (HTML pastes were synthetic events) | 18 scripts | Read case by case, with screenshots |
-| Chosen cases in the SDK, over HTTP and with the SDK of 0.2.0 | 42 | Read case by case |
+| Chosen cases in the SDK, over HTTP and with the SDK of 0.2.0 | 44 | Read case by case |
 | Two or three SDK users change one sentence key by key, in twelve ways. At least one is offline | 300 seeds, then 400 new ones | A word that no user's version has must be marked. A wording is a slice of its user's version. A choice saves that version. Copies list the same marks |
 | The same, all online, at 20, 200 or 700 ms each way | 240 seeds | The same |
 | Three browsers retype amounts: online, offline, in a tab that closes, or without a downlink, while the owner or a gateway is killed | 16 rounds | The amount is one that was typed, or marked. A freeze is refused. A resolution gives a typed amount |
@@ -17,7 +17,7 @@ Each fix has a test in the repository. The drivers were not kept: their timing i
 
 ## Findings
 
-The reported faults were gone as written. With two users, of whom one was offline, the only random failure was the reverted deletion below. The rest needed a third user, a slow link, or an action after the merge.
+The reported faults were gone as written; the backup of a large document, the Java client and pasted footnotes were not tried. With two users, of whom one was offline, the only random failure was the reverted deletion below. The rest needed a third user, a slow link, or an action after the merge.
 
 | Fault | Fix |
 |---|---|
@@ -36,8 +36,8 @@ The reported faults were gone as written. With two users, of whom one was offlin
 |---|---|---|
 | Offline, of 300: text unmarked, or a deletion lost | 4 | 0 |
 | Offline, of 300: a wording with a word that nobody wrote | 24 | 3 |
-| Online, of 240: text unmarked, or a deletion lost | 21 | ONLINE_SILENT |
-| Online, of 240: a wording with a word that nobody wrote | 23 | ONLINE_WORDING |
+| Online, of 240: text unmarked, or a deletion lost | 21 | 8 |
+| Online, of 240: a wording with a word that nobody wrote | 23 | 8 |
 
 Of the 400 new offline seeds, none merged to unmarked text, 4 had such a wording, and in one a choice left text unmarked. All five had three users. The browser rounds and the ordinary editing had no failure.
 
