@@ -21,8 +21,9 @@ export class Inbox {
   #backlog: Uint8Array[] = [];
   #backlogBytes = 0;
   #reader: FrameReader | null = null;
-  /** Time used since the last yield. It spans frames, because one task can deliver many of them. */
+  /** Time used since the last yield, less the time between frames. It spans frames, because one task can deliver many of them. */
   #busyMillis = 0;
+  #drainedAtMillis = 0;
   #onDrained: (() => void) | null = null;
   #isClosed = false;
 
@@ -39,6 +40,8 @@ export class Inbox {
   addFrame(frame: Uint8Array, nowMillis: number): boolean {
     if (this.#reader === null) {
       this.#reader = new FrameReader(frame);
+      // Other tasks have had that time. In a busy page, a needless yield would delay the frame by a whole rendering.
+      this.#busyMillis = Math.max(this.#busyMillis - (nowMillis - this.#drainedAtMillis), 0);
       this.#processSlice(nowMillis);
       return true;
     }
@@ -73,7 +76,8 @@ export class Inbox {
       );
     }
     if (this.#reader === null) {
-      this.#busyMillis += performance.now() - startMillis;
+      this.#drainedAtMillis = performance.now();
+      this.#busyMillis += this.#drainedAtMillis - startMillis;
       this.#onDrained?.();
     } else {
       this.#busyMillis = 0;

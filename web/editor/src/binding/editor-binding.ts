@@ -16,7 +16,7 @@ import { applyDelta } from "./delta-to-transaction.js";
 import { createLineViewPlugin } from "./line-view-plugin.js";
 import { PointerTracker } from "./pointer-tracker.js";
 import { ReadOnlyGuard } from "./read-only-guard.js";
-import { createRemoteTransaction } from "./remote-transaction.js";
+import { CATCHES_UP, createRemoteTransaction } from "./remote-transaction.js";
 import { RenderBuffer } from "./render-buffer.js";
 import { convertTransformToDelta } from "./transaction-to-delta.js";
 import { findCaretAfterUndo } from "./undo-caret.js";
@@ -240,8 +240,8 @@ export class EditorBinding {
   #renderEdit(delta: Delta): void {
     this.#forgetUndisplayedChanges();
     if (delta.ops.length === 0) return;
-    const { state } = this.view;
-    this.#applyWithoutSubmitting(createRemoteTransaction(state, delta, (index) => this.#followsOwnTyping(index)));
+    const transaction = createRemoteTransaction(this.view.state, delta, (index) => this.#followsOwnTyping(index));
+    this.#applyWithoutSubmitting(transaction.setMeta(CATCHES_UP, !this.view.composing));
     // The SDK keeps the published selection before remote inserts, so it must hear of a caret that moved after one.
     if (this.view.state.selection.empty) this.#publishSelection();
   }

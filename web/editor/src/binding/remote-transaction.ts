@@ -3,6 +3,9 @@ import { AllSelection, type EditorState, TextSelection, type Transaction } from 
 import { convertIndexToPosition, convertPositionToIndex } from "./conversion.js";
 import { applyDelta } from "./delta-to-transaction.js";
 
+/** The key of metadata that is true on a remote transaction after which the view has the SDK's copy and no composition. */
+export const CATCHES_UP = "latticeCatchesUp";
+
 /**
  * Returns the transaction that applies remote edits and maps the selection through them.
  *

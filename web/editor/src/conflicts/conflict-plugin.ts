@@ -1,8 +1,9 @@
 import type { LatticeDocument, Overlap } from "@lattice-docs/client";
 import type { Node } from "prosemirror-model";
-import { type EditorState, Plugin, type PluginView } from "prosemirror-state";
+import { type EditorState, Plugin, type PluginView, type Transaction } from "prosemirror-state";
 import { Decoration, DecorationSet, type EditorView } from "prosemirror-view";
 import { convertIndexToPosition } from "../binding/conversion.js";
+import { CATCHES_UP } from "../binding/remote-transaction.js";
 import { getUserName } from "./user-names.js";
 
 const OVERLAP_DISPLAY_MILLIS = 4000;
@@ -17,15 +18,21 @@ interface DecorationSpec {
  * changed while this user was changing it gets `lattice-overlap` for a few seconds, with that user's name in `data-label`.
  */
 export function createConflictPlugin(liveDocument: LatticeDocument): Plugin {
+  let highlighter: ConflictHighlighter | undefined;
   const plugin: Plugin<DecorationSet> = new Plugin<DecorationSet>({
     state: {
       init: () => DecorationSet.empty,
-      apply: (transaction, decorations) =>
-        (transaction.getMeta(plugin) as DecorationSet | undefined) ??
-        decorations.map(transaction.mapping, transaction.doc),
+      apply(transaction, decorations) {
+        // A transaction of their own would double the cost of a frame, so the highlights join that of the remote edits.
+        if (highlighter !== undefined && transaction.getMeta(CATCHES_UP) === true) {
+          return DecorationSet.create(transaction.doc, highlighter.takeDecorations(transaction, decorations));
+        }
+        const replacement = transaction.getMeta(plugin) as DecorationSet | undefined;
+        return replacement ?? decorations.map(transaction.mapping, transaction.doc);
+      },
     },
     props: { decorations: (state) => plugin.getState(state) },
-    view: (view) => new ConflictHighlighter(view, liveDocument, plugin),
+    view: (view) => (highlighter = new ConflictHighlighter(view, liveDocument, plugin)),
   });
   return plugin;
 }
@@ -38,6 +45,10 @@ class ConflictHighlighter implements PluginView {
   /** An overlap that is not yet displayed. Its indexes refer to the SDK's copy. */
   #overlap: Overlap | null = null;
   #hasConflicts = false;
+  /** The document for which the decorations were last computed. */
+  #decoratedDoc: Node | null = null;
+  /** Whether the binding is about to render a remote edit. */
+  #expectsRendering = false;
   #frameRequestId: number | null = null;
   #expiryTimerId: number | undefined;
 
@@ -52,6 +63,7 @@ class ConflictHighlighter implements PluginView {
         this.#scheduleUpdate();
       }),
       liveDocument.on("change", (change) => {
+        this.#expectsRendering = true;
         if (this.#overlap === null) return;
         const { user, start, end } = this.#overlap;
         // As in the decoration, text that is typed at the end joins the passage.
@@ -62,23 +74,50 @@ class ConflictHighlighter implements PluginView {
     if (liveDocument.getConflicts().length > 0) this.#scheduleUpdate();
   }
 
-  /** The SDK's indexes are ahead of the screen while remote edits await rendering, so each edit corrects them. */
+  /** Mapping only approximates how the SDK moves a conflict, so each edit corrects the decorations. */
   update(view: EditorView, previous: EditorState): void {
-    if (previous.doc !== view.state.doc && this.#hasConflicts) this.#scheduleUpdate();
+    const { doc } = view.state;
+    if (doc !== previous.doc && doc !== this.#decoratedDoc && this.#hasConflicts) this.#scheduleUpdate();
   }
 
   destroy(): void {
     for (const unsubscribe of this.#unsubscribers) unsubscribe();
     clearTimeout(this.#expiryTimerId);
+    this.#cancelUpdate();
+  }
+
+  /** Returns the decorations after `transaction`, and cancels the scheduled update. `previous` precedes `transaction`. */
+  takeDecorations({ before, doc, mapping }: Transaction, previous: DecorationSet): Decoration[] {
+    const conflicts = this.#liveDocument.getConflicts();
+    const isUnexpired = ({ endsAtMillis = 0 }: DecorationSpec) => endsAtMillis > performance.now();
+    const overlapDecorations =
+      this.#overlap === null
+        ? DecorationSet.create(before, previous.find(undefined, undefined, isUnexpired)).map(mapping, doc).find()
+        : this.#createOverlapDecorations(doc, this.#overlap);
+    this.#cancelUpdate();
+    this.#overlap = null;
+    this.#hasConflicts = conflicts.length > 0;
+    this.#decoratedDoc = doc;
+    this.#expectsRendering = false;
+    return [
+      ...conflicts.map((conflict) => Decoration.inline(...convertRange(doc, conflict), { class: "lattice-conflict" })),
+      ...overlapDecorations,
+    ];
+  }
+
+  #cancelUpdate(): void {
     if (this.#frameRequestId !== null) cancelAnimationFrame(this.#frameRequestId);
+    this.#frameRequestId = null;
   }
 
   #scheduleUpdate(): void {
     this.#frameRequestId ??= requestAnimationFrame(() => {
       this.#frameRequestId = null;
       // Redrawing a line can end a composition in it.
-      if (this.#view.composing) this.#scheduleUpdate();
+      if (this.#view.composing || this.#expectsRendering) this.#scheduleUpdate();
       else this.#updateDecorations();
+      // An edit that changes nothing on screen has no transaction.
+      this.#expectsRendering = false;
     });
   }
 
@@ -87,20 +126,9 @@ class ConflictHighlighter implements PluginView {
     // The update would otherwise restore a selection that the browser has moved and not yet reported.
     if (view.hasFocus()) view.dom.ownerDocument.dispatchEvent(new Event("selectionchange"));
     const { doc, tr: transaction } = view.state;
-    const current = this.#plugin.getState(view.state)!.find();
-    const conflicts = this.#liveDocument.getConflicts();
-    this.#hasConflicts = conflicts.length > 0;
-    const decorations = conflicts.map((conflict) =>
-      Decoration.inline(...convertRange(doc, conflict), { class: "lattice-conflict" }),
-    );
-    if (this.#overlap !== null) decorations.push(...this.#createOverlapDecorations(doc, this.#overlap));
-    else
-      decorations.push(
-        ...current.filter(({ spec }) => ((spec as DecorationSpec).endsAtMillis ?? 0) > performance.now()),
-      );
-    this.#overlap = null;
-    // Mapping has usually moved the decorations already, and a second update would double the cost of a frame.
-    if (formatDecorations(decorations) === formatDecorations(current)) return;
+    const current = this.#plugin.getState(view.state)!;
+    const decorations = this.takeDecorations(transaction, current);
+    if (formatDecorations(decorations) === formatDecorations(current.find())) return;
     view.dispatch(transaction.setMeta(this.#plugin, DecorationSet.create(doc, decorations)));
   }
 
