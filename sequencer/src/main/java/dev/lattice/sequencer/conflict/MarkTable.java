@@ -3,7 +3,9 @@ package dev.lattice.sequencer.conflict;
 import dev.lattice.protocol.Conflict;
 import dev.lattice.sequencer.store.ConflictReader;
 import dev.lattice.sequencer.store.DocumentReader;
+import dev.lattice.sequencer.store.DocumentVersion;
 import dev.lattice.sequencer.store.StoredMark;
+import java.lang.ref.SoftReference;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -41,6 +43,9 @@ public final class MarkTable {
 
     /** Those that have ended are in the order in which they did. */
     private final Map<Long, Mark> marks = new LinkedHashMap<>();
+
+    /** Spares a busy document a snapshot read in every round. The reference is soft, because no budget covers it. */
+    private SoftReference<DocumentVersion> lastReadVersion = new SoftReference<>(null);
 
     private long seq;
     private boolean isLoaded;
@@ -90,10 +95,9 @@ public final class MarkTable {
         List<Mark> added = additions.stream().map(Mark::new).toList();
         Mark.advanceMarks(
                 reader, Stream.concat(marks.values().stream(), added.stream()).toList(), seq);
-        var content = new LazyText(reader, seq);
         for (Mark mark : added) {
             if (mark.isOpen && !marks.containsKey(mark.id) && !stored.isRemoved(mark.id)) {
-                content.fillMark(mark);
+                fillMark(reader, mark);
                 addMark(mark, update);
             }
         }
@@ -103,7 +107,7 @@ public final class MarkTable {
             loadMarks(stored, update);
             Mark.advanceMarks(reader, marks.values(), seq);
         }
-        marks.values().forEach(content::fillMark);
+        marks.values().forEach(mark -> fillMark(reader, mark));
         collectChanges(update);
         return update;
     }
@@ -206,22 +210,16 @@ public final class MarkTable {
         return marks.values().stream().mapToLong(Mark::getWordingBytes).sum();
     }
 
-    /** A version that is loaded only if a mark needs its text. */
-    private static final class LazyText {
-        private final DocumentReader reader;
-        private final long seq;
-        private Optional<DocumentText> content = Optional.empty();
-
-        LazyText(DocumentReader reader, long seq) {
-            this.reader = reader;
-            this.seq = seq;
+    private void fillMark(DocumentReader reader, Mark mark) {
+        if (!mark.needsText() || !mark.isOpen) {
+            return;
         }
-
-        void fillMark(Mark mark) {
-            if (mark.needsText() && mark.isOpen) {
-                content = content.or(() -> Optional.of(new DocumentText(reader.readContent(seq))));
-                mark.readText(content.orElseThrow());
-            }
+        DocumentVersion version = lastReadVersion.get();
+        if (version == null || version.seq() != seq) {
+            version = new DocumentVersion(
+                    seq, version == null ? reader.readContent(seq) : reader.readLaterContent(seq, version));
+            lastReadVersion = new SoftReference<>(version);
         }
+        mark.readText(new DocumentText(version.content()));
     }
 }
