@@ -22,6 +22,8 @@ interface OpenCommand {
 const PROBE_KEYS_PER_SECOND = 50;
 const LOCAL_KEYS_PER_SECOND = 5;
 const LOCAL_TEXT = "the supplier shall ";
+/** No key is typed for this long before and after a forced collection, which stops the page for up to 600 ms. */
+const COLLECTION_MARGIN_MILLIS = 500;
 const OPEN_TIMEOUT_MILLIS = 120_000;
 
 const browser = await launchBrowser();
@@ -34,6 +36,7 @@ let options: OpenCommand;
 let client: LatticeClient;
 let probe: LatticeDocument;
 let recorder: JSHandle<PaintRecord> | undefined;
+let isCollectingGarbage = false;
 let typedText = "";
 let loggedText = "";
 
@@ -66,12 +69,14 @@ async function sendKeysOnSchedule(
   scheduledTimes: number[],
   sendKey: (keyIndex: number) => Promise<unknown>,
 ): Promise<void> {
-  for (let keyIndex = 0; keyIndex < options.stopSecond * keysPerSecond; keyIndex++) {
+  let keyIndex = 0;
+  for (let slotIndex = 0; slotIndex < options.stopSecond * keysPerSecond; slotIndex++) {
     // The jitter keeps the keys from arriving in step with the frames.
-    const scheduledTime = startTime + Math.floor(((keyIndex + Math.random()) * 1000) / keysPerSecond);
+    const scheduledTime = startTime + Math.floor(((slotIndex + Math.random()) * 1000) / keysPerSecond);
     while (Date.now() < scheduledTime) await sleep(scheduledTime - Date.now());
+    if (isCollectingGarbage) continue;
     scheduledTimes.push(scheduledTime);
-    sendKey(keyIndex).catch((error: unknown) => reportError(`could not type: ${String(error)}`));
+    sendKey(keyIndex++).catch((error: unknown) => reportError(`could not type: ${String(error)}`));
   }
 }
 
@@ -118,15 +123,20 @@ async function collectPaints(): Promise<void> {
 }
 
 async function takeSample(): Promise<CostSample> {
+  const cpuMicros = Math.round((await readMetric("TaskDuration")) * 1e6);
+  const entryCount = probe.seq;
+  isCollectingGarbage = true;
+  await sleep(COLLECTION_MARGIN_MILLIS);
   await devTools.send("HeapProfiler.collectGarbage");
+  const heapBytes = await readMetric("JSHeapUsedSize");
+  await sleep(COLLECTION_MARGIN_MILLIS);
+  isCollectingGarbage = false;
+  return { cpuMicros, entryCount, workCount: 0, heapBytes };
+}
+
+async function readMetric(metricName: string): Promise<number> {
   const { metrics } = await devTools.send("Performance.getMetrics");
-  const getMetric = (metricName: string) => metrics.find(({ name }) => name === metricName)!.value;
-  return {
-    cpuMicros: Math.round(getMetric("TaskDuration") * 1e6),
-    entryCount: probe.seq,
-    workCount: 0,
-    heapBytes: getMetric("JSHeapUsedSize"),
-  };
+  return metrics.find(({ name }) => name === metricName)!.value;
 }
 
 function getInsertedText({ ops }: Pick<Delta, "ops">): string {
