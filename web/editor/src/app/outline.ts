@@ -1,5 +1,6 @@
 import type { Node } from "prosemirror-model";
 import { TextSelection } from "prosemirror-state";
+import { ChildGroups } from "../binding/child-groups.js";
 import { findHeadingType, getLineFormat, SOFT_BREAK } from "../binding/schema.js";
 import { getTextDirection } from "../binding/text-direction.js";
 import { computeClauseNumbers } from "../editing/clause-numbers.js";
@@ -39,6 +40,7 @@ function getLineStart(doc: Node, position: number): number {
 export function createOutline({ binding }: EditorContext): HTMLElement {
   const { view } = binding;
   const list = createElement("div");
+  const groups = new ChildGroups(list);
   const positionsByButton = new Map<HTMLElement, number>();
 
   const moveToLine = (button: HTMLElement) => {
@@ -76,6 +78,7 @@ export function createOutline({ binding }: EditorContext): HTMLElement {
       if (button === nextButton) nextButton = button.nextElementSibling;
       else list.insertBefore(button, nextButton);
     }
+    groups.assignChildren();
   };
   const scheduleUpdate = throttleCalls(updateList, UPDATE_DELAY_MILLIS);
   binding.onUpdate((transactions) => {

@@ -1,12 +1,11 @@
 import { DOMSerializer } from "prosemirror-model";
 import { Plugin } from "prosemirror-state";
 import type { EditorView, NodeViewConstructor } from "prosemirror-view";
+import { ChildGroups, findGroup } from "./child-groups.js";
 import { getTextDirection } from "./text-direction.js";
 
 /** More lines than Page Up and Page Down pass on a tall screen. */
 const NEAR_CARET_LINE_COUNT = 100;
-const NEAR_CARET_ATTRIBUTE = "data-near-caret";
-const CARET_ATTRIBUTE = "data-caret";
 
 const drawnLineCounts = new WeakMap<EditorView, number>();
 
@@ -32,43 +31,50 @@ const createLineView: NodeViewConstructor = (line, view) => {
   };
 };
 
+/** Returns a function that exempts `lines` and their groups from `content-visibility`, instead of the previous ones. */
+function createLineMarker(name: "caret" | "near-caret"): (lines: readonly Element[]) => void {
+  let markedElements = new Set<Element>();
+  const toggleMark = (element: Element, isMarked: boolean) =>
+    element.localName === "slot"
+      ? element.part.toggle(name, isMarked)
+      : element.toggleAttribute(`data-${name}`, isMarked);
+  return (lines) => {
+    const elements = new Set(lines.flatMap((line) => [line, findGroup(line) ?? line]));
+    for (const element of markedElements) if (!elements.has(element)) toggleMark(element, false);
+    for (const element of elements) if (!markedElements.has(element)) toggleMark(element, true);
+    markedElements = elements;
+  };
+}
+
 /**
  * Exempts the lines around a caret from `content-visibility` while a key moves it. The browser
  * passes over skipped lines, so Down would take a caret outside the viewport to the last line.
  */
 function bindCaretKeys(view: EditorView, signal: AbortSignal): void {
-  let markedLines: Element[] = [];
-  const unmarkLines = () => {
-    for (const line of markedLines) line.removeAttribute(NEAR_CARET_ATTRIBUTE);
-    markedLines = [];
-  };
+  const setMarkedLines = createLineMarker("near-caret");
+  const unmarkLines = () => setMarkedLines([]);
   const markLines = ({ key }: KeyboardEvent) => {
     if (!/^(Arrow|Page)/.test(key)) return;
     const lineIndex = view.state.selection.$head.index(0);
-    const lines = [...view.dom.children].slice(
-      Math.max(0, lineIndex - NEAR_CARET_LINE_COUNT),
-      lineIndex + NEAR_CARET_LINE_COUNT,
-    );
-    unmarkLines();
-    markedLines = lines;
-    for (const line of markedLines) line.setAttribute(NEAR_CARET_ATTRIBUTE, "");
+    const startIndex = Math.max(0, lineIndex - NEAR_CARET_LINE_COUNT);
+    setMarkedLines([...view.dom.children].slice(startIndex, lineIndex + NEAR_CARET_LINE_COUNT));
   };
   view.dom.addEventListener("keydown", markLines, { signal, capture: true });
   view.dom.addEventListener("keyup", unmarkLines, { signal });
 }
 
-/**
- * Returns a function that exempts the caret's line from `content-visibility`. The browser skips a
- * new line until its next frame, and leaves the caret before a letter that is typed there meanwhile.
- */
-function createCaretLineMarker(view: EditorView): () => void {
-  let markedLine: Element | undefined;
+/** Returns a function that groups the lines, and exempts the caret's line from `content-visibility`. */
+function createLineUpdater(view: EditorView): () => void {
+  const groups = new ChildGroups(view.dom);
+  const setCaretLines = createLineMarker("caret");
+  let [drawnLineCount, lineCount] = [-1, -1];
   return () => {
-    const line = view.dom.children[view.state.selection.$head.index(0)];
-    if (line === markedLine) return;
-    markedLine?.removeAttribute(CARET_ATTRIBUTE);
-    line?.setAttribute(CARET_ATTRIBUTE, "");
-    markedLine = line;
+    const { doc, selection } = view.state;
+    if (drawnLineCount !== getDrawnLineCount(view) || lineCount !== doc.childCount) groups.assignChildren();
+    [drawnLineCount, lineCount] = [getDrawnLineCount(view), doc.childCount];
+    // The browser skips a new line until its next frame, and leaves the caret before a letter that is typed there meanwhile.
+    const line = view.dom.children[selection.$head.index(0)];
+    setCaretLines(line === undefined ? [] : [line]);
   };
 }
 
@@ -79,7 +85,9 @@ export function createLineViewPlugin(): Plugin {
     view(view) {
       const listeners = new AbortController();
       bindCaretKeys(view, listeners.signal);
-      return { update: createCaretLineMarker(view), destroy: () => listeners.abort() };
+      const update = createLineUpdater(view);
+      update();
+      return { update, destroy: () => listeners.abort() };
     },
   });
 }

@@ -92,7 +92,9 @@ class ConflictHighlighter implements PluginView {
     const isUnexpired = ({ endsAtMillis = 0 }: DecorationSpec) => endsAtMillis > performance.now();
     const overlapDecorations =
       this.#overlap === null
-        ? DecorationSet.create(before, previous.find(undefined, undefined, isUnexpired)).map(mapping, doc).find()
+        ? DecorationSet.create(before, previous.find(undefined, undefined, isUnexpired))
+            .map(mapping, doc)
+            .find()
         : this.#createOverlapDecorations(doc, this.#overlap);
     this.#cancelUpdate();
     this.#overlap = null;

@@ -1,6 +1,7 @@
 import type { LatticeDocument, Participant, Selection } from "@lattice-docs/client";
 import { Plugin, type PluginView } from "prosemirror-state";
 import type { EditorView } from "prosemirror-view";
+import { findGroup } from "../binding/child-groups.js";
 import { convertIndexToPosition, convertPositionToIndex } from "../binding/conversion.js";
 import { getParticipantColor, getParticipantName } from "./participant-color.js";
 
@@ -97,7 +98,7 @@ class RemoteCursorOverlay implements PluginView {
       let high = lines.length - 1;
       while (low < high) {
         const middle = (low + high) >> 1;
-        if (lines[middle]!.getBoundingClientRect().bottom < viewportY) low = middle + 1;
+        if (isAbove(lines[middle]!, viewportY)) low = middle + 1;
         else high = middle;
       }
       return doc.resolve(this.#view.posAtDOM(lines[low]!, 0));
@@ -137,6 +138,12 @@ class RemoteCursorOverlay implements PluginView {
     });
     return rectangles;
   }
+}
+
+/** Measures `line` only if its group is at `viewportY`, since that lays out a skipped group. */
+function isAbove(line: Element, viewportY: number): boolean {
+  const { top, bottom } = (findGroup(line) ?? line).getBoundingClientRect();
+  return bottom < viewportY || (top < viewportY && line.getBoundingClientRect().bottom < viewportY);
 }
 
 function clipSelection({ anchor, head }: Selection, range: IndexRange): IndexRange | null {
