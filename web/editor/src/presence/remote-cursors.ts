@@ -36,6 +36,8 @@ class RemoteCursorOverlay implements PluginView {
   readonly #overlay = document.createElement("div");
   readonly #listeners = new AbortController();
   readonly #unsubscribe: () => void;
+  /** An element that only moves needs no new style or layout for its label. */
+  #caretsByClientId = new Map<string, HTMLElement>();
   #nextDrawMillis = 0;
   #timerId: number | undefined;
 
@@ -86,7 +88,22 @@ class RemoteCursorOverlay implements PluginView {
       .slice(0, MAX_DRAWN_CURSORS)
       .flatMap((participant) => this.#measureShapes(participant, participant.selection!, visibleRange));
     const origin = this.#overlay.getBoundingClientRect();
-    this.#overlay.replaceChildren(...shapes.map((shape) => renderShape(shape, origin)));
+    this.#renderShapes(shapes, origin);
+  }
+
+  #renderShapes(shapes: readonly Shape[], origin: DOMRect): void {
+    const previousCarets = this.#caretsByClientId;
+    this.#caretsByClientId = new Map();
+    const elements = shapes.map((shape) => {
+      const { clientId } = shape.participant;
+      const isCaret = shape.className === "lattice-caret";
+      const element = (isCaret ? previousCarets.get(clientId) : undefined) ?? createShapeElement(shape);
+      if (isCaret) this.#caretsByClientId.set(clientId, element);
+      updateShapeElement(element, shape, origin);
+      return element;
+    });
+    for (const element of [...this.#overlay.children]) if (!elements.includes(element as HTMLElement)) element.remove();
+    this.#overlay.append(...elements.filter((element) => element.parentNode === null));
   }
 
   /** Measures only line elements, since measuring text would lay out lines that `content-visibility` skips. */
@@ -152,14 +169,18 @@ function clipSelection({ anchor, head }: Selection, range: IndexRange): IndexRan
   return from <= to ? { from, to } : null;
 }
 
-function renderShape({ className, participant, bounds }: Shape, origin: DOMRect): HTMLElement {
+function createShapeElement({ className, participant }: Shape): HTMLElement {
   const element = document.createElement("div");
   element.className = className;
-  element.dataset.name = getParticipantName(participant);
   element.style.setProperty("--participant-color", getParticipantColor(participant));
+  return element;
+}
+
+function updateShapeElement(element: HTMLElement, { participant, bounds }: Shape, origin: DOMRect): void {
+  const name = getParticipantName(participant);
+  if (element.dataset.name !== name) element.dataset.name = name;
   element.style.left = `${bounds.left - origin.left}px`;
   element.style.top = `${bounds.top - origin.top}px`;
   element.style.width = `${bounds.right - bounds.left}px`;
   element.style.height = `${bounds.bottom - bounds.top}px`;
-  return element;
 }
