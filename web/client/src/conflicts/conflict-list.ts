@@ -14,6 +14,8 @@ import { createMarkId, transformMark, type Mark, type MarkChanges } from "./mark
 
 /** Below feature level 3, only this copy knows the marks that it makes. It keeps the most recent ones. */
 const MAX_LOCAL_MARK_COUNT = 200;
+/** The owner lists at most this many users in a mark. */
+const MAX_MARK_USER_COUNT = 16;
 
 /** What this user's edits have done to a passage, until the owner has seen them. */
 interface OwnChange {
@@ -196,7 +198,7 @@ export class ConflictList {
       const [start, end] = [state.toStoredIndex(range.start), state.toStoredIndex(range.end)];
       const mark = { id: createMarkId(), seq: state.seq, start, end, users: [user], wordings: [] };
       if (state.featureLevel >= FEATURE_LEVELS.marks) {
-        this.#exchange.storeMark(mark);
+        if (!this.#isInFullMark(mark)) this.#exchange.storeMark(mark);
       } else if (!this.getConflicts().some((other) => other.start <= range.end && range.start <= other.end)) {
         state.recentEntries.addReader(this.#advanceMarks);
         this.#marks.set(mark.id, { ...mark, users: [user, state.user] });
@@ -204,6 +206,15 @@ export class ConflictList {
         this.#reportChange();
       }
     }
+  }
+
+  /** The owner would merge `range`, which is in the stored version, into such a mark without changing it. */
+  #isInFullMark({ start, end }: Range): boolean {
+    return [...this.#marks.values()].some((mark) => {
+      if (mark.users.length < MAX_MARK_USER_COUNT) return false;
+      this.#state.recentEntries.advanceItem(mark, transformMark);
+      return mark.start <= start && end <= mark.end;
+    });
   }
 
   #forgetOwnChanges(): void {

@@ -34,6 +34,7 @@ export function transformMark(range: Range, edit: Edit): void {
   }
   range.end = edit.transformPosition(end, start < end);
   range.start = Math.min(edit.transformPosition(start, start === end), range.end);
+  if (edit.insertedLength === 0 || edit.deletedLength === 0) return;
   for (const { from, to, text, resultIndex } of getHunks(edit)) {
     if (text === "" || Math.max(from, start) >= Math.min(to, end)) continue;
     range.start = Math.min(range.start, resultIndex);
