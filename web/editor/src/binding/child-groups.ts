@@ -1,5 +1,5 @@
 /** A group of more than twice this many children is split. */
-const GROUP_SIZE = 32;
+const GROUP_SIZE = 16;
 
 const slotsByChild = new WeakMap<Element, HTMLSlotElement>();
 

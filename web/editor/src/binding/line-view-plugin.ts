@@ -65,12 +65,13 @@ function bindCaretKeys(view: EditorView, signal: AbortSignal): void {
 
 /** Returns a function that groups the lines, and exempts the caret's line from `content-visibility`. */
 function createLineUpdater(view: EditorView): () => void {
-  const groups = new ChildGroups(view.dom);
+  // Firefox's arrow keys move the caret to a wrong line at the edge of a group, and Safari is untested.
+  const groups = navigator.userAgent.includes("Chrome/") ? new ChildGroups(view.dom) : null;
   const setCaretLines = createLineMarker("caret");
   let [drawnLineCount, lineCount] = [-1, -1];
   return () => {
     const { doc, selection } = view.state;
-    if (drawnLineCount !== getDrawnLineCount(view) || lineCount !== doc.childCount) groups.assignChildren();
+    if (drawnLineCount !== getDrawnLineCount(view) || lineCount !== doc.childCount) groups?.assignChildren();
     [drawnLineCount, lineCount] = [getDrawnLineCount(view), doc.childCount];
     // The browser skips a new line until its next frame, and leaves the caret before a letter that is typed there meanwhile.
     const line = view.dom.children[selection.$head.index(0)];

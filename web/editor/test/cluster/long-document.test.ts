@@ -9,7 +9,7 @@ import { test } from "../support/scenario.js";
 const LINES = Array.from({ length: 400 }, (_, index) => `line ${String(index).padStart(4, "0")}`);
 const LINE_LENGTH = LINES[0]!.length + 1;
 const TEXT = `${LINES.join("\n")}\n`;
-/** A line far outside the viewport. */
+/** A line far outside the viewport, and the first of a group of lines. */
 const LINE_INDEX = 320;
 const LINE_START = LINE_INDEX * LINE_LENGTH;
 
@@ -125,4 +125,30 @@ test("a remote cursor is drawn on its line after a scroll", async ({ scenario })
     return top > 0 && caretTop >= top && caretTop < bottom && bottom < window.innerHeight;
   };
   await expect.poll(() => line.evaluate(isCaretOnLine), POLL_OPTIONS).toBe(true);
+});
+
+test("a jump to a distant line ends on it, also after hundreds of lines were inserted and deleted", async ({
+  scenario,
+}) => {
+  const { editor, remote } = await scenario.start(TEXT);
+  await remote.submit(
+    new Delta()
+      .retain(100 * LINE_LENGTH)
+      .insert("new\n".repeat(300))
+      .delete(50 * LINE_LENGTH),
+  );
+  await editor.waitForText(remote.getText());
+
+  for (const lineIndex of [590, 271, 430]) {
+    const offset = await editor.lines.nth(lineIndex).evaluate(async (line) => {
+      line.scrollIntoView({ block: "center" });
+      for (let frameCount = 0; frameCount < 10; frameCount++) await new Promise(requestAnimationFrame);
+      return (line.getBoundingClientRect().top - window.innerHeight / 2) / window.innerHeight;
+    });
+    expect(Math.abs(offset)).toBeLessThan(0.4);
+  }
+  const tops = await editor.lines.evaluateAll((lines) =>
+    lines.slice(410, 450).map((line) => line.getBoundingClientRect().top),
+  );
+  expect(tops).toEqual([...new Set(tops)].sort((left, right) => left - right));
 });
