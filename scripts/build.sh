@@ -42,7 +42,11 @@ if is_outdated web/editor/dist/index.html web/*.json web/*/src web/*/*.{json,htm
   if is_outdated web/node_modules/.package-lock.json web/package-lock.json; then
     run_build_step npm --prefix web ci
   fi
-  run_build_step npm --prefix web run build
+  # A failed build can leave a new index.html, which would count as current.
+  (run_build_step npm --prefix web run build) || {
+    rm -f web/editor/dist/index.html
+    exit 1
+  }
   rm -rf cli/target/classes/editor
 fi
 
