@@ -119,6 +119,11 @@ export class Cluster {
     return `cell-${index + 1}`;
   }
 
+  /** With cells, a zone has one sequencer of each. Otherwise each sequencer is a zone. */
+  getZone(sequencer: ClusterNode): string {
+    return this.options.hasCells ? `zone-${this.sequencers.indexOf(sequencer) % CELL_SIZE}` : sequencer.id;
+  }
+
   listCellGateways(sequencer: ClusterNode): ClusterNode[] {
     return this.gateways.filter((gateway) => this.getCell(gateway) === this.getCell(sequencer));
   }
@@ -192,7 +197,7 @@ export class Cluster {
     const route = this.#isConverted ? [...cell, "--advertise-url", this.getAdvertisedUrl(node)] : [];
     const argumentsByRole = {
       coordinator: [...storage, "--address", node.getAddress()],
-      sequencer: [...identity, ...storage, ...cell, "--zone", node.id],
+      sequencer: [...identity, ...storage, ...cell, "--zone", this.getZone(node)],
       gateway: [
         ...identity,
         ...route,

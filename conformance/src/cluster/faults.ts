@@ -97,14 +97,12 @@ async function cutLinks(node: ClusterNode, peers: ClusterNode[], isOneWay = fals
   await Promise.all([node, ...deafPeers].map(({ host }) => dropPacketsFrom(host, [])));
 }
 
-/** A third of each role, at worst: the owner, a sequencer of the other cell, the leading coordinator and a gateway. */
+/** A third of each role, at worst: the sequencers of the owner's zone, the leading coordinator and a gateway. */
 async function listZoneNodes({ cluster, random, owner }: FaultContext): Promise<ClusterNode[]> {
   const { hasCells } = cluster.options;
-  const otherCell = hasCells
-    ? cluster.sequencers.filter((node) => cluster.getCell(node) !== cluster.getCell(owner))
-    : [];
+  const sequencers = cluster.sequencers.filter((node) => cluster.getZone(node) === cluster.getZone(owner));
   const gateway = random.pickElement(hasCells ? cluster.listCellGateways(owner) : cluster.gateways);
-  return [owner, ...otherCell.slice(0, 1), await cluster.findCoordinatorLeader(), gateway];
+  return [...sequencers, await cluster.findCoordinatorLeader(), gateway];
 }
 
 /** The zone's nodes keep running and reach each other, but no other node and none of `otherAddresses`. */
