@@ -88,6 +88,8 @@ final class EmbeddedZooKeeper {
         QuorumPeerConfig.setStandaloneEnabled(false);
         // The default backoff between election messages grows to 60 s.
         System.setProperty("zookeeper.fastleader.maxNotificationInterval", "800");
+        // Closing a TLS socket to a silent leader blocks for its read timeout, which would delay the election as long.
+        System.setProperty("zookeeper.learner.closeSocketAsync", "true");
         // Bounds the transactions that a start replays, and the size of each log file.
         System.setProperty("zookeeper.snapCount", "20000");
         System.setProperty("zookeeper.preAllocSize", "4096");
