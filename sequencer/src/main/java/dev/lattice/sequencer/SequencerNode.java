@@ -20,6 +20,7 @@ import dev.lattice.sequencer.shard.SequencerMetrics;
 import dev.lattice.sequencer.shard.ServedShards;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -55,11 +56,22 @@ public final class SequencerNode {
 
     /** Returns whether the node has joined, its peers reach it and all its replicas count, so that another node may restart. */
     public boolean isReady() {
+        return findUnreadyReason().isEmpty();
+    }
+
+    /** Returns why the node is not {@linkplain #isReady ready}. */
+    public Optional<String> findUnreadyReason() {
         if (member == null || stopping) {
-            return false;
+            return Optional.of(stopping ? "it is stopping" : "it has not joined the cluster");
         }
         ReplicatedLog.Health health = log.getHealth();
-        return health.diskHealthy() && health.unverifiedShards().isEmpty() && health.reachedByPeers();
+        if (!health.diskHealthy()) {
+            return Optional.of("its disk is stalled, full or failing");
+        }
+        if (!health.unverifiedShards().isEmpty()) {
+            return Optional.of(health.unverifiedShards().size() + " of its replicas have not caught up");
+        }
+        return health.reachedByPeers() ? Optional.empty() : Optional.of("a running peer has not connected to it");
     }
 
     /** The parts that need the cluster's configuration. */

@@ -302,6 +302,7 @@ class LiveLinkTest {
 
         assertThat(getStatus().stopping()).isTrue();
         assertThat(fixture.node.isReady()).isFalse();
+        assertThat(fixture.node.findUnreadyReason()).contains("it is stopping");
     }
 
     @Test

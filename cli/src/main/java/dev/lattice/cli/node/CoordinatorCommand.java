@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -60,7 +61,7 @@ public final class CoordinatorCommand implements Callable<Integer> {
                 Files.createDirectories(dataDirectory).toRealPath()));
         CoordinatorNode node =
                 CoordinatorNode.start(settings, crashMarker, new NettyEventLoop("placement"), process.getMetrics());
-        process.runUntilSignal(node::isReady, node);
+        process.runUntilSignal(() -> node.isReady() ? Optional.empty() : Optional.of("it is in no quorum"), node);
         return 0;
     }
 }

@@ -20,6 +20,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -152,7 +153,9 @@ public final class GatewayCommand implements Callable<Integer> {
             config.metricsSupplier(process.getMetrics()::scrape);
         }
         GatewayServer server = GatewayServer.start(config.build(), process.getMetrics());
-        process.runUntilSignal(server::isReady, server::drainAndStop);
+        process.runUntilSignal(
+                () -> server.isReady() ? Optional.empty() : Optional.of("see `lattice admin status` and its log"),
+                server::drainAndStop);
         return 0;
     }
 

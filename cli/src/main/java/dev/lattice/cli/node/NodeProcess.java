@@ -15,9 +15,10 @@ import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executors;
-import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -27,7 +28,7 @@ final class NodeProcess {
     private static final Duration COLLECTION_INTERVAL = Duration.ofMinutes(2);
 
     private final PrometheusMeterRegistry metrics = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
-    private volatile BooleanSupplier readiness = () -> false;
+    private volatile Supplier<Optional<String>> findUnreadyReason = () -> Optional.of("it is starting");
 
     NodeProcess(NodeOptions options) throws IOException {
         Thread.setDefaultUncaughtExceptionHandler((thread, failure) -> {
@@ -50,8 +51,11 @@ final class NodeProcess {
         var server = HttpServer.create(new InetSocketAddress(options.bindHost, options.monitoringPort), 0);
         server.createContext("/healthz", exchange -> sendText(exchange, 200, "ok\n"));
         server.createContext("/readyz", exchange -> {
-            boolean ready = readiness.getAsBoolean();
-            sendText(exchange, ready ? 200 : 503, ready ? "ready\n" : "not ready\n");
+            Optional<String> reason = findUnreadyReason.get();
+            sendText(
+                    exchange,
+                    reason.isEmpty() ? 200 : 503,
+                    reason.map(text -> "not ready: " + text).orElse("ready") + "\n");
         });
         server.createContext("/metrics", exchange -> sendText(exchange, 200, metrics.scrape()));
         server.setExecutor(Executors.newFixedThreadPool(2));
@@ -62,16 +66,16 @@ final class NodeProcess {
         return metrics;
     }
 
-    /** Reports readiness through {@code isReady} and never returns. SIGTERM or SIGINT runs {@code node.close()}. */
-    void runUntilSignal(BooleanSupplier isReady, AutoCloseable node) throws InterruptedException {
-        readiness = isReady;
+    /** Reports readiness through {@code findReason} and never returns. SIGTERM or SIGINT runs {@code node.close()}. */
+    void runUntilSignal(Supplier<Optional<String>> findReason, AutoCloseable node) throws InterruptedException {
+        findUnreadyReason = findReason;
         PeriodicCollector.startIfConcurrent(COLLECTION_INTERVAL);
         Runtime.getRuntime().addShutdownHook(new Thread(() -> stopNode(node), "shutdown"));
         new CountDownLatch(1).await();
     }
 
     private void stopNode(AutoCloseable node) {
-        readiness = () -> false;
+        findUnreadyReason = () -> Optional.of("it is stopping");
         LOGGER.info("Stopping");
         try {
             node.close();

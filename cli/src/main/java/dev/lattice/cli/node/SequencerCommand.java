@@ -125,7 +125,7 @@ public final class SequencerCommand implements Callable<Integer> {
                 SequencerSettings.DEFAULT.withCacheBytes(Runtime.getRuntime().maxMemory() * 3 / 8)));
         network.bind(options.bindHost, port);
         loop.execute(node::start);
-        process.runUntilSignal(() -> loop.callAndWait(node::isReady), () -> {
+        process.runUntilSignal(() -> loop.callAndWait(node::findUnreadyReason), () -> {
             var stopped = new CountDownLatch(1);
             loop.execute(() -> node.stop(stopped::countDown));
             if (!stopped.await(STOP_TIMEOUT_SECONDS, TimeUnit.SECONDS)) {

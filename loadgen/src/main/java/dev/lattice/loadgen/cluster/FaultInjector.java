@@ -23,6 +23,7 @@ import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Consumer;
 
 /** Injects a workload's faults into a local cluster, one at a time, and checks that each had its intended effect. */
@@ -226,9 +227,11 @@ public final class FaultInjector {
     private void waitUntilReady(List<String> nodeIds) throws IOException, InterruptedException {
         double deadlineSecond = clock.getElapsedSeconds() + READY_TIMEOUT_SECONDS;
         for (String nodeId : nodeIds) {
-            while (!probe.isReady(findNode(nodeId))) {
+            Optional<String> reason;
+            while ((reason = probe.findUnreadyReason(findNode(nodeId))).isPresent()) {
                 if (clock.getElapsedSeconds() > deadlineSecond) {
-                    throw new IOException("node=" + nodeId + " was not ready after " + READY_TIMEOUT_SECONDS + " s");
+                    throw new IOException(
+                            "node=" + nodeId + " was not ready after " + READY_TIMEOUT_SECONDS + " s: " + reason.get());
                 }
                 Thread.sleep(100);
             }

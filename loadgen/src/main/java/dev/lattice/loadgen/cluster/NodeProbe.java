@@ -20,8 +20,16 @@ final class NodeProbe {
             .connectTimeout(TIMEOUT)
             .build();
 
-    boolean isReady(Node node) throws InterruptedException {
-        return fetchBody(node.metricsUrl().resolve("/readyz")).isPresent();
+    /** Returns the node's answer, or the failure of the request, unless it is ready. */
+    Optional<String> findUnreadyReason(Node node) throws InterruptedException {
+        try {
+            HttpResponse<String> response = sendRequest(node.metricsUrl().resolve("/readyz"));
+            return response.statusCode() == 200
+                    ? Optional.empty()
+                    : Optional.of(response.body().strip());
+        } catch (IOException unreachable) {
+            return Optional.of(unreachable.toString());
+        }
     }
 
     /** Returns the value of each series, keyed by name and labels; nothing if the node does not answer. */
@@ -52,11 +60,14 @@ final class NodeProbe {
 
     private Optional<String> fetchBody(URI url) throws InterruptedException {
         try {
-            HttpResponse<String> response = client.send(
-                    HttpRequest.newBuilder(url).timeout(TIMEOUT).build(), HttpResponse.BodyHandlers.ofString());
+            HttpResponse<String> response = sendRequest(url);
             return response.statusCode() == 200 ? Optional.of(response.body()) : Optional.empty();
         } catch (IOException unreachable) {
             return Optional.empty();
         }
+    }
+
+    private HttpResponse<String> sendRequest(URI url) throws IOException, InterruptedException {
+        return client.send(HttpRequest.newBuilder(url).timeout(TIMEOUT).build(), HttpResponse.BodyHandlers.ofString());
     }
 }

@@ -3,9 +3,13 @@ package dev.lattice.log.cluster;
 import dev.lattice.log.LogSettings;
 import dev.lattice.log.NodeContext;
 import dev.lattice.log.storage.NodeStorage;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Decides whether this node should own shards, from its disk, its shutdown and whether it is degraded. */
 public final class NodeHealth {
+    private static final Logger LOGGER = LoggerFactory.getLogger(NodeHealth.class);
+
     private final NodeContext context;
     private final NodeStorage storage;
     private long eligibleFromNanos;
@@ -56,6 +60,11 @@ public final class NodeHealth {
         // Becoming ineligible earlier than unhealthy keeps shards in place when all disks stall together.
         if (storage.isStalled(settings.leaseTimeoutNanos() / 2)) {
             eligibleFromNanos = context.clock().getNanos() + settings.stablePeriodNanos();
+        }
+        if (wasDiskHealthy && !diskHealthy) {
+            LOGGER.warn("The disk is stalled, full or failing, so this node hands over its shards and is not ready");
+        } else if (diskHealthy && !wasDiskHealthy) {
+            LOGGER.info("The disk works again");
         }
         return diskHealthy != wasDiskHealthy;
     }
