@@ -21,6 +21,12 @@ public final class Limits {
 
     public static final int MAX_USER_LENGTH = 256;
 
+    /**
+     * An edit up to this size is <em>small</em>: typing, or a short paste. Its cost counts as constant, so it is not
+     * accounted for by itself, its latency measures its owner's health, and resending it is cheap.
+     */
+    public static final int MAX_SMALL_EDIT_BYTES = 1 << 10;
+
     private static final Pattern DOCUMENT_ID = Pattern.compile("[A-Za-z0-9][A-Za-z0-9_.:-]{0,127}");
     private static final Pattern CLIENT_ID = Pattern.compile("[A-Za-z0-9_.:-]{1,64}");
 

@@ -1,6 +1,7 @@
 package dev.lattice.gateway.routing;
 
 import dev.lattice.protocol.Entry;
+import dev.lattice.protocol.Limits;
 import dev.lattice.protocol.client.ClientMessage;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -19,9 +20,6 @@ final class EditTimer {
     /** An edit that was a duplicate gets no answer. */
     private static final long TIMEOUT_NANOS = 10 * INTERVAL_NANOS;
 
-    /** A keystroke or a few words. */
-    private static final int MAX_DELTA_BYTES = 256;
-
     /** The owner transforms an edit past this many entries without yielding to other documents. */
     private static final int MAX_LAG_ENTRY_COUNT = 256;
 
@@ -34,7 +32,7 @@ final class EditTimer {
 
     /** Starts to time {@code edit} if it is due and suitable. {@code headSeq} is the owner's latest entry. */
     void recordSubmit(long nowNanos, String authorClientId, ClientMessage.Submit edit, long headSeq) {
-        if (edit.delta().length > MAX_DELTA_BYTES || headSeq - edit.baseSeq() > MAX_LAG_ENTRY_COUNT) {
+        if (edit.delta().length > Limits.MAX_SMALL_EDIT_BYTES || headSeq - edit.baseSeq() > MAX_LAG_ENTRY_COUNT) {
             // The document's next edits wait for this one.
             reset();
         } else if (isActive

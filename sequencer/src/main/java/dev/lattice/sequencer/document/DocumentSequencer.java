@@ -312,7 +312,7 @@ final class DocumentSequencer {
         }
     }
 
-    /** Brings a stream edit that is too far behind up to the committed head, off the event loop, and queues it again. */
+    /** Brings an edit that is too far behind up to the committed head, off the event loop, and queues it again. */
     private void handleLateEdit(Submission submission, ClientState client) {
         if (submission.baseSeq() < Objects.requireNonNull(client.record).lastSeq()) {
             // History cannot rebuild a bridge. The resend will follow the client's last edit, and so need none.

@@ -18,9 +18,6 @@ public final class Edits {
     /** About ten seconds of one background thread. */
     static final long MAX_REBASE_COST = 500_000_000;
 
-    /** Each round covers only what was appended during the previous one. */
-    public static final int MAX_REBASE_ROUNDS = 8;
-
     private static final int DECODED_BYTES_PER_COST = 64;
 
     /** Bounds the memory of the entries that are transformed together. */

@@ -3,13 +3,13 @@ package dev.lattice.sequencer.document;
 import dev.lattice.ot.Delta;
 import dev.lattice.ot.PendingEdit;
 import dev.lattice.ot.TransformBuffer;
+import dev.lattice.protocol.Limits;
 import java.util.ArrayDeque;
 import java.util.List;
 
 /** A document's latest entries, uncommitted ones included, in the form that transformation needs. */
 final class RecentEntries {
     private static final long MAX_LARGE_ENTRY_BYTES = 32 << 20;
-    private static final int MAX_SMALL_ENTRY_BYTES = 1024;
     private static final int MAX_SMALL_COMPONENT_COUNT = 4;
 
     /** Covers the keystrokes that a lagging client composes, so that estimates need not visit each such entry. */
@@ -82,10 +82,10 @@ final class RecentEntries {
         }
         entries.add(++headSeq, delta);
         int componentCount = delta.getComponentCount();
-        if (componentCount > MAX_SMALL_COMPONENT_COUNT || encodedBytes > MAX_SMALL_ENTRY_BYTES) {
+        if (componentCount > MAX_SMALL_COMPONENT_COUNT || encodedBytes > Limits.MAX_SMALL_EDIT_BYTES) {
             var entry = new LargeEntry(
                     headSeq,
-                    componentCount + encodedBytes / MAX_SMALL_ENTRY_BYTES,
+                    componentCount + encodedBytes / Limits.MAX_SMALL_EDIT_BYTES,
                     2L * encodedBytes + (long) componentCount * HEAP_BYTES_PER_ENTRY);
             largeEntries.add(entry);
             if (entry.cost() > MAX_CHEAP_COMPONENT_COUNT) {

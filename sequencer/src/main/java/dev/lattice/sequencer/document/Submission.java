@@ -1,10 +1,13 @@
 package dev.lattice.sequencer.document;
 
+import dev.lattice.protocol.Limits;
 import dev.lattice.protocol.Originals;
 import dev.lattice.protocol.RestoreClientId;
 import dev.lattice.protocol.link.DocumentResponse.Failure;
+import dev.lattice.runtime.budget.Job;
 import dev.lattice.sequencer.store.ClientKey;
 import dev.lattice.sequencer.store.ClientRecord;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An edit that a client sent.
@@ -47,6 +50,14 @@ public record Submission(
         return !pipelined && rebaseCount == 0 && baseSeq == seq - 1 ? Originals.NONE : originals;
     }
 
+    long getByteCount() {
+        return (long) delta.length + originals.encoded().length;
+    }
+
+    boolean isSmall() {
+        return getByteCount() <= Limits.MAX_SMALL_EDIT_BYTES;
+    }
+
     /** Returns whether this edit is the result of a request to restore a version. */
     boolean isRestore() {
         return !pipelined && RestoreClientId.isRestore(client.clientId());
@@ -69,6 +80,11 @@ public record Submission(
      * listener must wait for them before it reveals a number.
      */
     public interface Listener {
+        /** Returns the job of the request that carries the edit, or null for a stream's edit. */
+        default @Nullable Job findJob() {
+            return null;
+        }
+
         /** Not an outcome: the edit is being transformed through stored history. Run {@code onDisconnect} if its sender leaves. */
         default void onRebaseStart(Runnable onDisconnect) {}
 

@@ -18,7 +18,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class SubmissionQueue {
     private static final int HEAP_BYTES_PER_SUBMISSION = 256;
-    private static final int MAX_SMALL_EDIT_BYTES = 4096;
 
     private final ArrayDeque<Submission> submissions = new ArrayDeque<>(2);
     private final ByteBudget nodeBudget;
@@ -61,7 +60,7 @@ final class SubmissionQueue {
     /** Ends the accounting of a polled submission, and returns the listener that must be told its outcome. */
     Submission.Listener releaseSubmission(Submission submission) {
         admittedCount--;
-        if (isSmall(submission)) {
+        if (submission.isSmall()) {
             nodeBudget.releaseBytes(estimateHeapBytes(submission));
         } else {
             Objects.requireNonNull(largeEditJobs.remove(submission)).close();
@@ -80,7 +79,7 @@ final class SubmissionQueue {
     }
 
     private boolean tryReserve(Submission submission) {
-        if (isSmall(submission)) {
+        if (submission.isSmall()) {
             return nodeBudget.tryReserve(estimateHeapBytes(submission));
         }
         try {
@@ -92,13 +91,7 @@ final class SubmissionQueue {
         }
     }
 
-    private static boolean isSmall(Submission submission) {
-        return estimateHeapBytes(submission) <= HEAP_BYTES_PER_SUBMISSION + MAX_SMALL_EDIT_BYTES;
-    }
-
     private static long estimateHeapBytes(Submission submission) {
-        return HEAP_BYTES_PER_SUBMISSION
-                + (long) submission.delta().length
-                + submission.originals().encoded().length;
+        return HEAP_BYTES_PER_SUBMISSION + submission.getByteCount();
     }
 }

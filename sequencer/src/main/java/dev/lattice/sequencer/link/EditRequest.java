@@ -8,6 +8,7 @@ import dev.lattice.protocol.codec.DeltaCodec;
 import dev.lattice.protocol.link.DocumentRequest;
 import dev.lattice.protocol.link.DocumentResponse;
 import dev.lattice.protocol.link.DocumentResponse.Failure;
+import dev.lattice.runtime.budget.Job;
 import dev.lattice.sequencer.document.Edits;
 import dev.lattice.sequencer.document.Submission;
 import dev.lattice.sequencer.shard.DocumentLog;
@@ -18,27 +19,18 @@ import dev.lattice.sequencer.store.ClientRecord;
 import dev.lattice.sequencer.store.DocumentReader;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.List;
-import java.util.Optional;
 import java.util.stream.Stream;
 
-/**
- * An edit that is answered with its number. Its sender cannot rebase it, so an edit that is too far behind is transformed
- * through stored history off the event loop, and submitted again.
- */
+/** An edit that is answered with its number. */
 final class EditRequest implements Submission.Listener {
-    /** Each round covers only what was appended during the previous one. */
-    private static final int MAX_REBASE_ROUNDS = 8;
-
     private final ServiceContext context;
     private final DocumentLog document;
     private final Responder respond;
     private final ClientKey client;
     private final long clientSeq;
     private final Originals originals;
-    private long baseSeq;
-    private byte[] delta;
-    private int rebaseRoundCount;
+    private final long baseSeq;
+    private final byte[] delta;
 
     private EditRequest(
             ServiceContext context, DocumentLog document, DocumentRequest.SubmitEdit request, Responder respond) {
@@ -63,6 +55,11 @@ final class EditRequest implements Submission.Listener {
                 documentId,
                 document -> new EditRequest(context, document, request, respond).submitEdit(),
                 respond::accept);
+    }
+
+    @Override
+    public Job findJob() {
+        return respond.job();
     }
 
     @Override
@@ -100,14 +97,14 @@ final class EditRequest implements Submission.Listener {
             case MISSING_BRIDGE ->
                 refuseOnceConfirmed(
                         ErrorCode.STALE_BASE_SEQ, "baseSeq=" + baseSeq + " precedes this client's previous edit");
-            case BASE_TOO_OLD -> {
-                if (RestoreClientId.isRestore(client.clientId())) {
-                    rebaseRestore();
-                } else {
-                    rebaseEdit(document.getCommittedSeq());
-                }
-            }
-            case CONCURRENT_RESTORE -> refuseConcurrentRestore();
+            case BASE_TOO_OLD ->
+                onFailure(Failures.createPermanent(
+                        ErrorCode.STALE_BASE_SEQ,
+                        "baseSeq=" + baseSeq + " is too far behind for an edit of this size"));
+            case CONCURRENT_RESTORE ->
+                refuseOnceConfirmed(
+                        ErrorCode.SEQ_MISMATCH,
+                        "Another restore was saved after the version that this one is based on; review the document again");
         }
     }
 
@@ -134,10 +131,7 @@ final class EditRequest implements Submission.Listener {
 
     private void submitEdit() {
         context.activeDocuments()
-                .submitEdit(
-                        document,
-                        new Submission(
-                                client, clientSeq, baseSeq, delta, false, false, originals, rebaseRoundCount, this));
+                .submitEdit(document, new Submission(client, clientSeq, baseSeq, delta, false, false, originals, this));
     }
 
     /** A deposed owner's table may lack edits that its successor has logged, or hold some that were lost. */
@@ -199,66 +193,5 @@ final class EditRequest implements Submission.Listener {
         } catch (InvalidDeltaException exception) {
             return false;
         }
-    }
-
-    private void refuseConcurrentRestore() {
-        refuseOnceConfirmed(
-                ErrorCode.SEQ_MISMATCH,
-                "Another restore was saved after the version that this one is based on; review the document again");
-    }
-
-    /** The sequencer will not see the entries that the rebase skips, so they are searched for a restore here. */
-    private void rebaseRestore() {
-        long newBaseSeq = document.getCommittedSeq();
-        document.getTasks()
-                .readCommitted(
-                        respond.job(),
-                        TaskClass.HISTORY,
-                        reader -> findFirstRestore(reader, newBaseSeq),
-                        firstRestore -> {
-                            // A concurrent copy of this request may have been saved, and is then recognized as a
-                            // duplicate.
-                            if (firstRestore.orElse(client).equals(client)) {
-                                rebaseEdit(newBaseSeq);
-                            } else {
-                                refuseConcurrentRestore();
-                            }
-                        },
-                        this::onFailure);
-    }
-
-    private Optional<ClientKey> findFirstRestore(DocumentReader reader, long lastSeq) {
-        List<ClientKey> restores = new ArrayList<>(1);
-        reader.visitEntries(baseSeq, lastSeq, (seq, entry) -> {
-            if (RestoreClientId.isRestore(entry.clientId())) {
-                restores.add(new ClientKey(entry.user(), entry.clientId()));
-            }
-            return restores.isEmpty();
-        });
-        return restores.stream().findFirst();
-    }
-
-    private void rebaseEdit(long newBaseSeq) {
-        if (++rebaseRoundCount > MAX_REBASE_ROUNDS) {
-            onFailure(Failures.createOverloaded("the document changes faster than this edit can be transformed"));
-            return;
-        }
-        document.getTasks()
-                .readCommitted(
-                        respond.job(),
-                        TaskClass.HISTORY,
-                        reader -> Edits.rebaseEdit(reader, delta, false, baseSeq, newBaseSeq),
-                        rebased -> {
-                            if (rebased.isEmpty()) {
-                                onFailure(Failures.createPermanent(
-                                        ErrorCode.STALE_BASE_SEQ,
-                                        "baseSeq=" + baseSeq + " is too far behind for an edit of this size"));
-                                return;
-                            }
-                            delta = rebased.get();
-                            baseSeq = newBaseSeq;
-                            submitEdit();
-                        },
-                        this::onFailure);
     }
 }

@@ -1,5 +1,6 @@
 package dev.lattice.sequencer.link;
 
+import dev.lattice.protocol.StagedContent;
 import dev.lattice.protocol.codec.ByteChunks;
 import dev.lattice.protocol.link.DocumentResponse;
 import dev.lattice.protocol.link.RequestFrame;
@@ -15,8 +16,6 @@ import org.jspecify.annotations.Nullable;
  * part per turn of the event loop, so that neither loop copies megabytes at once and other answers pass between the parts.
  */
 final class ResponseSender {
-    private static final int PART_BYTES = 256 << 10;
-
     /** The answers to a gateway that has stopped reading hold memory that other gateways' requests need. */
     private static final long STALL_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
 
@@ -94,7 +93,7 @@ final class ResponseSender {
             return;
         }
         ByteChunks chunks = transfer.response().chunks();
-        byte[] part = chunks.copyRange(transfer.sentBytes(), PART_BYTES);
+        byte[] part = chunks.copyRange(transfer.sentBytes(), StagedContent.PART_BYTES);
         int sentBytes = transfer.sentBytes() + part.length;
         if (sentBytes < chunks.size()) {
             sendFrame(transfer.requestId(), new DocumentResponse.ContentPart(part, chunks.size()));
