@@ -5,6 +5,7 @@ import type { Platform } from "../platform/platform.js";
 import type { Author } from "../protocol/authors.js";
 import { ByteReader } from "../protocol/byte-reader.js";
 import type { OpenRequest } from "../protocol/client-messages.js";
+import { decompressContent } from "../protocol/content-compression.js";
 import { readEdit } from "../protocol/edit-codec.js";
 import type { MessageOf, ServerMessage } from "../protocol/server-messages.js";
 import type { Settings } from "../settings.js";
@@ -186,7 +187,7 @@ export class Session implements StreamListener {
       this.stream.connect();
       return;
     }
-    const { ops } = readEdit(new ByteReader(content));
+    const { ops } = readEdit(new ByteReader(decompressContent(content)));
     this.#state.seq = seq;
     this.#state.typingRun.clear();
     this.#startStreaming(snapshot.opened);

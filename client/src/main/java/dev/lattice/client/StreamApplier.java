@@ -4,6 +4,7 @@ import dev.lattice.ot.Delta;
 import dev.lattice.ot.InvalidDeltaException;
 import dev.lattice.protocol.client.ServerMessage;
 import dev.lattice.protocol.codec.ByteReader;
+import dev.lattice.protocol.codec.ContentCompression;
 import dev.lattice.protocol.codec.DeltaCodec;
 import java.util.List;
 
@@ -36,7 +37,7 @@ final class StreamApplier {
     /** Replaces the copy, and returns its new content. */
     Delta applySnapshot(ByteReader encodedContent, long snapshotSeq, int checksum) {
         try {
-            Delta content = DeltaCodec.decode(encodedContent);
+            Delta content = DeltaCodec.decode(ContentCompression.decompressContent(encodedContent));
             copy.loadContent(content);
             pendingEdits.getTypingRun().clear();
             setSeq(snapshotSeq);

@@ -46,7 +46,7 @@ class OpenAndResumeTest {
 
         assertThat(clients)
                 .allSatisfy(client -> assertThat(client.received.getText()).isEqualTo("hello\n"));
-        assertThat(fixture.first.requests).containsExactly(new DocumentRequest.ReadContent(0));
+        assertThat(fixture.first.requests).containsExactly(new DocumentRequest.ReadContent(0, true));
     }
 
     @Test

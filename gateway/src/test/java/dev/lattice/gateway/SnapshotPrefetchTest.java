@@ -48,7 +48,7 @@ class SnapshotPrefetchTest {
         fixture.first.holdsSubscriptions = true;
         FakeConnection client = fixture.startOpen(fixture.createEditorToken("alice"));
         fixture.runMillis(100);
-        assertThat(fixture.first.requests).containsExactly(new DocumentRequest.ReadContent(0));
+        assertThat(fixture.first.requests).containsExactly(new DocumentRequest.ReadContent(0, true));
         assertThat(client.received.messages).isEmpty();
         change.run();
         fixture.first.answerHeldSubscriptions();

@@ -124,7 +124,7 @@ class TransferPartsTest {
 
         assertThat(second.received.getLast(ServerMessage.Opened.class).snapshotOffset())
                 .isEqualTo(HELD_BYTES);
-        assertThat(fixture.first.requests).contains(new DocumentRequest.ReadContent(2));
+        assertThat(fixture.first.requests).contains(new DocumentRequest.ReadContent(2, true));
         assertThat(second.received.getText()).isEqualTo("hello\n");
     }
 

@@ -12,6 +12,8 @@ public enum Feature {
     AUTHOR_NAMES(3),
     /** A gateway cancels a request to an owner. */
     CANCELLATION(2),
+    /** A snapshot may be compressed. */
+    COMPRESSED_SNAPSHOTS(3),
     /** LATENCY_REPORT. */
     LATENCY_REPORTS(3),
     /** A gateway announces that it stops, so one that does not has vanished. */

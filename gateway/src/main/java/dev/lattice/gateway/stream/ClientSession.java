@@ -255,6 +255,12 @@ final class ClientSession extends TimerWheel.Task implements ConnectionListener,
         return schemaVersion <= maxSchemaVersion;
     }
 
+    /** Call while the session opens. No other gateway sees its snapshot, so the cluster's level does not matter. */
+    boolean acceptsCompression() {
+        return Feature.COMPRESSED_SNAPSHOTS.isEnabledAt(
+                Objects.requireNonNull(openRequest).maxFeatureLevel());
+    }
+
     /** Sends the first route, which must follow the snapshot: a client that moved earlier would load it twice. */
     void sendFirstRoute() {
         sendRoute(routeKey);

@@ -3,6 +3,7 @@ package dev.lattice.gateway.stream;
 import dev.lattice.protocol.Limits;
 import dev.lattice.protocol.client.PartialDownload;
 import dev.lattice.protocol.client.ServerMessage;
+import dev.lattice.protocol.codec.ContentCompression;
 import dev.lattice.protocol.link.DocumentResponse;
 
 /** A snapshot that readers send from. Each holds it in {@link SharedReservations}. */
@@ -23,6 +24,10 @@ final class SharedSnapshot {
 
     int getByteCount() {
         return content.chunks().size();
+    }
+
+    boolean isCompressed() {
+        return ContentCompression.isCompressed(content.chunks());
     }
 
     /** Returns how many bytes of this snapshot are in {@code partial}. */

@@ -24,9 +24,11 @@ import org.jspecify.annotations.Nullable;
 final class SnapshotLoader extends TimerWheel.Task implements SharedReservations.Holder {
     private static final long CACHE_LIFETIME_NANOS = TimeUnit.SECONDS.toNanos(2);
 
-    private record Waiter(long minSeq, long maxSeq, Consumer<SharedSnapshot> callback) {
-        boolean acceptsSeq(long seq) {
-            return minSeq <= seq && seq <= maxSeq;
+    private record Waiter(long minSeq, long maxSeq, boolean acceptsCompression, Consumer<SharedSnapshot> callback) {
+        boolean acceptsSnapshot(SharedSnapshot snapshot) {
+            return minSeq <= snapshot.getSeq()
+                    && snapshot.getSeq() <= maxSeq
+                    && (acceptsCompression || !snapshot.isCompressed());
         }
     }
 
@@ -65,12 +67,12 @@ final class SnapshotLoader extends TimerWheel.Task implements SharedReservations
 
     /** Calls {@code callback}, possibly before returning, or fails {@code session}. */
     void requestSnapshot(ClientSession session, Consumer<SharedSnapshot> callback) {
-        addWaiter(session, new Waiter(stream.getHeadSeq(), Long.MAX_VALUE, callback));
+        addWaiter(session, new Waiter(stream.getHeadSeq(), Long.MAX_VALUE, session.acceptsCompression(), callback));
     }
 
     /** Like {@link #requestSnapshot}, for the committed version {@code seq}, which the session's user may read. */
     void requestVersion(ClientSession session, long seq, Consumer<SharedSnapshot> callback) {
-        addWaiter(session, new Waiter(seq, seq, callback));
+        addWaiter(session, new Waiter(seq, seq, session.acceptsCompression(), callback));
     }
 
     void removeSession(ClientSession session) {
@@ -144,7 +146,8 @@ final class SnapshotLoader extends TimerWheel.Task implements SharedReservations
                 .send(
                         loadJob,
                         stream.getDocumentId(),
-                        new DocumentRequest.ReadContent(pastSeq),
+                        new DocumentRequest.ReadContent(
+                                pastSeq, waiters.values().stream().allMatch(Waiter::acceptsCompression)),
                         () -> !waiters.isEmpty(),
                         response -> {
                             boolean isCancelled = loadJob.isCancelled();
@@ -171,7 +174,7 @@ final class SnapshotLoader extends TimerWheel.Task implements SharedReservations
     }
 
     private void addWaiter(ClientSession session, Waiter waiter) {
-        if (cached != null && cached.getGeneration() == stream.getGeneration() && waiter.acceptsSeq(cached.getSeq())) {
+        if (cached != null && cached.getGeneration() == stream.getGeneration() && waiter.acceptsSnapshot(cached)) {
             waiter.callback().accept(cached);
             return;
         }
@@ -200,7 +203,7 @@ final class SnapshotLoader extends TimerWheel.Task implements SharedReservations
         var snapshot = new SharedSnapshot(content);
         for (ClientSession session : List.copyOf(waiters.keySet())) {
             Waiter waiter = waiters.get(session);
-            if (waiter != null && waiter.acceptsSeq(content.seq())) {
+            if (waiter != null && waiter.acceptsSnapshot(snapshot)) {
                 waiters.remove(session);
                 waiter.callback().accept(snapshot);
             }

@@ -22,7 +22,8 @@ public sealed interface DocumentRequest extends TypedMessage {
             case StagePart.TYPE -> new StagePart(fields.readInt64(), fields.readVarint32(), fields.readBytes());
             case CreateFromParts.TYPE ->
                 new CreateFromParts(fields.readString(), StagedContent.readFrom(fields), readCreationId(fields));
-            case ReadContent.TYPE -> new ReadContent(fields.readVarint());
+            case ReadContent.TYPE ->
+                new ReadContent(fields.readVarint(), fields.hasRemaining() && fields.readBoolean());
             case ReadEntries.TYPE -> new ReadEntries(fields.readVarint(), fields.readVarint32());
             case SubmitEdit.TYPE ->
                 new SubmitEdit(
@@ -116,9 +117,17 @@ public sealed interface DocumentRequest extends TypedMessage {
         }
     }
 
-    /** Reads version {@code seq}, or the latest one linearizably if it is 0. Answered by {@code Content}. */
-    record ReadContent(long seq) implements DocumentRequest {
+    /**
+     * Reads version {@code seq}, or the latest one linearizably if it is 0. Answered by {@code Content}.
+     *
+     * @param acceptsCompression whether the answer may be compressed. An older owner ignores it
+     */
+    record ReadContent(long seq, boolean acceptsCompression) implements DocumentRequest {
         public static final int TYPE = 2;
+
+        public ReadContent(long seq) {
+            this(seq, false);
+        }
 
         @Override
         public int getType() {
@@ -128,6 +137,9 @@ public sealed interface DocumentRequest extends TypedMessage {
         @Override
         public void writeFields(ByteWriter writer) {
             writer.writeVarint(seq);
+            if (acceptsCompression) {
+                writer.writeBoolean(true);
+            }
         }
     }
 

@@ -26,12 +26,16 @@ record HistoryRequest(DocumentLog document, Responder respond) {
         DocumentResponse runQuery(DocumentReader reader, long headSeq);
     }
 
-    void readVersion(long seq) {
+    void readVersion(long seq, boolean acceptsCompression) {
         long generation = document.getGeneration();
         startQuery(
                 seq,
                 (reader, headSeq) -> ReadRequest.createContent(
-                        generation, seq, reader.readHead().schemaVersion(), reader.readEncodedContent(seq)));
+                        generation,
+                        seq,
+                        reader.readHead().schemaVersion(),
+                        reader.readEncodedContent(seq),
+                        acceptsCompression));
     }
 
     void findVersion(long timeMillis) {

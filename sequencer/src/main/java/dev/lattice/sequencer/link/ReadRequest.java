@@ -2,6 +2,8 @@ package dev.lattice.sequencer.link;
 
 import dev.lattice.ot.Document;
 import dev.lattice.protocol.ErrorCode;
+import dev.lattice.protocol.codec.ByteChunks;
+import dev.lattice.protocol.codec.ContentCompression;
 import dev.lattice.protocol.link.DocumentResponse;
 import dev.lattice.runtime.budget.Job;
 import dev.lattice.sequencer.document.ContentLoader;
@@ -14,6 +16,7 @@ import dev.lattice.sequencer.store.EncodedContent;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,18 +31,18 @@ record ReadRequest(ServiceContext context, DocumentLog document, Responder respo
     private static final int MIN_COSTLY_ENTRY_COUNT = 4096;
 
     private record StoredRead(
-            EncodedContent encoded, @Nullable Document costlyContent) {}
+            DocumentResponse response, @Nullable Document costlyContent) {}
 
-    void readCurrentContent() {
+    void readCurrentContent(boolean acceptsCompression) {
         if (context.activeDocuments().copyContent(document) != null) {
             // Taken after the confirmation, the copy is not older than a subscription that arrived with this request.
-            document.getTasks().confirmEpoch(this::readLatestContent, respond::accept);
+            document.getTasks().confirmEpoch(() -> readLatestContent(acceptsCompression), respond::accept);
             return;
         }
         // The confirmation covers the state at this moment, so the store is read during its round trip.
         var confirmedRead = new ConfirmedRead(respond);
         document.getTasks().confirmEpoch(confirmedRead::handleConfirmation, confirmedRead::handleFailure);
-        readStoredContent(confirmedRead::handleResult);
+        readStoredContent(acceptsCompression, confirmedRead::handleResult);
     }
 
     void readEntries(long afterSeq, int maxCount) {
@@ -62,10 +65,10 @@ record ReadRequest(ServiceContext context, DocumentLog document, Responder respo
                         respond::accept);
     }
 
-    private void readLatestContent() {
+    private void readLatestContent(boolean acceptsCompression) {
         Document content = context.activeDocuments().copyContent(document);
         if (content == null) {
-            readStoredContent(respond);
+            readStoredContent(acceptsCompression, respond);
             return;
         }
         context.metrics().recordSnapshotRead();
@@ -84,7 +87,11 @@ record ReadRequest(ServiceContext context, DocumentLog document, Responder respo
                                                         * MAX_BYTES_PER_CHARACTER
                                                         * content.getLength());
                                         return createContent(
-                                                generation, seq, schemaVersion, EncodedContent.encodeDocument(content));
+                                                generation,
+                                                seq,
+                                                schemaVersion,
+                                                EncodedContent.encodeDocument(content),
+                                                acceptsCompression);
                                     },
                                     respond,
                                     respond::accept);
@@ -92,7 +99,7 @@ record ReadRequest(ServiceContext context, DocumentLog document, Responder respo
                 respond::accept);
     }
 
-    private void readStoredContent(Consumer<DocumentResponse> onResult) {
+    private void readStoredContent(boolean acceptsCompression, Consumer<DocumentResponse> onResult) {
         long seq = document.getCommittedSeq();
         long generation = document.getGeneration();
         int schemaVersion = document.getCommittedHead().schemaVersion();
@@ -100,29 +107,39 @@ record ReadRequest(ServiceContext context, DocumentLog document, Responder respo
                 document,
                 respond.job(),
                 TaskClass.CONTENT,
-                reader -> readVersion(reader, seq),
+                reader -> readVersion(
+                        reader,
+                        seq,
+                        encoded -> createContent(generation, seq, schemaVersion, encoded, acceptsCompression)),
                 read -> {
                     if (read.costlyContent() != null) {
                         context.activeDocuments().keepVersion(document, new DocumentVersion(seq, read.costlyContent()));
                     }
-                    onResult.accept(createContent(generation, seq, schemaVersion, read.encoded()));
+                    onResult.accept(read.response());
                 },
                 onResult::accept);
     }
 
-    private static StoredRead readVersion(DocumentReader reader, long seq) {
+    private static StoredRead readVersion(
+            DocumentReader reader, long seq, Function<EncodedContent, DocumentResponse> createResponse) {
         EncodedContent stored = reader.findEncodedContent(seq);
         if (stored != null) {
-            return new StoredRead(stored, null);
+            return new StoredRead(createResponse.apply(stored), null);
         }
         Document content = reader.readContent(seq);
         return new StoredRead(
-                EncodedContent.encodeDocument(content),
+                createResponse.apply(EncodedContent.encodeDocument(content)),
                 reader.getStoredEntryCount() >= MIN_COSTLY_ENTRY_COUNT ? content : null);
     }
 
-    static DocumentResponse createContent(long generation, long seq, int schemaVersion, EncodedContent content) {
-        return new DocumentResponse.Content(generation, seq, content.checksum(), content.delta(), schemaVersion);
+    /** Call off the event loop. A small content is not compressed: that would cost CPU on every open, and save little. */
+    static DocumentResponse createContent(
+            long generation, long seq, int schemaVersion, EncodedContent content, boolean acceptsCompression) {
+        ByteChunks bytes = content.delta();
+        if (acceptsCompression && TaskClass.selectForContent(bytes.size()) == TaskClass.CONTENT) {
+            bytes = ContentCompression.compressContent(bytes);
+        }
+        return new DocumentResponse.Content(generation, seq, content.checksum(), bytes, schemaVersion);
     }
 
     private void readPage(long afterSeq, int maxCount) {

@@ -77,9 +77,10 @@ public final class RequestSession implements LinkListener {
             CreateRequest.handleCompletion(context, documentId, create, respond);
         } else if (request instanceof DocumentRequest.ReadContent read) {
             if (read.seq() == 0) {
-                startRead(documentId, respond, ReadRequest::readCurrentContent);
+                startRead(documentId, respond, reads -> reads.readCurrentContent(read.acceptsCompression()));
             } else {
-                startHistoryRead(documentId, respond, history -> history.readVersion(read.seq()));
+                startHistoryRead(
+                        documentId, respond, history -> history.readVersion(read.seq(), read.acceptsCompression()));
             }
         } else if (request instanceof DocumentRequest.ReadEntries read) {
             startRead(documentId, respond, reads -> reads.readEntries(read.afterSeq(), read.maxCount()));
