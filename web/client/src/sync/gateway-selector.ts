@@ -39,6 +39,7 @@ export class GatewaySelector {
   #returnFailureCount = 0;
   #redirectCount = 0;
   #lostComparisonCount = 0;
+  #lastLossMillis = 0;
 
   constructor(gatewayUrls: readonly string[], documentId: string) {
     this.#getStreamUrl = (url) => `${url.replace(/^http/, "ws").replace(/\/$/, "")}/v1/documents/${documentId}/stream`;
@@ -110,8 +111,13 @@ export class GatewaySelector {
     return followsRoute && this.#redirectUrl !== undefined && ++this.#redirectCount <= MAX_REDIRECT_COUNT;
   }
 
-  handleLostComparison(): void {
-    if (this.isAtPreferredUrl) this.#lostComparisonCount++;
+  /** Losses within one return delay count once: a fault of both gateways sent the client back, not its timer. */
+  handleLostComparison(nowMillis: number): void {
+    if (!this.isAtPreferredUrl) return;
+    if (this.#lostComparisonCount === 0 || nowMillis - this.#lastLossMillis >= MIN_RETURN_DELAY_MILLIS) {
+      this.#lostComparisonCount++;
+      this.#lastLossMillis = nowMillis;
+    }
   }
 
   /** The delay grows while the preferred gateway keeps losing comparisons, as it does if it is slow for this client alone. */

@@ -110,7 +110,7 @@ export class Stream implements ConnectionListener, ProbeHandler, RaceHandler {
   }
 
   handleFasterGateway(): void {
-    this.#selector.handleLostComparison();
+    this.#selector.handleLostComparison(performance.now());
     this.#requireConnection("leave", 0);
   }
 

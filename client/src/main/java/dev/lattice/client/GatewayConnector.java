@@ -234,7 +234,7 @@ final class GatewayConnector implements ConnectionRace.Handler, GatewayProbe.Han
 
     @Override
     public void onFasterGateway() {
-        selector.handleLostComparison();
+        selector.handleLostComparison(loop.getNanoTime());
         requireConnection(Reason.LEAVE, 0);
     }
 

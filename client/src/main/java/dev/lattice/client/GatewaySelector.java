@@ -65,6 +65,7 @@ final class GatewaySelector {
     private int returnFailureCount;
     private int redirectCount;
     private int lostComparisonCount;
+    private long lastLossNanos;
 
     /** The attempts since the last stable connection. */
     private int attemptCount;
@@ -175,9 +176,11 @@ final class GatewaySelector {
         return followsRoute && routeRedirects && ++redirectCount <= MAX_REDIRECT_COUNT;
     }
 
-    void handleLostComparison() {
-        if (isAtPreferredUrl()) {
+    /** Losses within one return delay count once: a fault of both gateways sent the client back, not its timer. */
+    void handleLostComparison(long nowNanos) {
+        if (isAtPreferredUrl() && (lostComparisonCount == 0 || nowNanos - lastLossNanos >= MIN_RETURN_DELAY_NANOS)) {
             lostComparisonCount++;
+            lastLossNanos = nowNanos;
         }
     }
 
