@@ -2,8 +2,6 @@ package dev.lattice.runtime.netty;
 
 import dev.lattice.runtime.BackgroundExecutor;
 import dev.lattice.runtime.EventLoop;
-import io.netty.channel.EventLoopGroup;
-import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -25,14 +23,16 @@ import java.util.random.RandomGenerator;
 public final class NettyEventLoop implements EventLoop, AutoCloseable {
     private static final long CLOCK_ORIGIN_NANOS = System.nanoTime();
 
-    private final EventLoopGroup group;
     private final io.netty.channel.EventLoop nettyLoop;
     private final List<ExecutorService> threadPools = new CopyOnWriteArrayList<>();
 
     public NettyEventLoop(String threadName) {
-        group = new MultiThreadIoEventLoopGroup(
-                1, new DefaultThreadFactory(threadName, true), NettyTransport.createIoHandlerFactory());
-        nettyLoop = group.next();
+        this(threadName, 0);
+    }
+
+    /** @param pollIntervalNanos how long input may wait while the loop would otherwise wake more often than that */
+    public NettyEventLoop(String threadName, long pollIntervalNanos) {
+        nettyLoop = new PacedIoLoop(new DefaultThreadFactory(threadName, true), pollIntervalNanos);
     }
 
     /** Passes {@code failure}, which no state machine can recover from, to the uncaught exception handler. */
@@ -109,7 +109,7 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
     /** Closes the loop's sockets, and waits for it and for running background tasks. Call it from another thread. */
     @Override
     public void close() {
-        group.shutdownGracefully(0, 2, TimeUnit.SECONDS).awaitUninterruptibly();
+        nettyLoop.shutdownGracefully(0, 2, TimeUnit.SECONDS).awaitUninterruptibly();
         threadPools.forEach(ExecutorService::shutdown);
         try {
             for (ExecutorService threadPool : threadPools) {
