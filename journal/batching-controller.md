@@ -67,3 +67,27 @@ The longer idle interval broke promise 4, with a delivery of 11.4 s ([promise-ch
 ## A mistake
 
 I attached a profiler to two sequencers during a measured run. Its start made both so slow that they were evicted, and the run's p99 was 773 ms instead of about 150.
+
+## A budget for CPU
+
+The queueing rule batches only once a queue has formed, and needs a second to notice one. In 0.2.0 a quarter of the peak had a p99 of 15 to 19 ms on 10.3 cores, and a room of 300 took twice the CPU of 0.1.0 for the same latency.
+On [1,000 machines](thousand-machines.md) the gateways sat at the network's limit of packets, because the probes do not see the path to the clients. Nobody notices less than about 50 ms, so that slack should buy fewer writes.
+
+### Roofline
+
+In a gateway at an eighth of the peak, `send` was 63% of the samples, `recv` 3%, and no Java method over 1.2%: 30,000 sends a second took 11 µs each, most of it the receiver's TCP input and wakeup on loopback.
+Netty's pipeline, allocation and the collector were a few percent together, so I left them alone. What counts is the number of writes.
+
+A document with λ entries a second that waits T from its first unflushed entry is flushed λ / (1 + λT) times a second. On a shared tick it is (1 − e^(−λT)) / T, which at λT = 1 is a quarter more for the same longest wait.
+A shared tick also puts all writes into one burst, whose length adds to the latency. So documents now wait from their first entry, and the queueing multiple fell from 3 to 2: the table above has 25 ms of this rule equal to 35 ms of a tick.
+
+### Rules
+
+| Rule | Result |
+|---|---|
+| 80 µs for each write that is waiting, less the time that the entry waited at its owner ("Delay flushes by the number of waiting writes") | 88,000 writes/s instead of 96,000, at an eighth of the peak. By Little's law the waiting writes are the rate times the delay, so I expected the delay to grow whenever the rate exceeded the budget. Subtracting the owner's time gave it a stable state at zero |
+| A leaky bucket whose content is capped | A room of 300 on one gateway was flushed every 12 ms instead of every 18: the cap discarded most of each large charge |
+| A leaky bucket whose delay is capped (chosen) | See below. It needs no timer and no signal from another node, and a quiet node's bucket is empty |
+
+A flush is charged four writes more than it has readers, an estimate for reading and forwarding its edit. That lets one budget pass 150 readers every 12 ms, and still fill up at the peak, whose flushes are many and small.
+An owner's bucket spaces commits by up to 12 ms from 500 records a second. A room of 300 on two gateways is then flushed as each commit arrives, so its two waits do not add up.

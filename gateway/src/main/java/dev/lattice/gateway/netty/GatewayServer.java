@@ -135,6 +135,7 @@ public final class GatewayServer implements AutoCloseable {
                             budget,
                             uploads),
                     config.settings());
+            loop.setPollInterval(() -> core.getHealth().getBatchDelay().getPollIntervalNanos(loop.getNanoTime()));
             var worker = new Worker(
                     loop,
                     core,

@@ -23,7 +23,7 @@ final class FlushScheduler {
     private static final int OVERHEAD_WRITE_COUNT = 4;
 
     /** Due times are rounded down to this, so that documents share a wakeup. */
-    private static final long SLOT_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
+    private static final long SLOT_NANOS = TimeUnit.MILLISECONDS.toNanos(4);
 
     private record Flush(FanOut fanOut, long dueNanos) {}
 

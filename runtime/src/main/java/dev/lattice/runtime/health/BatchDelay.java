@@ -37,7 +37,7 @@ public final class BatchDelay {
 
     /** Creates the delay of a gateway's writes to clients. An item is one write, so the budget is 16,700 a second. */
     public static BatchDelay createForFanOut() {
-        return new BatchDelay(Duration.ofNanos(60_000), Duration.ofMillis(25), 2);
+        return new BatchDelay(Duration.ofNanos(60_000), Duration.ofMillis(24), 2);
     }
 
     /** Creates the delay between an owner's commits. An item is one record, so the budget is 500 a second. */
@@ -47,6 +47,11 @@ public final class BatchDelay {
 
     public long getNanos(long nowNanos) {
         return Math.max(getBudgetDelayNanos(nowNanos), Math.min(MAX_NANOS, queueingMultiple * queueingNanos));
+    }
+
+    /** Returns how long input may wait: nothing until the bucket is half full, and a sixth of the limit when it is full. */
+    public long getPollIntervalNanos(long nowNanos) {
+        return Math.max(0, getBudgetDelayNanos(nowNanos) - maxBudgetNanos / 2) / 3;
     }
 
     /** Charges {@code itemCount} items to the CPU budget. */

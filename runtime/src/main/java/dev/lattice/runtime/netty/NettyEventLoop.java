@@ -13,6 +13,7 @@ import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 
@@ -23,16 +24,16 @@ import java.util.random.RandomGenerator;
 public final class NettyEventLoop implements EventLoop, AutoCloseable {
     private static final long CLOCK_ORIGIN_NANOS = System.nanoTime();
 
-    private final io.netty.channel.EventLoop nettyLoop;
+    private final PacedIoLoop nettyLoop;
     private final List<ExecutorService> threadPools = new CopyOnWriteArrayList<>();
 
     public NettyEventLoop(String threadName) {
-        this(threadName, 0);
+        nettyLoop = new PacedIoLoop(new DefaultThreadFactory(threadName, true));
     }
 
-    /** @param pollIntervalNanos how long input may wait while the loop would otherwise wake more often than that */
-    public NettyEventLoop(String threadName, long pollIntervalNanos) {
-        nettyLoop = new PacedIoLoop(new DefaultThreadFactory(threadName, true), pollIntervalNanos);
+    /** Lets sockets and other threads' tasks wait until {@code intervalNanos} after the last poll. It is called on the loop. */
+    public void setPollInterval(LongSupplier intervalNanos) {
+        nettyLoop.setPollInterval(intervalNanos);
     }
 
     /** Passes {@code failure}, which no state machine can recover from, to the uncaught exception handler. */

@@ -36,9 +36,11 @@ class BatchDelayTest {
     void staysNearZeroWithinCpuBudgetAndReachesItsLimitAbove() {
         recordItemsEachMillisecond(1_000, 15);
         assertThat(delay.getNanos(nowNanos)).isLessThan(MILLISECONDS.toNanos(1));
+        assertThat(delay.getPollIntervalNanos(nowNanos)).isZero();
 
         recordItemsEachMillisecond(30, 34);
-        assertThat(delay.getNanos(nowNanos)).isEqualTo(MILLISECONDS.toNanos(25));
+        assertThat(delay.getNanos(nowNanos)).isEqualTo(MILLISECONDS.toNanos(24));
+        assertThat(delay.getPollIntervalNanos(nowNanos)).isEqualTo(MILLISECONDS.toNanos(4));
         assertThat(delay.getNanos(nowNanos + MILLISECONDS.toNanos(28))).isZero();
     }
 
