@@ -2,10 +2,14 @@ package dev.lattice.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.lattice.protocol.codec.ByteChunks;
+import dev.lattice.protocol.codec.ContentCompression;
 import dev.lattice.simulation.workload.Editor;
 import dev.lattice.testkit.SimulatedNetwork;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
+import java.util.Random;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -137,8 +141,14 @@ class SlowLinkTest {
             return run.context.getPathCounts().getOrDefault(path, 0L);
         }
 
-        void growDocument(int length) {
-            editor.pasteText(length);
+        /** Pastes random letters, as many as add {@code byteCount} to the compressed snapshot. */
+        void growDocument(int byteCount) {
+            var letters = new StringBuilder();
+            new Random(1).ints(2L * byteCount, 'a', 'z' + 1).forEach(letters::appendCodePoint);
+            ByteChunks sample = ByteChunks.wrap(letters.toString().getBytes(StandardCharsets.UTF_8));
+            double lettersPerByte = (double) sample.size()
+                    / ContentCompression.compressContent(sample).size();
+            editor.pasteText(letters.substring(0, (int) (byteCount * lettersPerByte)));
             waitUntilCurrent(MARGIN);
         }
 

@@ -2,6 +2,8 @@ package dev.lattice.loadgen.link;
 
 import dev.lattice.client.netty.SharedDocument;
 import dev.lattice.loadgen.http.Target;
+import dev.lattice.protocol.codec.ByteChunks;
+import dev.lattice.protocol.codec.ContentCompression;
 import dev.lattice.protocol.codec.DeltaCodec;
 import java.io.IOException;
 import java.time.Duration;
@@ -69,7 +71,7 @@ public final class SlowLinkBenchmark {
         cases.put("key-behind-paste", id -> timeKeyBehindPaste(id, 300 * KB, 25 * KB, false));
         cases.put("key-behind-paste-resets", id -> timeKeyBehindPaste(id, 1000 * KB, 100 * KB, true));
         cases.put("open", id -> timeOpen(id, 1000 * KB, 25 * KB, false));
-        cases.put("open-resets", id -> timeOpen(id, 1000 * KB, 100 * KB, true));
+        cases.put("open-resets", id -> timeOpen(id, 3000 * KB, 100 * KB, true));
         cases.put(
                 "blocked-uplink-paste", id -> timeEditAfterFault(id, 1200 * KB, 10, relay -> relay.dropTraffic(false)));
         cases.put("vanished-machine-typist", id -> timeEditAfterFault(id, 1, 3, relay -> relay.dropTraffic(true)));
@@ -140,7 +142,9 @@ public final class SlowLinkBenchmark {
             throws IOException, InterruptedException, ExecutionException {
         try (var room = new SlowLinkRoom(target, documentId, length, rate, rate)) {
             room.startOtherTypists(OTHER_KEYS_PER_SECOND);
-            int byteCount = DeltaCodec.encode(room.getOtherCopy().getContent().toDelta()).length;
+            byte[] content = DeltaCodec.encode(room.getOtherCopy().getContent().toDelta());
+            int byteCount =
+                    ContentCompression.compressContent(ByteChunks.wrap(content)).size();
             return timeTransfer(
                     room,
                     (double) byteCount / rate,

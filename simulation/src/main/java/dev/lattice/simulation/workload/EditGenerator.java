@@ -108,9 +108,9 @@ final class EditGenerator {
     }
 
     /** Inserts {@code length} characters at the start. They are not unique, so the document is no longer restricted to runs. */
-    GeneratedEdit createPaste(DocumentHistory history, Document content, int length) {
+    GeneratedEdit createPaste(DocumentHistory history, Document content, String text) {
         samePositionHistories.remove(history);
-        return createReplacement(content, 0, 0, createUniqueText(1) + "x".repeat(length) + createUniqueText(1));
+        return createReplacement(content, 0, 0, createUniqueText(1) + text + createUniqueText(1));
     }
 
     /** Creates an edit that the owner must reject. */

@@ -76,8 +76,12 @@ public final class Editor {
 
     /** Does nothing before the content has arrived. */
     public void pasteText(int length) {
+        pasteText("x".repeat(length));
+    }
+
+    public void pasteText(String text) {
         if (session.client.canSubmit()) {
-            session.submitEdit(generator.createPaste(history, session.copy.getDocument(), length));
+            session.submitEdit(generator.createPaste(history, session.copy.getDocument(), text));
         }
     }
 
