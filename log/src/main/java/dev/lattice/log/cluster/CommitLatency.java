@@ -6,6 +6,7 @@ import dev.lattice.log.transport.PeerNetwork;
 import dev.lattice.runtime.EventLoop;
 import dev.lattice.runtime.health.LatencyMeter;
 import dev.lattice.runtime.health.Medians;
+import java.util.List;
 
 /**
  * Estimates this node's share of a commit: a sync of its journal, or a round trip to a typical peer. Real commits would
@@ -30,16 +31,15 @@ public final class CommitLatency {
     }
 
     public void handleTick() {
-        long roundTripNanos = Medians.findLowerMedian(
-                network.listPeers().stream().filter(Peer::isReachable).mapToLong(Peer::getRoundTripNanos));
+        List<Peer> peers = network.listPeers().stream()
+                .filter(peer -> peer.isReachable() && peer.isNeighbor())
+                .toList();
+        long roundTripNanos = Medians.findLowerMedian(peers.stream().mapToLong(Peer::getRoundTripNanos));
         // A commit waits for both at once, and a sum would count one pause of this process twice.
         latencyNanos = Math.max(syncMeter.getLatencyNanos(loop.getNanoTime()), roundTripNanos);
         groupCommit
                 .getBatchDelay()
-                .recordRound(network.listPeers().stream()
-                        .filter(Peer::isReachable)
-                        .mapToLong(Peer::getQueueingNanos)
-                        .toArray());
+                .recordRound(peers.stream().mapToLong(Peer::getQueueingNanos).toArray());
         if (!syncPending) {
             syncPending = true;
             syncMeter.recordProbe(loop.getNanoTime());

@@ -11,7 +11,9 @@ import dev.lattice.runtime.MetadataStore.Versioned;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** The latest known record, plan and forced recovery of every shard. Records also arrive from peers. */
@@ -33,6 +35,9 @@ public final class ShardDirectory {
     private final BitSet changingShards = new BitSet();
     private @Nullable Listener listener;
 
+    /** The result of {@link #findShardPeers}; null after a record or a plan has changed. */
+    private @Nullable Set<String> shardPeerIds;
+
     public ShardDirectory(NodeContext context, List<Versioned<ShardRecord>> initialRecords) {
         this.context = context;
         this.records = new ArrayList<>(initialRecords);
@@ -48,6 +53,7 @@ public final class ShardDirectory {
         metadata.watchTable(MetadataTable.SHARDS, (key, record) -> learnRecord(record));
         metadata.watchTable(MetadataTable.PLANS, (key, plan) -> {
             plans[plan.value().shard()] = plan.value();
+            shardPeerIds = null;
             reportInstruction(plan.value().shard());
         });
         metadata.watchTable(MetadataTable.RECOVERIES, (key, recovery) -> {
@@ -77,6 +83,14 @@ public final class ShardDirectory {
         return plans[shard];
     }
 
+    /** Returns whether this node and {@code nodeId} are both current or planned replicas of some shard. */
+    public boolean sharesShard(String nodeId) {
+        if (shardPeerIds == null) {
+            shardPeerIds = findShardPeers();
+        }
+        return shardPeerIds.contains(nodeId);
+    }
+
     /** Returns the owner that placement prefers, or an empty string. */
     public String getPreferredOwner(int shard) {
         ShardPlan plan = plans[shard];
@@ -94,6 +108,7 @@ public final class ShardDirectory {
         int shard = record.value().shard();
         if (record.value().epoch() > getRecord(shard).epoch()) {
             records.set(shard, record);
+            shardPeerIds = null;
             changeNanos[shard] = context.clock().getNanos();
             if (listener != null) {
                 listener.onRecordChanged(shard);
@@ -120,6 +135,22 @@ public final class ShardDirectory {
                         learnRecord(new Versioned<>(newRecord, version + 1));
                     }
                 });
+    }
+
+    private Set<String> findShardPeers() {
+        var nodeIds = new HashSet<String>();
+        for (int shard = 0; shard < plans.length; shard++) {
+            var members = new ArrayList<>(getRecord(shard).replicas());
+            members.addAll(getRecord(shard).nextReplicas());
+            ShardPlan plan = plans[shard];
+            if (plan != null) {
+                members.addAll(plan.targetReplicas());
+            }
+            if (members.contains(context.getNodeId())) {
+                nodeIds.addAll(members);
+            }
+        }
+        return nodeIds;
     }
 
     private void reportInstruction(int shard) {

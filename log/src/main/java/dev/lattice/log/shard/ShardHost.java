@@ -115,7 +115,7 @@ public final class ShardHost {
         if (services.health().updateHealth()) {
             services.scheduler().activateAllShards();
         }
-        services.network().handleTick(services.leases().getLeaseSet());
+        services.network().handleTick(services.leases().getLeaseSet(), services.directory()::sharesShard);
         commitLatency.handleTick();
         services.scheduler().handleTick();
         services.transfers().handleTick();

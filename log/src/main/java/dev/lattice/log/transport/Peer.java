@@ -27,6 +27,7 @@ public final class Peer {
     private long incarnation;
     private long nextConnectNanos;
     private long lastHeardNanos;
+    private long lastHeartbeatNanos;
     private long reachableSinceNanos;
     private long eligibleSinceNanos;
     private LatencyMeter heartbeatMeter = new LatencyMeter();
@@ -35,6 +36,7 @@ public final class Peer {
     private boolean reachable;
     private boolean eligible;
     private boolean degraded;
+    private boolean neighbor = true;
 
     Peer(NodeContext context, Hello hello, PeerListener listener, Witness witness, int shardCount) {
         this.context = context;
@@ -67,6 +69,11 @@ public final class Peer {
         return reachable
                 && context.clock().getNanosSince(reachableSinceNanos)
                         >= context.settings().stablePeriodNanos();
+    }
+
+    /** Returns whether the peer is in this node's cell, or replicates a shard with it. Only then is its round trip current. */
+    public boolean isNeighbor() {
+        return neighbor;
     }
 
     public long getQueueingNanos() {
@@ -141,8 +148,9 @@ public final class Peer {
         nextConnectNanos = 0;
     }
 
-    /** Maintains the link and sends a heartbeat. */
-    void handleTick(PeerRequest.LeaseSet leaseSet) {
+    /** Maintains the link and sends a heartbeat: to a neighbor always, and to another peer three times per lease timeout. */
+    void handleTick(PeerRequest.LeaseSet leaseSet, boolean isNeighbor) {
+        neighbor = isNeighbor;
         LogSettings settings = context.settings();
         long timeoutNanos = connected ? settings.getLinkTimeoutNanos() : 2 * settings.leaseTimeoutNanos();
         if (link != null && context.clock().getNanosSince(lastHeardNanos) > timeoutNanos) {
@@ -163,7 +171,10 @@ public final class Peer {
         if (sentLeaseSet != leaseSet) {
             sentLeaseSet = leaseSet;
             requests.addMessage(leaseSet);
+        } else if (!neighbor && context.clock().getNanosSince(lastHeartbeatNanos) < settings.leaseTimeoutNanos() / 3) {
+            return;
         }
+        lastHeartbeatNanos = context.clock().getNanos();
         heartbeatMeter.recordProbe(context.getLoop().getNanoTime());
         requests.addMessage(new PeerRequest.Heartbeat());
         sendQueuedRequests();

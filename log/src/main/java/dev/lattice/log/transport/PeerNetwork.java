@@ -7,9 +7,12 @@ import dev.lattice.protocol.cluster.MetadataTable;
 import dev.lattice.runtime.Network;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The replication links of a node: one to and one from every registered sequencer. */
@@ -22,6 +25,7 @@ public final class PeerNetwork {
     private final Map<String, Peer> peers = new LinkedHashMap<>();
     private final List<InboundLink> acceptedLinks = new ArrayList<>();
     private final Map<String, InboundLink> latestLinks = new HashMap<>();
+    private final Set<String> otherCellNodeIds = new HashSet<>();
     private final long startNanos;
     private boolean reachedByPeers;
     private boolean closed;
@@ -48,6 +52,11 @@ public final class PeerNetwork {
             if (context.isLocalNode(nodeId)) {
                 witness.getDetector().checkIncarnation(record.value().incarnation());
             } else {
+                if (record.value().cell().equals(context.environment().cell())) {
+                    otherCellNodeIds.remove(nodeId);
+                } else {
+                    otherCellNodeIds.add(nodeId);
+                }
                 getPeer(nodeId)
                         .learnIncarnation(
                                 record.value().incarnation(), record.value().address());
@@ -91,12 +100,13 @@ public final class PeerNetwork {
     }
 
     /** Expires silent links, and sends the heartbeats. Pass the same {@code leaseSet} instance until it changes. */
-    public void handleTick(PeerRequest.LeaseSet leaseSet) {
+    public void handleTick(PeerRequest.LeaseSet leaseSet, Predicate<String> sharesShard) {
         witness.handleTick();
         acceptedLinks.forEach(InboundLink::handleTick);
         acceptedLinks.removeIf(InboundLink::isClosed);
         for (Peer peer : listPeers()) {
-            peer.handleTick(leaseSet);
+            peer.handleTick(
+                    leaseSet, !otherCellNodeIds.contains(peer.getNodeId()) || sharesShard.test(peer.getNodeId()));
         }
         if (!reachedByPeers && (!peers.isEmpty() || !context.isWithinLeaseTimeout(startNanos))) {
             reachedByPeers = peers.values().stream()

@@ -36,6 +36,7 @@ public final class TestNode {
     private @Nullable RunningNode running;
     private boolean stopping;
     private boolean supervised;
+    private String cell = "";
     private int restartCount;
 
     TestNode(LogCluster cluster, String nodeId) {
@@ -50,6 +51,11 @@ public final class TestNode {
     public void replaceStorage(Journal newJournal, KeyValueStore newStore) {
         journal = newJournal;
         store = newStore;
+    }
+
+    /** Takes effect at the next start. */
+    public void setCell(String newCell) {
+        cell = newCell;
     }
 
     public String getNodeId() {
@@ -115,7 +121,7 @@ public final class TestNode {
                 nodeId,
                 nodeId,
                 nodeId,
-                "",
+                cell,
                 process,
                 cluster.getNetwork().attachProcess(process),
                 cluster.getCoordinator().attachProcess(process),
