@@ -63,3 +63,8 @@ Rejected:
 
 Status reports of 48 clients, one every 2 s each, use 0.34 cores on the three coordinators together. 560 new records that 48 clients watch cost
 them 2.8 to 3.8 s of CPU together, since every watch reads every change.
+
+## Elections under TLS
+
+With mutual TLS, the conformance test's followers took 1.35 and 1.5 s from losing a silent leader to having a new one; without TLS, 0.3 to 0.4 s. The difference is about the socket's read timeout, and the followers had just begun to close
+that socket, which ZooKeeper does before it votes. With `zookeeper.learner.closeSocketAsync`, the same seed took 0.1 to 0.3 s in three faults.

@@ -70,4 +70,6 @@ A gateway now follows the median of its clock and the sequencers'. It stores the
 - **"The winner of a comparison should become the preferred gateway,"** as before. With other cells in the list, the simulator found clients that stayed in a foreign cell for good. A comparison is now only a reason to leave, and the delay of the return grows instead.
 - **"After three failed returns, stay where you are."** If the fallback's route had been sent while the dead gateway was still listed, no later route came, and the client never returned to its cell.
 - **"Only streams need a quick refusal."** In the conformance test an HTTP edit waited 9.5 s at a gateway that was cut off. Requests now fail by the same rule.
+- **"Every lost comparison should double the delay of the return."** Two slow gateways sent a client back and forth within seconds, and one simulator seed of 6,000 found it outside its cell 65 s after the faults. One loss in 30 s now counts.
+- **"A proxy's handshake should get 503 from a degraded gateway."** That came before the client could name its last resort, and the shipped balancers repeat no request anyway. They avoid such a gateway by `/readyz`, so the 503 is gone.
 - **"A delayed ping needs no further check."** The SDK then pinged, and opened a second connection, for an edit that had been acknowledged meanwhile.

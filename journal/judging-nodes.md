@@ -94,6 +94,7 @@ No healthy node was evicted in either run. Observers on 0.2.0 do not report stal
 - Round trips would never show loss, as the earlier entry says. With this statistic they do, but too late.
 - Silence would make an outlier of either role. A paused gateway read those reports as it resumed, and sent away the clients that had stayed. Only sequencers are reported for silence now.
 - "If every node is slow, no sample counts" would always be right. With one sequencer of three delayed and another starved, the third's commits are slow too, and the starved one kept its shards. The rule now only prevents a first eviction.
+- An outage would count as one slow second. The 1.5 s before a node counts as silent were two, so one earlier pause of 300 ms and then an outage evicted a gateway. A slow sample now covers the whole time of its probe.
 
 ## Not measured
 

@@ -49,16 +49,37 @@ One run each on a machine that other work kept overloaded. p99 in ms over each f
 | Gateway stalls 500 ms of 3 s | 152 | 307 |
 | Gateway stalls 250 ms of 5 s | 78 | 132 |
 
-**A stalling gateway is understated.** It delays the acknowledgements of its own typists, but also everyone else's keystrokes on the way to its readers: with three gateways,
+**Acknowledgements alone understate a stalling gateway.** It delays the acknowledgements of its own typists, but also everyone else's keystrokes on the way to its readers: with three gateways,
 five ninths of deliveries against a third of acknowledgements. The gateway is evicted after a few stalls, so about 1% of a fault's keystrokes are slow, and there the p99 is very
-sensitive to that share. Over the first 10 s of those two faults the dashboard showed 439 and 171 ms, with the gateway as the slow stage. Closing the gap needs the
-author's timing at each reader, or an estimate of each gateway's share of the readers. Neither was built.
+sensitive to that share. Over the first 10 s of those two faults the dashboard showed 439 and 171 ms, with the gateway as the slow stage.
 
-The benchmark's own row compares like with like: all keystrokes to their acknowledgement, over the whole run. The error was 0.4% in `stalling-owner`, 1.3% in `lost-zone`, and
-19 and 22% in `stalling-gateway`. With Java clients alone the counts agree (619 and 618 keystrokes over 200 ms). With the SDK alone they do not (888 and 1,511). The generators time from the
+The benchmark's row at first compared all keystrokes to their acknowledgement, over the whole run. The error was 0.4 and 2% in `stalling-owner`, 1.3% in `lost-zone`, and
+19, 22 and 35% in `stalling-gateway`. With Java clients alone the counts agree (619 and 618 keystrokes over 200 ms). With the SDK alone they do not (888 and 1,511). The generators time from the
 scheduled keystroke, so a late SDK process is the likely cause, but that was not confirmed on a quiet machine.
+
+## The readers of a stalled gateway
+
+Each gateway now exports a second histogram: how long entries waited in its sockets for its own stall, weighted by its readers. The dashboard multiplies the two cumulative histograms, which gives the
+distribution of the longer wait. That needs no count of a document's readers on other gateways, and no normalization.
+
+| Option | Result |
+|---|---|
+| The author's timing at each reader | Rejected on paper: a field in every entry, and clocks that agree |
+| The owner's send time in each message to a gateway | Rejected on paper: it would also see network queues, but adds bytes and a clock offset per link to the hot path |
+| What a loop reads in its first turn after a stall arrived evenly during it | **Chosen.** One delivery in 32 draws such a wait; the others cost an addition per message |
+
+One run of `stalling-gateway` at a load average of 100 to 140, p99 in ms:
+
+| Fault | Dashboard | Generators | Dashboard, first 15 s | Generators, first 15 s |
+|---|---|---|---|---|
+| 500 ms of 3 s | 313 | 324 | 454 | 469 |
+| 250 ms of 5 s | 99 | 122 | 193 | 205 |
+
+Over the whole second fault, three stalls make just over 1% of the deliveries slow, so its p99 is very sensitive. The benchmark's row nevertheless uses the whole fault, which is the harder comparison.
+[The promise check](promise-check.md#check-of-lost-zones-and-stalls) has later runs.
 
 ## Wrong guesses
 
 - One histogram for all documents showed 311 ms while the hot room had 404, because most keystrokes are elsewhere. Busy documents now have their own.
 - Reports that waited for the next message were lost when a client moved, and those are its slowest. It now sends them as it closes.
+- Every stall would delay readers. After a pause of 20 s the dashboard showed 18 s against the real 1.8: the gateway had timed deliveries to readers who were long gone. A stall of 1.5 s now counts as an outage.
