@@ -98,11 +98,19 @@ export class GatewayProbe {
     this.hasAnswer = false;
     this.#sendPings();
     const minTimeoutMillis = this.#pingSentAtMillis < this.#cooldownEndMillis ? COOLDOWN_PING_TIMEOUT_MILLIS : 0;
-    this.#scheduleStep(this.#pingSentAtMillis + Math.max(this.#pingTimeoutMillis, minTimeoutMillis), () => {
-      this.#awaitedPingId = null;
-      this.#isComparing = true;
-      this.#handler.handleComparisonStart();
+    const deadlineMillis = this.#pingSentAtMillis + Math.max(this.#pingTimeoutMillis, minTimeoutMillis);
+    // A timer that runs late shows that this process is behind, and may not have read the answer. It waits that long
+    // again, because a handshake would add to the load of both sides (journal/cold-start.md).
+    this.#scheduleStep(deadlineMillis, () => {
+      const nowMillis = performance.now();
+      this.#scheduleStep(nowMillis + (nowMillis - deadlineMillis), () => this.#startComparison());
     });
+  }
+
+  #startComparison(): void {
+    this.#awaitedPingId = null;
+    this.#isComparing = true;
+    this.#handler.handleComparisonStart();
   }
 
   #loseRound(): void {
