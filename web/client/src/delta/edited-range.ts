@@ -4,6 +4,9 @@ import { appendFormattedRuns, appendRun } from "./runs.js";
 
 /** Returns the range `[start, end)` of the content that results from applying `edit` to what `readBase` reads. */
 export function readEditedRange(edit: Edit, readBase: RangeReader, start: number, end: number): Op[] {
+  const { index, baseLength, lengthChange } = edit;
+  if (end <= index) return readBase(start, end);
+  if (start >= index + baseLength + lengthChange) return readBase(start - lengthChange, end - lengthChange);
   const runs: Op[] = [];
   let basePosition = 0;
   let position = 0;
