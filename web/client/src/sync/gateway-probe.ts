@@ -102,8 +102,9 @@ export class GatewayProbe {
     // A timer that runs late shows that this process is behind, and may not have read the answer. It waits that long
     // again, because a handshake would add to the load of both sides (journal/cold-start.md).
     this.#scheduleStep(deadlineMillis, () => {
-      const nowMillis = performance.now();
-      this.#scheduleStep(nowMillis + (nowMillis - deadlineMillis), () => this.#startComparison());
+      const lagMillis = Math.floor(performance.now() - deadlineMillis);
+      if (lagMillis === 0) this.#startComparison();
+      else this.#scheduleStep(performance.now() + lagMillis, () => this.#startComparison());
     });
   }
 
