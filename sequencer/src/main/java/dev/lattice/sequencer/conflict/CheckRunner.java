@@ -23,6 +23,7 @@ final class CheckRunner {
 
     private final DocumentLog document;
     private final EventLoop loop;
+    private final CheckPacer pacer;
     private final SequencerMetrics metrics;
     private final BiConsumer<Long, List<StoredMark>> onChecked;
     private final Consumer<Failure> onFailure;
@@ -31,15 +32,17 @@ final class CheckRunner {
     private boolean isRunning;
     private boolean isStopped;
 
-    /** {@code onChecked} gets the {@code seq} and the marks of each check. */
+    /** {@code onChecked} gets the {@code seq} and the marks of each check, and starts the next one. */
     CheckRunner(
             DocumentLog document,
             EventLoop loop,
+            CheckPacer pacer,
             SequencerMetrics metrics,
             BiConsumer<Long, List<StoredMark>> onChecked,
             Consumer<Failure> onFailure) {
         this.document = document;
         this.loop = loop;
+        this.pacer = pacer;
         this.metrics = metrics;
         this.onChecked = onChecked;
         this.onFailure = onFailure;
@@ -54,19 +57,38 @@ final class CheckRunner {
         isStopped = true;
     }
 
-    void startNextCheck() {
+    /** Starts the next check, if any: at once if a request {@code isWaiting} for it, otherwise in its turn. */
+    void startNextCheck(boolean isWaiting) {
         if (isRunning || isStopped || document.getCommittedHead().conflicts().reportedSeq() <= lastCheckedSeq) {
             return;
         }
         isRunning = true;
+        if (isWaiting) {
+            readNextCheck(() -> {});
+        } else {
+            pacer.addRead(this::readNextCheck);
+        }
+    }
+
+    private void readNextCheck(Runnable onRead) {
+        if (isStopped) {
+            onRead.run();
+            return;
+        }
         long afterSeq = lastCheckedSeq;
         document.getTasks()
                 .readCommitted(
-                        TaskClass.CHECK_LOOKUP,
+                        TaskClass.LOOKUP,
                         reader ->
                                 reader.getConflicts().findPendingCheck(afterSeq).orElseThrow(),
-                        check -> runCheck(check, 1),
-                        onFailure);
+                        check -> {
+                            onRead.run();
+                            runCheck(check, 1);
+                        },
+                        failure -> {
+                            onRead.run();
+                            onFailure.accept(failure);
+                        });
     }
 
     private void runCheck(PendingCheck check, int attempt) {
@@ -110,7 +132,6 @@ final class CheckRunner {
         lastCheckedSeq = check.seq();
         isRunning = false;
         onChecked.accept(check.seq(), marks);
-        startNextCheck();
         if (!isRunning) {
             // Releases its version.
             checker = new OriginalChecker();

@@ -58,13 +58,14 @@ public final class ConflictWorker implements DocumentLog.Listener {
             DocumentLog document,
             EventLoop loop,
             ClusterLevel clusterLevel,
+            CheckPacer pacer,
             SequencerMetrics metrics,
             Runnable onStopped) {
         this.document = document;
         this.loop = loop;
         this.clusterLevel = clusterLevel;
         this.onStopped = onStopped;
-        checks = new CheckRunner(document, loop, metrics, this::addCheckResult, this::handleFailure);
+        checks = new CheckRunner(document, loop, pacer, metrics, this::addCheckResult, this::handleFailure);
         document.addListener(this);
     }
 
@@ -90,7 +91,7 @@ public final class ConflictWorker implements DocumentLog.Listener {
 
     @Override
     public void onCommitted() {
-        checks.startNextCheck();
+        checks.startNextCheck(!inbox.queries.isEmpty() || !runningQueries.isEmpty());
         if (!isBusy && !isStopped && isRoundDue()) {
             startRound();
         }

@@ -12,12 +12,14 @@ import java.util.Map;
 public final class ConflictWorkers {
     private final EventLoop loop;
     private final ClusterLevel clusterLevel;
+    private final CheckPacer pacer;
     private final SequencerMetrics metrics;
     private final Map<DocumentLog, ConflictWorker> workers = new HashMap<>();
 
     public ConflictWorkers(EventLoop loop, ClusterLevel clusterLevel, SequencerMetrics metrics) {
         this.metrics = metrics;
         this.loop = loop;
+        this.pacer = new CheckPacer(loop);
         this.clusterLevel = clusterLevel;
     }
 
@@ -30,7 +32,7 @@ public final class ConflictWorkers {
     public ConflictWorker getWorker(DocumentLog document) {
         return workers.computeIfAbsent(
                 document,
-                key -> new ConflictWorker(document, loop, clusterLevel, metrics, () -> workers.remove(document)));
+                key -> new ConflictWorker(document, loop, clusterLevel, pacer, metrics, () -> workers.remove(document)));
     }
 
     /** Runs the pending checks of {@code document} and follows its marks, if it has any. */

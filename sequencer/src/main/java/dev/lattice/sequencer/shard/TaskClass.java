@@ -11,11 +11,6 @@ public enum TaskClass {
     LOOKUP(64, 8),
     /** The head of a document that no client waits for. Thousands arrive after an owner change. */
     IDLE_LOOKUP(32, 32),
-    /**
-     * The lookup that starts a conflict check. An overload makes every edit late, and so due for a check. A single
-     * permit starts one check per turn of the event loop, so checks take fewer cores the busier that loop is.
-     */
-    CHECK_LOOKUP(1, 1),
     /** Work for which a document's keystrokes wait: loading it, or preparing a large edit. */
     SEQUENCING(4, 1),
     /** Other work in proportion to the size of a document. */

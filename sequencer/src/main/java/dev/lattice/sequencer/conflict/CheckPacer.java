@@ -1,0 +1,44 @@
+package dev.lattice.sequencer.conflict;
+
+import dev.lattice.runtime.EventLoop;
+import java.util.ArrayDeque;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+
+/**
+ * Spaces the starts of a node's conflict checks. An overload makes every edit late, and so due for a check, and checks
+ * at full speed would keep that overload going. See journal/cold-start.md.
+ */
+final class CheckPacer {
+    /** The pause after a check's first read, as a multiple of that read, which takes longer on a busy machine. */
+    private static final int PAUSE_MULTIPLE = 8;
+
+    private static final long MAX_PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+
+    private final EventLoop loop;
+    private final ArrayDeque<Consumer<Runnable>> waitingReads = new ArrayDeque<>();
+    private boolean isBusy;
+
+    CheckPacer(EventLoop loop) {
+        this.loop = loop;
+    }
+
+    /** Calls {@code startRead} in its turn. It must run its argument once, when the read has ended. */
+    void addRead(Consumer<Runnable> startRead) {
+        waitingReads.add(startRead);
+        if (!isBusy) {
+            startNextRead();
+        }
+    }
+
+    private void startNextRead() {
+        isBusy = !waitingReads.isEmpty();
+        if (isBusy) {
+            long startNanos = loop.getNanoTime();
+            waitingReads.remove().accept(() -> {
+                long pauseNanos = PAUSE_MULTIPLE * (loop.getNanoTime() - startNanos);
+                loop.schedule(Math.min(pauseNanos, MAX_PAUSE_NANOS), this::startNextRead);
+            });
+        }
+    }
+}

@@ -1,0 +1,33 @@
+package dev.lattice.sequencer.conflict;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.lattice.testkit.SimulatedProcess;
+import dev.lattice.testkit.Simulation;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class CheckPacerTest {
+    @ParameterizedTest
+    @CsvSource({"1, 9", "2, 18", "500, 520"})
+    void pausesInProportionToEachReadUpToALimit(long readMillis, long expectedIntervalMillis) {
+        var simulation = new Simulation(1);
+        var loop = new SimulatedProcess(simulation, "sequencer");
+        var pacer = new CheckPacer(loop);
+        long firstNanos = loop.getNanoTime();
+        List<Long> startMillis = new ArrayList<>();
+        for (int index = 0; index < 3; index++) {
+            pacer.addRead(onRead -> {
+                startMillis.add(Math.round((loop.getNanoTime() - firstNanos) / 1e6));
+                loop.schedule(TimeUnit.MILLISECONDS.toNanos(readMillis), onRead);
+            });
+        }
+        simulation.runFor(Duration.ofSeconds(2));
+
+        assertThat(startMillis).containsExactly(0L, expectedIntervalMillis, 2 * expectedIntervalMillis);
+    }
+}
