@@ -13,7 +13,7 @@ final class CheckPacer {
     /** The pause after a check's first read, as a multiple of that read, which takes longer on a busy machine. */
     private static final int PAUSE_MULTIPLE = 8;
 
-    private static final long MAX_PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+    private static final long MAX_PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
     private final EventLoop loop;
     private final ArrayDeque<Consumer<Runnable>> waitingReads = new ArrayDeque<>();

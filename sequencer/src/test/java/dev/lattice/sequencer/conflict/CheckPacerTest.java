@@ -13,7 +13,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class CheckPacerTest {
     @ParameterizedTest
-    @CsvSource({"1, 9", "2, 18", "500, 520"})
+    @CsvSource({"1, 9", "2, 18", "500, 600"})
     void pausesInProportionToEachReadUpToALimit(long readMillis, long expectedIntervalMillis) {
         var simulation = new Simulation(1);
         var loop = new SimulatedProcess(simulation, "sequencer");
