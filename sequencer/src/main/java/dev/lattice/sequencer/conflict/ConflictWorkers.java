@@ -32,7 +32,8 @@ public final class ConflictWorkers {
     public ConflictWorker getWorker(DocumentLog document) {
         return workers.computeIfAbsent(
                 document,
-                key -> new ConflictWorker(document, loop, clusterLevel, pacer, metrics, () -> workers.remove(document)));
+                key -> new ConflictWorker(
+                        document, loop, clusterLevel, pacer, metrics, () -> workers.remove(document)));
     }
 
     /** Runs the pending checks of {@code document} and follows its marks, if it has any. */
