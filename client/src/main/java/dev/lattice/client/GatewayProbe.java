@@ -137,11 +137,23 @@ final class GatewayProbe {
         sendPings();
         long timeoutNanos =
                 Math.max(pingTimeoutNanos, pingSentNanos < cooldownEndNanos ? COOLDOWN_PING_TIMEOUT_NANOS : 0);
-        scheduleStep(pingSentNanos + timeoutNanos, () -> {
-            awaitedPingId = NO_PING;
-            comparing = true;
-            handler.onComparisonStart();
+        long deadlineNanos = pingSentNanos + timeoutNanos;
+        // A timer that runs late shows that this process is behind, and may not have read the answer. It waits that
+        // long again, because a handshake would add to the load of both sides (journal/cold-start.md).
+        scheduleStep(deadlineNanos, () -> {
+            long lagNanos = loop.getNanoTime() - deadlineNanos;
+            if (TimeUnit.NANOSECONDS.toMillis(lagNanos) == 0) {
+                startComparison();
+            } else {
+                scheduleStep(loop.getNanoTime() + lagNanos, this::startComparison);
+            }
         });
+    }
+
+    private void startComparison() {
+        awaitedPingId = NO_PING;
+        comparing = true;
+        handler.onComparisonStart();
     }
 
     private void loseRound() {
