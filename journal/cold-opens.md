@@ -27,3 +27,33 @@ short of the several times that were the aim: over half of what remains for a sm
 ## Wrong guess
 
 A first baseline showed a p99 of 1.3 s at 1,000 opens/s. It followed a repeated preload on saturated cores; after a pause and a warm-up it was 36 to 66 ms.
+
+## Compressed snapshots
+
+On virtual machines the p99 was still 242 to 338 ms. A TUN device that delays every packet by 3 ms and logs it gave the breakdown, with real TCP and those machines' MTU of 60,000.
+The Java client opened 4 cold documents a second beside 300 keystrokes a second, on a machine with a load average over 100. Medians of 50 opens, in ms:
+
+| Step | Round trips | Before | Compressed |
+|---|---|---|---|
+| TCP and the WebSocket upgrade | 2 | 19 | 18 |
+| `OPEN` to the first part: the owner's read, its epoch confirmation, and the transfer to the gateway | 2, and that transfer | 34 | 35 |
+| First to last part | 5, then 2 | 35 | 13 |
+| The last part's flight, and decoding | 0.5 | 14 | 14 |
+| All | | 106 | 87 |
+
+The transfer was limited by the client's receive window, which grew from 60 kB by 70, 89 and 89 to 206. At an MTU of 1,500 the sender's slow start takes its place. So I was wrong above to put compression aside.
+396 kB become 125, and the largest of eight real contracts shrinks by the same factor of 3.2. Compressing takes the owner about 5 ms, by that contract's rate, and the shorter transfer to the gateway returns as much.
+
+On the same link, alternating against one cluster, the SDK of 0.2.0, which gets no compression, opened in 102 ms (p90 134), and this one in 92 (104). An HTTP read of the 473 kB of JSON took 83 ms, 58 of them to its headers.
+The round trips that remain are 6.5 of about 7 ms, so half of an open is still CPU and scheduling on that machine. The p99 on virtual machines was not measured again.
+
+| Option | Result |
+|---|---|
+| The owner deflates the whole content, in the `CONTENT` task (chosen) | Off every event loop, within the user's share, and once for a room. Parts and resumed downloads are unchanged, because they see only bytes |
+| The gateway deflates each part | Not built. It would overlap the transfer, but put that CPU on the loops that deliver keystrokes, outside any share |
+| `permessage-deflate` | Not built. A browser then compresses its keystrokes too, and each connection needs an inflater |
+| A larger receive buffer in the Java client | Not built. It would help the load generator and no browser |
+| Compressing documents under 128 KiB | Not built. They are nearly all opens, and gain a round trip at most on those machines |
+| `DecompressionStream` in the SDK | It is asynchronous, and the entries behind a snapshot are applied synchronously. `fflate` is not |
+
+A client below level 3 that opens at the same moment causes a second, uncompressed read. HTTP reads are not compressed; a load balancer can do that.

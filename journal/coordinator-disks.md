@@ -50,7 +50,7 @@ The price above was too high: with one machine lost, a deploy on a second stoppe
 | A marker, and peers that have kept running since they were in a quorum (chosen) | Both survivors restarted at once still wait for the third |
 
 The marker holds the accepted epoch and the last fsynced zxid, and is written between the fsync and the acknowledgement (`DurableSnapshotLog`). It is created only once the
-member serves: a marker written by a member that started on an unproven disk would vouch for that disk. Each member sends its position to its peers every 250 ms. A Kubernetes pod loses
+member serves: a marker written by a member that started on an unproven disk would vouch for that disk. Each member sends a changed position to its peers within 250 ms. A Kubernetes pod loses
 `/dev/shm` at every deploy, so a clean shutdown also sends a final position, which replaces the marker until the next start withdraws it.
 
 The proof is used only while some member does not answer. If all answer, the bare majority must stay bare, or a proven member and an old one could elect each other without the running one.

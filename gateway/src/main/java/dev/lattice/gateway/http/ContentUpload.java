@@ -4,6 +4,7 @@ import dev.lattice.protocol.StagedContent;
 import dev.lattice.protocol.codec.ByteChunks;
 import dev.lattice.protocol.codec.Sha256;
 import dev.lattice.protocol.link.DocumentRequest;
+import dev.lattice.protocol.link.DocumentResponse;
 import dev.lattice.protocol.link.DocumentResponse.Committed;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
@@ -12,8 +13,6 @@ import java.util.stream.IntStream;
 
 /** Sends the content of a new document to its owner: in one request, or in parts if it is large. */
 final class ContentUpload {
-    private static final int MAX_UNSPLIT_BYTES = 2 * StagedContent.PART_BYTES;
-
     /** The parts in flight, which is the most that an edit of another document can wait behind. */
     private static final int WINDOW_PART_COUNT = 2;
 
@@ -33,7 +32,7 @@ final class ContentUpload {
     }
 
     static CompletableFuture<Committed> createDocument(ApiCall call, ByteChunks content) {
-        return content.size() <= MAX_UNSPLIT_BYTES
+        return content.size() <= DocumentResponse.MAX_UNSPLIT_BYTES
                 ? call.requestOwner(
                         new DocumentRequest.Create(call.getGrant().user(), content.joinChunks(), drawCreationId(call)),
                         Committed.class)
