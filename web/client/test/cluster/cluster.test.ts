@@ -291,7 +291,10 @@ describe("a slow link", () => {
     const expectEqualCopy = async (slowCopy: LatticeDocument) => {
       stopTimers();
       await directCopy.waitUntilSaved();
-      await expect.poll(() => [slowCopy.seq, slowCopy.getText()]).toEqual([directCopy.seq, directCopy.getText()]);
+      // A late edit's original follows it in an empty entry, so either copy may be the one that is behind.
+      await slowCopy.waitUntilSaved();
+      await expect.poll(() => slowCopy.seq - directCopy.seq).toBe(0);
+      expect(slowCopy.getText()).toBe(directCopy.getText());
       expect(slowCopy.getText().replaceAll("k", "")).toBe(`${TEXT}\n`);
     };
     return { relay, expectEqualCopy, slowClient: createClient({ urls: [relay.url], timeoutMillis: 8000 }) };

@@ -78,7 +78,7 @@ describe("behind a proxy without WebSockets", () => {
 });
 
 describe.each(LOAD_BALANCER_KINDS)("behind %s", (kind) => {
-  it("reuses its connections to the gateways, and holds 500 clients", async () => {
+  it("reuses its connections to the gateways", async () => {
     const relays = await Promise.all(cluster.gatewayUrls.map((url) => OfficeProxy.start(url)));
     for (const relay of relays) relay.upgradePolicy = "pass";
     const url = await startLoadBalancer(
@@ -88,7 +88,10 @@ describe.each(LOAD_BALANCER_KINDS)("behind %s", (kind) => {
 
     for (let count = 0; count < 100; count++) await (await fetch(`${url}/editor.json`)).json();
     for (const relay of relays) expect(relay.countConnections("/editor.json")).toBeLessThan(10);
+  });
 
+  it("holds 500 clients", async () => {
+    const url = await startLoadBalancer(kind, cluster.gatewayUrls);
     const { documents } = await openCopies(url, `crowded-${kind}`, 500);
     await waitForSavedEdits(documents.slice(-1));
   });
