@@ -15,6 +15,7 @@ import dev.lattice.protocol.link.DocumentResponse;
 import dev.lattice.protocol.link.OwnerMessage;
 import dev.lattice.sequencer.store.LogRecord;
 import dev.lattice.sequencer.store.StoredMark;
+import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import org.junit.jupiter.api.BeforeEach;
@@ -51,6 +52,26 @@ class ConflictTest {
                     .extracting(wording -> DeltaCodec.decode(wording.content()).getInsertedText())
                     .containsExactly("300", "500");
         });
+    }
+
+    @Test
+    void checksADocumentAheadOfTheBacklogForAFreeze() {
+        int documentCount = 200;
+        for (int index = 0; index < documentCount; index++) {
+            gateway.createDocument("late-" + index, "Pay 250 now\n");
+        }
+        fixture.disk.setMaxDelay(Duration.ofMillis(20));
+        for (int index = 0; index < documentCount; index++) {
+            replaceText("late-" + index, "alice", 1, 3, "300", 1);
+            replaceText("late-" + index, "bob", 1, 3, "500", 1);
+        }
+        mergePrices(1);
+
+        assertThat(getErrorCode(gateway.call(DOCUMENT_ID, new DocumentRequest.Freeze("admin", 3))))
+                .isEqualTo(ErrorCode.OPEN_CONFLICTS);
+        assertThat(fixture.getMetric("conflict.checks")).isLessThan(documentCount);
+        fixture.runForMillis(30_000);
+        assertThat(fixture.getMetric("conflict.checks")).isEqualTo(documentCount + 1);
     }
 
     @Test
@@ -159,10 +180,15 @@ class ConflictTest {
     }
 
     private void replaceText(String user, long baseSeq, int length, String text, long firstReadableSeq) {
+        replaceText(DOCUMENT_ID, user, baseSeq, length, text, firstReadableSeq);
+    }
+
+    private void replaceText(
+            String documentId, String user, long baseSeq, int length, String text, long firstReadableSeq) {
         Delta edit = Delta.builder().retain(4).insert(text).delete(length).build();
         var originals = new Originals(Originals.encodeEdit(1, baseSeq, edit), firstReadableSeq);
         assertThat(gateway.call(
-                        DOCUMENT_ID,
+                        documentId,
                         new DocumentRequest.SubmitEdit(user, "c", 1, baseSeq, DeltaCodec.encode(edit), originals)))
                 .isInstanceOf(DocumentResponse.Committed.class);
     }

@@ -30,6 +30,7 @@ final class CheckRunner {
     private OriginalChecker checker = new OriginalChecker();
     private long lastCheckedSeq;
     private boolean isRunning;
+    private boolean isQueued;
     private boolean isStopped;
 
     /** {@code onChecked} gets the {@code seq} and the marks of each check, and starts the next one. */
@@ -59,22 +60,24 @@ final class CheckRunner {
 
     /** Starts the next check, if any: at once if a request {@code isWaiting} for it, otherwise in its turn. */
     void startNextCheck(boolean isWaiting) {
-        if (isRunning || isStopped || document.getCommittedHead().conflicts().reportedSeq() <= lastCheckedSeq) {
-            return;
+        if (!isRunning && !isStopped && document.getCommittedHead().conflicts().reportedSeq() > lastCheckedSeq) {
+            isRunning = true;
+            isQueued = true;
+            if (!isWaiting) {
+                pacer.addRead(this::readQueuedCheck);
+            }
         }
-        isRunning = true;
         if (isWaiting) {
-            readNextCheck(() -> {});
-        } else {
-            pacer.addRead(this::readNextCheck);
+            readQueuedCheck(() -> {});
         }
     }
 
-    private void readNextCheck(Runnable onRead) {
-        if (isStopped) {
+    private void readQueuedCheck(Runnable onRead) {
+        if (isStopped || !isQueued) {
             onRead.run();
             return;
         }
+        isQueued = false;
         long afterSeq = lastCheckedSeq;
         document.getTasks()
                 .readCommitted(
