@@ -78,6 +78,9 @@ One run of `stalling-gateway` at a load average of 100 to 140, p99 in ms:
 Over the whole second fault, three stalls make just over 1% of the deliveries slow, so its p99 is very sensitive. The benchmark's row nevertheless uses the whole fault, which is the harder comparison.
 [The promise check](promise-check.md#check-of-lost-zones-and-stalls) has later runs.
 
+The row at first took the generators' worst group. In one `lost-zone` run that was 26% off (2,925 against 3,973 ms): its group of nearly idle documents, whose readers need up to 5.5 s to leave a silent gateway, makes a twentieth of
+the deliveries of the dashboard's `quiet` class. The row now divides documents as the dashboard does. The dashboard still does not see those readers' wait; timing a resume's entries by their timestamps would add it.
+
 ## Wrong guesses
 
 - One histogram for all documents showed 311 ms while the hot room had 404, because most keystrokes are elsewhere. Busy documents now have their own.

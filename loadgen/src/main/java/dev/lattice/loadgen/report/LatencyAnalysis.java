@@ -27,6 +27,10 @@ final class LatencyAnalysis {
     private static final double ZONE_TYPIST_PAUSE_MILLIS = 4000;
     private static final double ZONE_READER_PAUSE_MILLIS = 8000;
     private static final double MAX_DASHBOARD_ERROR_PERCENT = 20;
+
+    /** Where the dashboard divides quiet documents from busy ones. */
+    private static final int BUSY_EDITS_PER_SECOND = 20;
+
     private static final int ZONE_RETURN_SECONDS = 20;
 
     private final Workload workload;
@@ -152,7 +156,7 @@ final class LatencyAnalysis {
         return targets;
     }
 
-    /** Compares the dashboard with the generators' keystroke-to-screen p99 of the worst group, over each stall and lost zone. */
+    /** Compares the dashboard with the generators' keystroke-to-screen p99 of the same documents, over each stall and lost zone. */
     List<TargetResult> compareDashboard(List<DashboardSample> samples) {
         var targets = new ArrayList<TargetResult>();
         for (FaultEvent fault : faults) {
@@ -177,9 +181,12 @@ final class LatencyAnalysis {
         int firstSecond = start.second();
         int untilSecond = end.second();
         double generatorMillis = 0;
-        for (DocumentGroup group : workload.groups()) {
+        for (boolean isBusy : List.of(false, true)) {
             var deliveries = new LatencyTimeline();
-            listClassNames(group).forEach(name -> deliveries.addAll(measurements.getTimeline(name)));
+            workload.groups().stream()
+                    .filter(group -> (group.typists() * group.keysPerSecond() >= BUSY_EDITS_PER_SECOND) == isBusy)
+                    .flatMap(group -> listClassNames(group).stream())
+                    .forEach(name -> deliveries.addAll(measurements.getTimeline(name)));
             generatorMillis = Math.max(
                     generatorMillis,
                     deliveries
