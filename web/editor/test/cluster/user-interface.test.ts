@@ -1,4 +1,5 @@
 import { Delta } from "@lattice-docs/client";
+import type { Locator } from "playwright-core";
 import { expect } from "vitest";
 import sampleContract from "../../sample-contract.json" with { type: "json" };
 import { POLL_OPTIONS } from "../support/editor-window.js";
@@ -50,6 +51,17 @@ test("a link is added, refused for another protocol, and removed", async ({ scen
   await scenario.expectConvergence(editor, new Delta().insert("see terms\n"));
 });
 
+/** Returns the distance of carol's cursor from the end of the text of `lineLocator`, in pixels. */
+function measureDistanceFromLineEnd(lineLocator: Locator): Promise<number> {
+  return lineLocator.evaluate((line) => {
+    const caret = document.querySelector('.lattice-caret[data-name="carol"]')?.getBoundingClientRect();
+    const range = new Range();
+    range.selectNodeContents(line);
+    const text = range.getBoundingClientRect();
+    return caret ? Math.hypot(caret.left - text.right, caret.top - text.top) : Infinity;
+  });
+}
+
 test("a typist's cursor stays at the end of its line in another window", async ({ scenario }) => {
   const { editor } = await scenario.start("first\nsecond\n");
   const typist = await scenario.openWindow({ user: "carol", gatewayIndex: 1 });
@@ -58,17 +70,25 @@ test("a typist's cursor stays at the end of its line in another window", async (
   await typist.type("XY");
 
   await editor.waitForText("firstXY\nsecond\n");
-  const measureDistanceFromLineEnd = () =>
-    editor.lines.first().evaluate((line) => {
-      const caret = document.querySelector('.lattice-caret[data-name="carol"]')?.getBoundingClientRect();
-      const range = new Range();
-      range.selectNodeContents(line);
-      const text = range.getBoundingClientRect();
-      return caret ? Math.hypot(caret.left - text.right, caret.top - text.top) : Infinity;
-    });
-  await expect.poll(measureDistanceFromLineEnd, POLL_OPTIONS).toBeLessThan(3);
+  await expect.poll(() => measureDistanceFromLineEnd(editor.lines.first()), POLL_OPTIONS).toBeLessThan(3);
   await editor.page.getByRole("button", { name: "here" }).click();
   await editor.page.getByRole("button", { name: "carol" }).waitFor();
+});
+
+test("a window that opens later draws an idle user's cursor at its character", async ({ scenario }) => {
+  const { editor, remote } = await scenario.start("first\nsecond\n");
+  const idle = await scenario.openWindow({ user: "carol", gatewayIndex: 1 });
+  await idle.select(5);
+  await expect
+    .poll(() => remote.getParticipants().find(({ user }) => user === "carol")?.selection?.head, POLL_OPTIONS)
+    .toBe(5);
+  await editor.select(0);
+  await editor.type("The ");
+  await idle.waitForText("The first\nsecond\n");
+
+  const newcomer = await scenario.openWindow();
+
+  await expect.poll(() => measureDistanceFromLineEnd(newcomer.lines.first()), POLL_OPTIONS).toBeLessThan(3);
 });
 
 test("both authors are told when they replace the same passage", async ({ scenario }) => {
