@@ -3,7 +3,6 @@ package dev.lattice.client;
 import dev.lattice.ot.Delta;
 import dev.lattice.ot.Schema;
 import dev.lattice.protocol.Participant;
-import dev.lattice.protocol.Participant.Key;
 import dev.lattice.runtime.EventLoop;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -20,10 +19,10 @@ final class ParticipantTracker {
     private static final int RECENT_ENTRY_COUNT = 1024;
     private static final long EXPIRY_NANOS = TimeUnit.SECONDS.toNanos(60);
 
-    private record RecentEntry(long seq, Key author, Delta delta) {}
+    private record RecentEntry(long seq, Participant.Key author, Delta delta) {}
 
     private static final class Selection {
-        final Key key;
+        final Participant.Key key;
         String name = "";
 
         /** The version of the last report, or of the participant's last entry that moved its cursor. */
@@ -34,7 +33,7 @@ final class ParticipantTracker {
         long lastSeenNanos;
         boolean isListed;
 
-        Selection(Key key) {
+        Selection(Participant.Key key) {
             this.key = key;
         }
 
@@ -56,7 +55,7 @@ final class ParticipantTracker {
 
     private final EventLoop loop;
     private final BooleanSupplier receivesList;
-    private final Map<Key, Selection> selections = new LinkedHashMap<>();
+    private final Map<Participant.Key, Selection> selections = new LinkedHashMap<>();
     private final ArrayDeque<RecentEntry> recentEntries = new ArrayDeque<>();
     private long seq;
 
@@ -79,7 +78,8 @@ final class ParticipantTracker {
 
     void applyEntry(ReceivedEntry entry) {
         seq = entry.getSeq();
-        var recentEntry = new RecentEntry(seq, new Key(entry.getUser(), entry.getClientId()), entry.getDelta());
+        var recentEntry =
+                new RecentEntry(seq, new Participant.Key(entry.getUser(), entry.getClientId()), entry.getDelta());
         if (recentEntries.size() == RECENT_ENTRY_COUNT) {
             recentEntries.removeFirst();
         }
@@ -102,7 +102,7 @@ final class ParticipantTracker {
 
     /** Returns whether {@code participant} was unknown. A selection older than the recent entries is approximate. */
     boolean updateParticipant(Participant participant) {
-        Key key = participant.getKey();
+        Participant.Key key = participant.getKey();
         if (!participant.present()) {
             selections.remove(key);
             return false;
