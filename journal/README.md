@@ -94,6 +94,7 @@ time of writing; [docs/](../README.md#documentation) has the current ones.
 | [load-generator](load-generator.md) | Simulated typists, and a checker that is independent of the transformation code |
 | [jvm-settings](jvm-settings.md) | Compiler, heap and allocator flags |
 | [soak](soak.md) | Heap growth over 30 minutes: garbage that G1 never marked, and the bounds of what is live |
+| [cold-start](cold-start.md) | Why 0.2.0 lost capacity, and what shortens the first seconds of load |
 | [jit-warmup](jit-warmup.md) | Compiling the edit path before a node joins |
 | [wakeup-cost](wakeup-cost.md) | Latency against CPU in a room, and the client's window |
 | [presence-list](presence-list.md) | A list of participants on the owner instead of keepalives and introductions, and fewer heartbeats |
