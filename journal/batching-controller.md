@@ -91,3 +91,29 @@ A shared tick also puts all writes into one burst, whose length adds to the late
 
 A flush is charged four writes more than it has readers, an estimate for reading and forwarding its edit. That lets one budget pass 150 readers every 12 ms, and still fill up at the peak, whose flushes are many and small.
 An owner's bucket spaces commits by up to 12 ms from 500 records a second. A room of 300 on two gateways is then flushed as each commit arrives, so its two waits do not add up.
+
+### Results
+
+One run per row on a quiet 32-core machine, so small differences mean nothing. A quarter of the peak has 10 gateways, 2.2 keys/s outside the hot rooms, and 6,000 stored documents; 12 s are measured. The last row includes other changes of 0.3.0.
+
+| A quarter of the peak | Messages/s to clients | Cores: gateways, all | Worst p50 / p99, ms | p99 with the warm-up |
+|---|---|---|---|---|
+| 0.2.0, in earlier and longer runs without presence | | 7.8, 10.3 | 6 / 15 to 19 | 389 to 486 |
+| The buckets, without presence, on a contended host | 146,000 | 5.2, 7.8 | 33 / 48 | 783 |
+| Also [polls every 4 ms](wakeup-cost.md#polling-less-often-over-the-budget) | 139,000 | 3.9, 5.5 | 36 / 48 | 543 |
+| As released, with presence | 170,000 | 4.7, 6.5 | 33 / 47 | 568 |
+
+| peer-bench, four server cores | Cores | p50 / p99, ms |
+|---|---|---|
+| 300 typists, 0.2.0 | 2.12 | 7 / 15 |
+| The buckets | 1.30 | 11 / 157 |
+| As released (two runs) | 0.98, 0.94 | 11 / 99, 10 / 18 |
+| 24,000 edits/s, as released | 2.92 | 40 / 64 |
+
+### What remains
+
+- At 11 µs per send, the last quarter-peak row needs 1.9 cores for its messages and 0.2 to read and forward its keystrokes. Its loops took 3.3 in the kernel and 1.1 outside, about twice that. `bench floor` was not run as a check.
+  Fewer writes would need a longer wait, and p99 is at 47 ms.
+- The first 4 s still have a p99 of 400 to 800 ms. The controller is not the cause any more, since its bucket fills within 50 ms.
+- Five of six runs with 300 typists had a maximum of 200 to 390 ms, which makes their p99. It fits one pause per run, whose cause I did not find. The one run of 0.2.0 had none.
+- Nothing measures congestion towards clients. The budget bounds the writes instead, and was not tried on networked machines here.

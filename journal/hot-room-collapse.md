@@ -67,3 +67,9 @@ the change was within the noise, so it probably does not remove the regression.
 Composing entries and transforming once gives different results where edits touch ([transform-fast-path.md](transform-fast-path.md)). A summary is used only where
 nothing touches: an unchanged character separates each pending hunk from every region that the block changes, so each single step would be a shift. Otherwise
 the edit passes that block entry by entry. The cost is still linear in the lag, with a 64th of the steps, and bounded by the window.
+
+## 2,000 typists in 0.3.0
+
+The room still collapses. Three runs on four server cores had a p99 of 2.6, 6.5 and 6.7 s, and all were invalid through generator lag. The cold generator lags by 2 to 3.6 s at the start, which is beyond the owner's window of 16,384 entries.
+The room then stays at about 1.9 s, also in seconds when the generator lags by under 50 ms. In the one profile the owner's loop was at most 60% busy and the gateways' loops 43%, while a read thread ran conflict checks, which edits that wait 2 s trigger.
+I did not find what holds the queue. ZGC and 24 threads for the generator did not help: it lagged by 4 to 8 s from the 14th second on.

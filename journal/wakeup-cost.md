@@ -53,3 +53,18 @@ counter sampler woke every node 20 times a second, for 0.016 cores over eight no
 | 1 | 88, 92, 90 | 170, 273, 177 |
 
 With one edit in flight, a keystroke in a burst waits up to a round trip for the previous acknowledgement. The best runs differ by 75 ms, which fits. The window stays at 8.
+
+## Polling less often over the budget
+
+The [CPU budget](batching-controller.md#a-budget-for-cpu) leaves a gateway with one wakeup, one read and one write to a sequencer for each keystroke. A loop that sleeps before it polls shares them among several.
+
+| Rule | A quarter of the peak | 300 typists |
+|---|---|---|
+| No limit | 7.8 cores, on a host that withheld 38 CPU s | 1.30 cores, p50 11 ms |
+| A token bucket of one wakeup per 4 ms ("Limit an event loop's wakeups with a token bucket") | 5.5 cores, the host withheld 5 s; the same p99 | 1.32 cores, p50 18 ms, with commits 10 ms apart |
+| The same, per 2 or 3 ms | | 1.31 and 1.23 cores, p50 14 and 17 ms |
+
+Each cell is one run, and the hosts differed, so the peak's gain is an upper bound. The room gained nothing, so the interval now follows the CPU budget: none until its bucket is half full, and 4 ms when it is full.
+On such a gateway each step of an open or an HTTP request can wait those 4 ms too.
+
+Netty's `delayNanos` takes `System.nanoTime()`, not its ticker's time. With the wrong one the loop slept past its timers, also in the runs above; a test found that.
