@@ -45,6 +45,7 @@ time of writing; [docs/](../README.md#documentation) has the current ones.
 | [large-edits](large-edits.md) | Transforming an edit of 200,000 components in a hot document |
 | [large-creations](large-creations.md) | Creating, pasting and opening megabytes without stalling other documents |
 | [cold-opens](cold-opens.md) | The round trips and the CPU of opening a stored document |
+| [idle-cost](idle-cost.md) | The CPU of idle coordinators, and heartbeats between cells |
 | [cold-loads](cold-loads.md) | Loading a document for its first keystroke |
 | [document-rope](document-rope.md) | The immutable rope, and the limit on formatting |
 | [sequencer-hot-path](sequencer-hot-path.md) | The owner's CPU per edit: garbage collection, rope copies and cache misses |
@@ -71,6 +72,7 @@ time of writing; [docs/](../README.md#documentation) has the current ones.
 | [java-client](java-client.md) | One Java client for applications, the simulator and the load generator |
 | [sdk-entry-cost](sdk-entry-cost.md) | The TypeScript SDK's CPU per received entry |
 | [sdk-unsaved-edits](sdk-unsaved-edits.md) | Applying unsaved edits exactly once after a reload or a crash |
+| [transfers-and-late-edits](transfers-and-late-edits.md) | One path for late edits, one size for small ones, and why transfers in parts stay separate |
 | [slow-links](slow-links.md) | Transfers that time out by progress, and late edits |
 | [comparing-gateways](comparing-gateways.md) | Clients that move to a faster gateway |
 | [gateway-selection](gateway-selection.md) | A lost zone and its return: one ranked list, staggered attempts, browsers; a gateway's wrong clock |
