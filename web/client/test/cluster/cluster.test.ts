@@ -1,4 +1,5 @@
 import { execFile } from "node:child_process";
+import { randomBytes } from "node:crypto";
 import { mkdtemp, readdir, rm, writeFile } from "node:fs/promises";
 import { tmpdir } from "node:os";
 import path from "node:path";
@@ -288,14 +289,14 @@ describe("a slow link", () => {
     timers.push(setInterval(() => relay.resetConnections(), 4000));
     const stopTimers = () => timers.forEach(clearInterval);
     onTestFinished(stopTimers);
-    const expectEqualCopy = async (slowCopy: LatticeDocument) => {
+    const expectEqualCopy = async (slowCopy: LatticeDocument, expectedText = TEXT) => {
       stopTimers();
       await directCopy.waitUntilSaved();
       // A late edit's original follows it in an empty entry, so either copy may be the one that is behind.
       await slowCopy.waitUntilSaved();
       await expect.poll(() => slowCopy.seq - directCopy.seq).toBe(0);
       expect(slowCopy.getText()).toBe(directCopy.getText());
-      expect(slowCopy.getText().replaceAll("k", "")).toBe(`${TEXT}\n`);
+      expect(slowCopy.getText().replaceAll("k", "")).toBe(`${expectedText}\n`);
     };
     return { relay, expectEqualCopy, slowClient: createClient({ urls: [relay.url], timeoutMillis: 8000 }) };
   }
@@ -310,8 +311,11 @@ describe("a slow link", () => {
   });
 
   it("opens a document that takes longer than timeoutMillis, across resets", async () => {
-    const { relay, slowClient, expectEqualCopy } = await prepareLink("slow-open", `${TEXT}\n`);
-    await expectEqualCopy(await slowClient.openDocument("slow-open"));
+    // The snapshot is compressed, to slightly more than these random bytes.
+    const text = randomBytes(TEXT.length).toString("base64").replaceAll("k", "-");
+    const { relay, slowClient, expectEqualCopy } = await prepareLink("slow-open", `${text}\n`);
+    await expectEqualCopy(await slowClient.openDocument("slow-open"), text);
+    expect(relay.byteCounts.down).toBeGreaterThan(TEXT.length);
     expect(relay.byteCounts.down).toBeLessThan(1.3 * TEXT.length);
   });
 });

@@ -1,7 +1,10 @@
 package dev.lattice.loadgen.noisy;
 
 import dev.lattice.loadgen.http.Target;
+import dev.lattice.ot.Schema;
 import dev.lattice.protocol.client.ClientMessage;
+import dev.lattice.protocol.client.GatewayChoice;
+import dev.lattice.protocol.client.PartialDownload;
 import dev.lattice.protocol.client.ServerMessage;
 import dev.lattice.protocol.codec.ByteReader;
 import java.io.IOException;
@@ -85,7 +88,20 @@ final class HeavyUser implements AutoCloseable {
     void openStalledStream(String documentId, @Nullable ClientMessage message) {
         int index = requestCount.getAndIncrement();
         URI url = resolveUrl(index, documentId + "/stream");
-        var open = new ClientMessage.Open(1, getToken(index), "client-" + index, 0, 0, new byte[0], true);
+        // At feature level 2 a snapshot is not compressed, so a stalled one holds the most memory.
+        var open = new ClientMessage.Open(
+                1,
+                getToken(index),
+                "client-" + index,
+                0,
+                0,
+                new byte[0],
+                true,
+                2,
+                Schema.VERSION,
+                PartialDownload.NONE,
+                0,
+                GatewayChoice.UNSTATED);
         var unused = client.newWebSocketBuilder()
                 .subprotocols(ClientMessage.SUBPROTOCOL)
                 .buildAsync(URI.create(url.toString().replaceFirst("^http", "ws")), new StalledReader(message))
