@@ -72,3 +72,18 @@ merge without a change, and builds no hunks to move a mark past a plain insert o
 
 In the owner, 143 of 192 Java samples read the text of new marks. Each of five rounds a second decoded a snapshot and replayed all entries since. The mark table now keeps the
 last version that it read, through a soft reference, and replays only the entries after it.
+Its read threads then took 0.04 cores. They took 0.61 in a run whose clients had stalled for over 2 s, probably for the checks of late edits; that run was not profiled.
+
+## Result
+
+One run of `closing-call` for each size, 45 s after a warm-up of 10 s, on the shared machine at a load average of 60 to 65. No quiet machine was available. The first run is invalid for generator lag.
+
+| | Target | Before, on a quiet machine | After, by interval of 15 s |
+|---|---|---|---|
+| Remote p99 in 300,000 characters, ms | 100 | 261 to 301 | 216, 147, 140, while SDK clients had 435, 115, 122 |
+| Remote p99 in 1,000,000 characters, ms | 200 | 486 to 609 | 218, 184, 232, while SDK clients had 63, 36, 45 |
+| The SDK's CPU per entry, µs | That of 0.1.0 | 38.8 against 34.9 | 33.4, 32.1, 31.9 against 28.7, 30.8, 31.1 |
+| The sequencers' cores | | 1.39 | 0.55 and 0.66, with other changes to the sequencer |
+
+The targets are not shown to be met. A frame that has edits still takes longer than the display's 16.7 ms, so the thread stays busy. With frames under that, the wait
+would be at most four of them, or about 80 ms with the servers. What remains is spread evenly: paint and commit 17%, style and layout 20%, ProseMirror's update 7%, composing the buffer 4.5%, the carets 4.6% and the SDK 4%.
