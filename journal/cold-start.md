@@ -21,7 +21,7 @@ from `/proc/PID/task/*/schedstat`. Two runs at a time shared an otherwise idle m
 | 0.1.0, C1 only | 161 | 1,360 | 155 | 34.6 | 41% |
 | 0.2.0, C1 only | 219 | 3,850 | 161 | 34.8 | 68% |
 
-**The steady state did not regress. The start did.** Both releases fall behind at once, and the measured p99 is what remains of that backlog after 5 s. The backlog of 0.2.0 is twice as long, for three reasons:
+**In 0.2.0 the steady latency did not regress. The start did.** Both releases fall behind at once, and the measured p99 is what remains of that backlog after 5 s. The backlog of 0.2.0 is twice as long, for three reasons:
 
 - **Its SDK takes two thirds more CPU,** and the cold drivers lagged by 0.9 s instead of 0.2 s.
 - **Slowly served clients [compare gateways](comparing-gateways.md).** A lagging client's ping timer runs before it has read the answer. In a run at 36,000 edits/s on a busy machine, one gateway's connections rose from 3,560 to 6,610 in the fourth second.
@@ -44,6 +44,20 @@ Most of a check was RocksDB seeks. Latency reports and edit timers took 7% of a 
 | A client whose ping timer runs late waits that long again | At 30,000 edits/s on a busy machine, a gateway had 30 extra connections instead of 1,170 |
 | `G1UpdateBufferSize=8192` in those local clusters | The gateways' collectors at 24,000 edits/s: 0.11 to 0.01 cores |
 | The SDK reads a range beside a pending edit without copying it | Not timed. That function was 5% of a lagging driver's profile |
+
+Together with the other changes of 0.3.0, in ms. The host withheld 1 to 2% of the CPU during each first run.
+
+| Edits/s | Release | Measured p99 | p99 of second 0 | Of seconds 7 to 14, median |
+|---|---|---|---|---|
+| 24,000 | 0.2.0 | 252, 205, 105 | 2,916, 2,720, 2,638 | 64, 57, 46 |
+| 24,000 | 0.3.0 | 1,327, 69, 75 | 2,228, 1,409, 1,311 | 842, 67, 68 |
+| 32,000 | 0.3.0 | 173 | 1,933 | 148 |
+| 40,000 | 0.2.0 | 860, 522, 328 | 4,784, 3,981, 3,850 | 216, 143, 100 |
+| 40,000 | 0.3.0 | 696, 516, 283 | 2,392, 2,490, 1,737 | 487, 357, 224 |
+| 60,000 | 0.3.0 | 3,211 | 3,113 | 2,048 |
+
+The first second takes half as long. **The capacity of 0.1.0 is not back,** and at 40,000 edits/s the later seconds are worse than in 0.2.0: C1's code, the checks and the pings leave no slack to work off the backlog.
+One run at 24,000 never recovered either.
 
 In `bench overload --scale 0.5` on 12 cores of a busy machine, the other documents' p99 stayed between 0.5 and 1.1 s during the overload, and was under 130 ms in the 2 s after it (one run).
 
