@@ -57,13 +57,22 @@ One run each, on a shared machine with a load of 45 to 145 on 32 cores. The coun
 | Idle room of 100 | 14 → 2 | 5 → 0 | 25 → 25 | 0 → 2 | 0.27 → 0.30 |
 | With joins and departures, one of each per 2 s on average | 58 → 46 | 7 → 0 | 25 → 24 | 0 → 4 | 0.33 → 0.32 |
 | 300 typists at 0.5 keys/s, 2 slow readers, 26,000 edit messages | 0 → 20 | 2 → 4 | 0 → 0 | 0 → 0 | 1.04 → 1.02 |
+| 1,000 documents, each with a typist at 0.5 keys/s and two readers, 1,460 edit messages | 295 → 0 | 151 → 8 | 771 → 663 | 0 → 100 | 1.31 → 1.30 |
+| `peak --scale 0.05` with 20,000 stored documents, 35,300 → 33,100 edit messages | 11,152 → 1,640 | 1,643 → 140 | 5,057 → 4,934 | 0 → 754 | 2.46 → 2.41 |
+
+The last two pairs ran side by side. In the peak's, gateways went from 1.35 to 1.21 cores and sequencers from 0.99 to 1.09, which was not profiled. The hot room's p99 was 30 ms in both.
+Two earlier runs of the new code, on a saturated machine, sent about 7,000 more `OPEN` or other messages than these. The likely cause is a gateway that asked its clients to move; it did not recur.
 
 The Java clients gain less, because they opened together and their introductions had no jitter, so their reports shared writes. Presence inside an edit's write counts as an edit. A ping every 25 s replaces each keepalive upstream.
+
+`slow-links` passes. In `lost-zone` the longest pauses were 2.8 s for a typist and 5.7 s for a reader, in two runs that generator lag made invalid.
 
 Released and new SDKs saw each other's selections on the right characters for two minutes, through a killed sequencer and a killed gateway, and nobody was dropped.
 
 ## Wrong guesses
 
+- Dropping the short heartbeat would nearly halve the writes of slow documents. It saved 5% of them. The benchmark's slow typists type in bursts, so few edits are followed by a pause, and the heartbeat every 4 s
+  fills the long pauses either way. That one is now the floor: 0.25 writes/s per connection, and 75% of what the peak sends besides edits.
 - A request for the list marked its subscription as used, which ended the [deferral](handover-at-peak.md) of idle documents after a failover. Only reports do now.
 - The simulator's upload across resets failed after this change, which seemed to be the longer silence. It was the seed: with other seeds the earlier code took up to 9 resets instead of 4. The handshake with the gateway
   that held the upload waited behind the last window, and a staggered attempt to another one won. That attempt now has a lead of 2 s, and 12 seeds take at most 4.
