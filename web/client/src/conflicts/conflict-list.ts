@@ -10,7 +10,7 @@ import type { SyncState } from "../sync/sync-state.js";
 import type { Client, Conflict, Overlap } from "../types.js";
 import { Timer } from "../util/timer.js";
 import { ConflictExchange } from "./conflict-exchange.js";
-import { createMarkId, transformMark, type Mark, type MarkChanges } from "./mark.js";
+import { advanceMark, createMarkId, transformMark, type Mark, type MarkChanges } from "./mark.js";
 
 /** Below feature level 3, only this copy knows the marks that it makes. It keeps the most recent ones. */
 const MAX_LOCAL_MARK_COUNT = 200;
@@ -22,6 +22,8 @@ interface OwnChange {
   readonly originalText: string;
   /** Whether they have ended the conflict. It is then hidden, unless an undo brings back `originalText`. */
   isResolution: boolean;
+  /** Whether they have replaced the passage together with text outside it. */
+  isWidened?: boolean;
 }
 
 /** The document's open conflicts. The owner opens, ends and reopens them; this copy adds marks and anticipates its own edits. */
@@ -66,11 +68,14 @@ export class ConflictList {
       const text = this.#readText(range);
       const ownChange = this.#ownChanges.get(mark.id);
       if (ownChange?.isResolution && text !== ownChange.originalText) continue;
-      const wordings = mark.wordings.map(({ user, content: { ops } }) => ({
-        user,
-        content: new Delta(structuredClone([...ops])),
-        text: getRunText(ops),
-      }));
+      // This user's choice in another conflict may have replaced more than the passage.
+      const wordings = (ownChange?.isWidened && text !== ownChange.originalText ? [] : mark.wordings).map(
+        ({ user, content: { ops } }) => ({
+          user,
+          content: new Delta(structuredClone([...ops])),
+          text: getRunText(ops),
+        }),
+      );
       conflicts.push({ id: mark.id, ...range, text, users: [...mark.users], wordings });
     }
     return conflicts.sort((left, right) => left.start - right.start);
@@ -98,14 +103,20 @@ export class ConflictList {
       if (touchingHunks.length === 0) return [];
       const ownChange = this.#ownChanges.get(mark.id) ?? { originalText: this.#readText(range), isResolution: false };
       this.#ownChanges.set(mark.id, ownChange);
-      ownChange.isResolution ||= touchingHunks.some(({ from, to }) => from <= range.start && range.end <= to);
-      return [{ mark, ownChange }];
+      const isReplaced = touchingHunks.some(({ from, to }) => from <= range.start && range.end <= to);
+      ownChange.isWidened ||= isReplaced && touchingHunks.some(({ from, to }) => to - from > range.end - range.start);
+      return [{ mark, ownChange, isReplaced }];
     });
     const clientSeq = queueEdit();
     this.transformCollisions(edit);
-    for (const { mark, ownChange } of touched) {
+    const chosen = touched.filter(({ mark }) => {
       const text = this.#readText(this.#getLocalRange(mark));
-      ownChange.isResolution ||= mark.wordings.some(({ content }) => getRunText(content.ops) === text);
+      return mark.wordings.some(({ content }) => getRunText(content.ops) === text);
+    });
+    const isChoice = chosen.some(({ isReplaced }) => isReplaced);
+    for (const item of touched) {
+      // The choice of a wording decides no other conflict in its range.
+      item.ownChange.isResolution ||= chosen.includes(item) || (item.isReplaced && !isChoice);
       this.#ownChangeClientSeq = clientSeq;
       this.#ownChangeTimer.cancel();
       this.#reportChange();
@@ -126,13 +137,13 @@ export class ConflictList {
   handleMarks({ seq, marks, removedIds }: MessageOf<"marks">): void {
     this.#state.recentEntries.addReader(this.#advanceMarks);
     const getWordings = (id: string) => this.#marks.get(id)?.wordings ?? [];
-    const changed = marks.map(({ id, start, end, users }) => ({
+    const changed = marks.map(({ id, start, end, users, hasWordings }) => ({
       id,
       seq,
       start,
       end,
       users,
-      wordings: getWordings(id),
+      wordings: hasWordings ? getWordings(id) : [],
     }));
     this.#exchange.handleChanges({ seq, marks: changed, removedIds });
     if (marks.some(({ hasWordings, users }) => hasWordings && users.includes(this.#state.user)))
@@ -173,7 +184,7 @@ export class ConflictList {
   }
 
   readonly #advanceMarks = () => {
-    for (const mark of this.#marks.values()) this.#state.recentEntries.advanceItem(mark, transformMark);
+    for (const mark of this.#marks.values()) this.#state.recentEntries.advanceItem(mark, advanceMark);
   };
 
   #applyQueuedChanges(): void {
@@ -212,7 +223,7 @@ export class ConflictList {
   #isInFullMark({ start, end }: Range): boolean {
     return [...this.#marks.values()].some((mark) => {
       if (mark.users.length < MAX_MARK_USER_COUNT) return false;
-      this.#state.recentEntries.advanceItem(mark, transformMark);
+      this.#state.recentEntries.advanceItem(mark, advanceMark);
       return mark.start <= start && end <= mark.end;
     });
   }
@@ -223,7 +234,7 @@ export class ConflictList {
   }
 
   #getLocalRange(mark: Mark): Range {
-    this.#state.recentEntries.advanceItem(mark, transformMark);
+    this.#state.recentEntries.advanceItem(mark, advanceMark);
     const range = { start: mark.start, end: mark.end };
     for (const { edit } of this.#state.pendingEdits) transformMark(range, edit);
     // A server of release 0.2.0 does not check a reported range against the content.

@@ -1,13 +1,13 @@
 import type { DeltaLike } from "../delta/delta.js";
 import type { Edit } from "../delta/edit.js";
-import { getHunks, type Range } from "../delta/hunks.js";
+import { getHunks, type Hunk, type Range } from "../delta/hunks.js";
 
 /** An open conflict, with its range in the stored version `seq`. */
 export interface Mark extends Range {
   readonly id: string;
   seq: number;
   readonly users: readonly string[];
-  readonly wordings: readonly { readonly user: string; readonly content: DeltaLike }[];
+  wordings: readonly { readonly user: string; readonly content: DeltaLike }[];
 }
 
 /** Marks that are new, changed or open again in version `seq`, and those that have ended. */
@@ -40,4 +40,14 @@ export function transformMark(range: Range, edit: Edit): void {
     range.start = Math.min(range.start, resultIndex);
     range.end = Math.max(range.end, resultIndex + text.length);
   }
+}
+
+/** Moves `mark` past a logged edit. A choice would discard text that it inserts, so the owner must confirm the wordings. */
+export function advanceMark(mark: Mark, logged: Edit): void {
+  const { start, end } = mark;
+  // Replacing exactly the range is a choice, or its undo.
+  const isInside = ({ from, to, text }: Hunk) =>
+    text !== "" && from < end && to > start && (from !== start || to !== end);
+  if (mark.wordings.length > 0 && getHunks(logged).some(isInside)) mark.wordings = [];
+  transformMark(mark, logged);
 }

@@ -82,6 +82,11 @@ export class WatchedWord implements Range {
     return (from === this.end && startsWithWord(text)) || (to === this.start && endsWithWord(text));
   }
 
+  /** Returns whether `hunk` removes all of this word, and is more than the continuation of a concurrent deletion. */
+  isReplacedBy({ from, to, text }: Hunk): boolean {
+    return from < to && from <= this.start && this.end <= to && (text !== "" || this.own.start < this.own.end);
+  }
+
   includeRange({ start, end }: Range): void {
     this.start = Math.min(this.start, start);
     this.end = Math.max(this.end, end);

@@ -9,6 +9,7 @@ import { WATCH_MILLIS } from "../sync/originals.js";
 import type { SyncState } from "../sync/sync-state.js";
 import type { Overlap } from "../types.js";
 import { Timer } from "../util/timer.js";
+import { JunctionWatcher } from "./junction-watcher.js";
 import { deletesWordsOrEmptyLine, findChangedWords, WatchedWord } from "./watched-word.js";
 
 const MAX_WORD_COUNT = 8;
@@ -27,6 +28,7 @@ export class WordWatcher {
   readonly #state: SyncState;
   readonly #copy: LocalCopy;
   readonly #listener: WatcherListener;
+  readonly #junctions: JunctionWatcher;
   readonly #timer = new Timer(() => this.#settleWords());
   /** When each nearby client last inserted text. A Backspace soon afterwards corrects its own typing. */
   readonly #typedAtMillis = new WeakMap<Author | WordWatcher, number>();
@@ -40,6 +42,7 @@ export class WordWatcher {
     this.#state = state;
     this.#copy = copy;
     this.#listener = listener;
+    this.#junctions = new JunctionWatcher(copy.readRange, (junction) => this.reportCollision(junction));
   }
 
   setSelection(anchor: number, head: number): void {
@@ -100,6 +103,7 @@ export class WordWatcher {
   }
 
   transformWords(edit: Edit): void {
+    this.#junctions.transformJunction(edit);
     for (const word of this.#words) word.transform(edit);
     if (this.#selection !== null) transformRange(this.#selection, edit);
   }
@@ -118,10 +122,12 @@ export class WordWatcher {
   /** Stops watching the words in `range`, whose conflict this user has resolved. */
   forgetWords({ start, end }: Range): void {
     this.#words = this.#words.filter((word) => word.end < start || word.start > end);
+    this.#junctions.forgetJunction(start, end);
   }
 
   clear(): void {
     this.#timer.cancel();
+    this.#junctions.clear();
     this.#words = [];
     this.#selection = null;
   }
@@ -166,11 +172,14 @@ export class WordWatcher {
   #compareEntry(author: Author, local: Edit, hasSharedDeletion: boolean, nowMillis: number): void {
     const hunks = getHunks(local);
     const extents: [WatchedWord, Range][] = [];
+    let junctionIndex = -1;
     for (const [hunkIndex, hunk] of hunks.entries()) {
       const { from, to, text, resultIndex } = hunk;
       const isCorrection = this.#isCorrection(author, hunk, nowMillis);
       for (const word of this.#words) {
         if (from > word.end + 1 || to < word.start - 1) continue;
+        if (junctionIndex < 0 && this.#isWatchedAndPending(word, nowMillis))
+          junctionIndex = this.#findJunctionIndex(word, hunk);
         const deletedLength = word.countDeletedLength(hunk);
         const joinsText =
           word.joinsText(hunk) ||
@@ -182,6 +191,8 @@ export class WordWatcher {
         word.isMarked &&= !joinsText;
         word.otherUser = author.user;
         word.isTouched ||= joinsText || (from < word.end && to > word.start);
+        // Whoever replaces the whole word has seen it, and may have resolved its conflict.
+        if (word.isReplacedBy(hunk)) Object.assign(word, { isConcurrent: false, isContinued: false });
         word.isConcurrent ||= this.#isWatchedAndPending(word, nowMillis);
         // A deletion that includes this user's own leaves what the other user wrote.
         const includesOwnChange = hasSharedDeletion && word.own.start === word.own.end;
@@ -206,6 +217,7 @@ export class WordWatcher {
       selection.start < selection.end &&
       hunks.find(({ from, to }) => from < selection.end && to > selection.start);
     this.transformWords(local);
+    if (junctionIndex >= 0) this.#junctions.watchJunction(junctionIndex, author.user);
     for (const [word, range] of extents) word.includeRange(range);
     if (selectedHunk) this.#watchSelection(author.user, selectedHunk, nowMillis);
   }
@@ -217,9 +229,23 @@ export class WordWatcher {
     return getRunText(this.#copy.readRange(gapIndex, gapIndex + 1)) !== "\n";
   }
 
+  /** Returns the index after the entry at which `hunk` meets this user's change of `word`, or -1. */
+  #findJunctionIndex({ own, hasOwnDeletion }: WatchedWord, { from, to, text, resultIndex }: Hunk): number {
+    if (to !== own.start && from !== own.end) return -1;
+    const resultEnd = resultIndex + text.length;
+    if (own.start < own.end) return hasOwnDeletion ? -1 : to === own.start ? resultEnd : resultIndex;
+    if (!hasOwnDeletion || text === "") return -1;
+    return [resultEnd, resultIndex].find((index) => this.#hasPendingDeletionAt(index)) ?? -1;
+  }
+
   #isInsidePendingDeletion({ text, resultIndex }: Hunk): boolean {
-    const isDeletedAt = (index: number) => this.#state.toStoredIndex(index + 1) - this.#state.toStoredIndex(index) > 1;
-    return text !== "" && isDeletedAt(resultIndex) && isDeletedAt(resultIndex + text.length);
+    return (
+      text !== "" && this.#hasPendingDeletionAt(resultIndex) && this.#hasPendingDeletionAt(resultIndex + text.length)
+    );
+  }
+
+  #hasPendingDeletionAt(index: number): boolean {
+    return this.#state.toStoredIndex(index + 1) - this.#state.toStoredIndex(index) > 1;
   }
 
   /** Returns the first word of this user's text that `first` and `second`, two deletions of one entry, leave between them. */
@@ -274,6 +300,7 @@ export class WordWatcher {
 
   #markWord(word: WatchedWord): void {
     word.isMarked = true;
+    this.#junctions.forgetJunction(word.start, word.end);
     this.#listener.handleCollision({ user: word.otherUser!, start: word.start, end: word.end });
   }
 }

@@ -14,6 +14,9 @@ import { DEFAULT_UNDO_DEPTH, UndoHistory, type UndoDirection } from "../undo/und
 import { LineFormatKeeper } from "./line-format-keeper.js";
 import type { LocalCopy } from "./local-copy.js";
 
+/** The owner recognizes moved text by at least 12 characters, of which 8 or more are around a short deleted word. */
+const MIN_CUT_LENGTH = 8;
+
 interface EditOrigin extends Pick<SubmitOptions, "startsEntry" | "insertsFirst"> {
   /** Whether the edit is an undo, a redo or a choice of wording, whose text another user may restore too. */
   readonly isRestoring?: boolean;
@@ -118,6 +121,7 @@ export class LocalEditor {
     ) {
       this.#state.originals.requestCheck();
     }
+    if (logged.deletedLength > local.deletedLength) this.#checkSharedCut(local);
     this.#copy.applyEntry(logged);
     this.#followEdit(local, author.user);
     const duplicates = this.#restored.findDuplicates(local);
@@ -141,6 +145,12 @@ export class LocalEditor {
     this.history.clear();
     this.watcher.clear();
     this.#restored.removeRangesBefore(Infinity);
+  }
+
+  /** Call if a pending edit and `local` delete the same text. If one is a cut, its paste would revert the other. */
+  #checkSharedCut(local: Edit): void {
+    const edits = [local, ...this.#state.pendingEdits.map(({ edit }) => edit)];
+    if (edits.some(({ deletedLength }) => deletedLength >= MIN_CUT_LENGTH)) this.#state.originals.requestCheck();
   }
 
   #followEdit(edit: Edit, user: string | null): void {

@@ -260,6 +260,19 @@ describe.concurrent("a conflict", () => {
   });
 });
 
+it.for([0, 1])("marks a deleted word that a later paste restores, with change %d logged last", async (lastIndex) => {
+  const changes = ["is [not |]", `[${CLAUSE}|]`];
+  const { alice, bob } = await mergeOffline(changes[lastIndex]!, changes[1 - lastIndex]!);
+  const [cutter, deleter] = lastIndex === 1 ? [alice, bob] : [bob, alice];
+  applyChange(cutter, MOVE[1]!);
+  await waitForConflicts(deleter, [
+    { text: "The seller is not liable for delay", [deleter.user]: "The seller is liable for delay" },
+  ]);
+  chooseWording(deleter, deleter.user);
+  await waitForConflicts(cutter, []);
+  await expect.poll(() => cutter.getText()).toContain("It is valid.\nThe seller is liable for delay.\nEnd");
+});
+
 it.for(["a choice", "a dismissal"])("makes no other client send a request for %s", async (action) => {
   const { id, alice, bob, carol } = await mergeOffline("Pay [250|500]", "Pay [250|300]");
   await Promise.all([alice, bob].map((copy) => waitForConflicts(copy, [{ text: "300500", alice: "500", bob: "300" }])));

@@ -87,6 +87,17 @@ describe("the original of an edit", () => {
     ]);
   });
 
+  it.for([
+    { first: "[not |]", second: "[It is not due. |]" },
+    { first: "[It is not due. |]", second: "[not |]" },
+  ])("follows $second at once if $first deleted some of the same text", async ({ first, second }) => {
+    const { cluster, alice, bob } = await openPair("Pay. It is not due. Sign.\n");
+    applyChange(alice, first);
+    applyChange(bob, second);
+    await advanceTime(1000);
+    expect(listOriginals(cluster)).toHaveLength(1);
+  });
+
   it("is reported by another client ID if the closed tab's edit was logged without it", async () => {
     const cluster = new FakeCluster("Pay 250.\n");
     const store = new MemoryStore();
@@ -170,6 +181,29 @@ describe("a stored conflict", () => {
       expect([cluster.log.getText(), cluster.conflicts.marks.size]).toEqual(expected);
     },
   );
+
+  it("offers no wording once another user has typed in it", async () => {
+    const { alice, carol } = await openConflict();
+    applyChange(carol, "300[| or ]500");
+    await advanceTime(1000);
+    expect(describeConflicts(alice)).toEqual([{ text: "300 or 500" }]);
+  });
+
+  it("loses the wordings that the owner has removed", async () => {
+    const { cluster, alice, mark } = await openConflict();
+    cluster.conflicts.setMark("7", { ...mark, wordings: undefined });
+    await advanceTime(1000);
+    expect(describeConflicts(alice)).toEqual([{ text: "300500" }]);
+  });
+
+  it("stays visible after the choice of a wording that covers it", async () => {
+    const { cluster, alice, mark } = await openConflict();
+    const wordings = [{ user: "alice", content: { ops: [{ insert: "Owe 7" }] } }];
+    cluster.conflicts.setMark("8", { ...mark, start: 0, wordings });
+    await advanceTime(1000);
+    alice.resolveConflict("8", 0);
+    expect(alice.getConflicts()).toMatchObject([{ id: "7", text: "Owe 7", wordings: [] }]);
+  });
 
   it("is dismissed with one request, once the server is available", async () => {
     const { cluster, alice, bob, carol } = await openConflict();

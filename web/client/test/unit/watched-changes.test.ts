@@ -39,6 +39,10 @@ describe("two changes at once", () => {
     { first: "[|1]250", second: "250[|0]", expected: "12500" },
     { first: "[|un]liable", second: "[liable|bound]", expected: "unbound" },
     { first: "[liable|bound]", second: "[|un]liable", expected: "boundun" },
+    { first: "is [|never]", second: "is [|solely ]", expected: "neversolely" },
+    { first: "[|un]liable", second: "[|re]liable", expected: "unreliable" },
+    { first: "[seller |]", second: "[|un]seller", expected: "un" },
+    { first: "[|un]seller", second: "[seller |]", expected: "unis" },
     { first: "[24 |]", second: "[24|12]", expected: "12" },
     { first: "[24|12]", second: "[24 |]", expected: "12" },
     { first: "[ 24|]", second: "[24|12]", expected: "12" },
@@ -60,6 +64,8 @@ describe("two changes at once", () => {
     { first: "[250|]", second: "[250|]" },
     { first: "[seller|]", second: "[s|]eller" },
     { first: "months[| unless waived]", second: "months[| SAVE FOR FRAUD]" },
+    { first: "seller [|th]is", second: "[seller |]" },
+    { first: "is [|never ]", second: "is [|solely ]" },
     { first: "[seller |]", second: `[${CLAUSE}|]` },
     { first: `[${CLAUSE}|]`, second: "[seller |]" },
     { first: "[Pay 250 for 24 months.\n|]", second: `[${CLAUSE}|]` },
@@ -77,6 +83,17 @@ describe("two changes at once", () => {
     applyChange(bob, "[250|300]");
     await advanceTime(4 * cluster.latencyMillis);
     expect(cluster.conflicts.listMarkedTexts()).toEqual(["500300"]);
+    await advanceTime(SETTLE_MILLIS);
+    expect(cluster.conflicts.requests).toEqual(["PUT"]);
+  });
+
+  it.for(["500", "300"])("are not marked again after another user has chosen %s within 2 s", async (wording) => {
+    const { cluster, alice, bob } = await openPair(CONTRACT);
+    const carol = await cluster.openDocument({ user: "carol" });
+    applyChange(alice, "[250|500]");
+    applyChange(bob, "[250|300]");
+    await advanceTime(1000);
+    applyChange(carol, `[500300|${wording}]`);
     await advanceTime(SETTLE_MILLIS);
     expect(cluster.conflicts.requests).toEqual(["PUT"]);
   });
@@ -171,6 +188,19 @@ describe("typing", () => {
     await advanceTime(2 * SETTLE_MILLIS);
     expect(cluster.log.getText()).toContain(" the unless waived by it");
     expect(cluster.conflicts.requests).toEqual([]);
+  });
+
+  it.for([
+    { ending: "", expected: ["neversolely"] },
+    { ending: " ", expected: [] },
+  ])("at one index marks $expected only once the first run has ended", async ({ ending, expected }) => {
+    const { cluster, alice, bob } = await openPair("Pay it.\n");
+    void typeKeys(alice, 4, `notwithstanding anything else never${ending}`, 400);
+    void typeKeys(bob, 4, "solely ");
+    await advanceTime(14_000);
+    expect(cluster.conflicts.requests).toEqual([]);
+    await advanceTime(2 * SETTLE_MILLIS);
+    expect(cluster.conflicts.listMarkedTexts()).toEqual(expected);
   });
 
   it("leaves no mark when another user corrects an earlier word of the run", async () => {

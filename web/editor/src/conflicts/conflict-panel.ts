@@ -34,7 +34,8 @@ class ConflictPanel {
   #conflict: Conflict | undefined;
   #conflictIndex = 0;
   #knownIds = new Set<string>();
-  #displayedId: string | undefined;
+  /** The ID and the wordings of the displayed conflict. */
+  #displayedChoices = "";
   /** Runs until the displayed conflict may be resolved. */
   #displayTimerId: number | undefined;
 
@@ -72,12 +73,13 @@ class ConflictPanel {
       knownIndex >= 0 ? knownIndex : Math.max(Math.min(this.#conflictIndex, conflicts.length - 1), 0);
     const conflict = (this.#conflict = conflicts[this.#conflictIndex]);
     this.element.hidden = conflict === undefined;
-    if (conflict?.id !== this.#displayedId) this.#startDisplayTimer();
-    this.#displayedId = conflict?.id;
+    const choices = JSON.stringify([conflict?.id, conflict?.wordings.map(({ text }) => text)]);
+    if (choices !== this.#displayedChoices) this.#startDisplayTimer();
+    this.#displayedChoices = choices;
     if (conflict === undefined) return;
     const isResolvable = binding.view.editable && this.#displayTimerId === undefined;
     this.#keepButton.disabled = !isResolvable;
-    this.#users.hidden = conflict.wordings.length > 0;
+    this.#users.hidden = conflict.wordings.length >= conflict.users.length;
     if (!this.#users.hidden)
       setText(this.#users, `${describeUsers(conflict.users.map((user) => getUserName(liveDocument, user)))}.`);
     const counter = conflicts.length > 1 ? ` (${this.#conflictIndex + 1} of ${conflicts.length})` : "";
@@ -118,6 +120,9 @@ class ConflictPanel {
 
   #resolveConflict(wordingIndex: number | undefined): void {
     const { binding } = this.#context;
+    // Rendering is throttled, so `wordingIndex` may belong to wordings that have since changed.
+    this.#render();
+    if (this.#displayTimerId !== undefined) return;
     if (this.#conflict !== undefined) binding.resolveConflict(this.#conflict.id, wordingIndex);
     this.#render();
     binding.view.focus();

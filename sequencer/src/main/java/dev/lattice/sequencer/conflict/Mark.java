@@ -5,7 +5,9 @@ import dev.lattice.protocol.codec.DeltaCodec;
 import dev.lattice.sequencer.store.DocumentReader;
 import dev.lattice.sequencer.store.StoredMark;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -55,15 +57,33 @@ final class Mark {
     static void advanceMarks(DocumentReader reader, Collection<Mark> marks, long lastSeq) {
         long firstSeq = marks.stream().mapToLong(mark -> mark.seq).min().orElse(lastSeq);
         reader.visitEntries(firstSeq, lastSeq, (seq, entry) -> {
-            List<TextChange> changes = TextChange.listChanges(DeltaCodec.decode(entry.delta()));
-            for (Mark mark : marks) {
-                if (mark.seq < seq) {
-                    mark.seq = seq;
-                    mark.applyChanges(entry.user(), changes);
-                }
-            }
+            applyEntry(marks, seq, entry.user(), TextChange.listChanges(DeltaCodec.decode(entry.delta())));
             return true;
         });
+    }
+
+    private static void applyEntry(Collection<Mark> marks, long seq, String user, List<TextChange> changes) {
+        Set<TextChange> choices = new HashSet<>();
+        Set<Mark> decided = new HashSet<>();
+        for (Mark mark : marks) {
+            for (int index = 0; mark.seq < seq && index < changes.size(); index++) {
+                if (mark.isChoice(changes.get(index))) {
+                    choices.add(changes.get(index));
+                    decided.add(mark);
+                    marks.stream().filter(mark::subsumes).forEach(decided::add);
+                }
+            }
+        }
+        for (Mark mark : marks) {
+            if (mark.seq < seq) {
+                mark.seq = seq;
+                String earlierText = mark.text;
+                boolean isUndecided = !choices.isEmpty() && mark.isOpen && !decided.contains(mark);
+                if (mark.applyChanges(user, changes, isUndecided ? choices : Set.of()) && earlierText != null) {
+                    marks.forEach(other -> other.removeUnfinishedWordings(mark.users, user, earlierText));
+                }
+            }
+        }
     }
 
     Conflict toConflict() {
@@ -80,6 +100,11 @@ final class Mark {
 
     boolean hasWordings() {
         return !wordings.isEmpty();
+    }
+
+    /** Returns whether the passage was deleted with the text around it, which a paste or an undo may insert again. */
+    boolean awaitsPaste() {
+        return !isOpen && start == end && text == null && markedText != null;
     }
 
     boolean needsText() {
@@ -116,9 +141,9 @@ final class Mark {
         setWordings(List.of());
     }
 
-    /** Returns whether this conflict is between two users of {@code other}, neither of whom reported that one. */
-    boolean isBetweenOthersThan(Mark other) {
-        return other.users.stream().skip(1).filter(users::contains).count() > 1;
+    /** Returns whether a choice in this conflict decides {@code other} too. */
+    boolean subsumes(Mark other) {
+        return hasWordings() && !other.hasWordings() && contains(other) && users.containsAll(other.users);
     }
 
     void keepReporterWording() {
@@ -152,21 +177,53 @@ final class Mark {
         markedText = limitText(markedText);
     }
 
-    private void applyChanges(String user, List<TextChange> changes) {
-        boolean isContinued = false;
+    /** Returns whether {@code change} replaces exactly this passage by a wording, or undoes a resolution. */
+    private boolean isChoice(TextChange change) {
+        return change.start() == start
+                && change.end() == end
+                && (isOpen
+                        ? wordingTexts.contains(change.text())
+                        : change.text().equals(markedText));
+    }
+
+    /** Follows the choice of another conflict's wording, whose user has not decided this conflict. */
+    private void applyOtherChoice(int changeStart, int changeEnd, String wordingText) {
+        boolean isContained = start <= changeStart && changeEnd <= end;
+        if (applyChange(changeStart, changeEnd, wordingText)) {
+            isOpen = true;
+            isChanged = true;
+            needsText = true;
+            if (!isContained) {
+                // The range has grown beyond the text that the wordings replace.
+                removeWordings();
+            }
+        }
+    }
+
+    /** Returns whether the entry has removed the wordings. {@code otherChoices} are changes that resolve other marks. */
+    private boolean applyChanges(String user, List<TextChange> changes, Set<TextChange> otherChoices) {
+        boolean hasNewText = false;
         int offset = 0;
         boolean isTouched = false;
         String openText = isOpen ? text : null;
+        boolean wasOpen = isOpen;
         for (TextChange change : changes) {
-            if (change.start() + offset > end) {
+            int changeStart = change.start() + offset;
+            int changeEnd = change.end() + offset;
+            if (changeStart > end) {
                 break;
             }
-            if (change.end() + offset < start) {
-                start += change.getLengthChange();
-                end += change.getLengthChange();
+            if (changeEnd < start) {
+                shiftRange(change.getLengthChange());
+            } else if (awaitsPaste()) {
+                shiftRange(changeStart - start);
+            } else if (otherChoices.contains(change)) {
+                applyOtherChoice(changeStart, changeEnd, change.text());
             } else {
-                isContinued |= change.isInsert() && continuesWord(change.start() + offset, change.text());
-                isTouched |= applyChange(change.start() + offset, change.end() + offset, change.text());
+                hasNewText |= change.isInsert() && users.contains(user) && continuesWord(changeStart, change.text());
+                boolean isInPassage = applyChange(changeStart, changeEnd, change.text());
+                hasNewText |= isInPassage && !change.text().isEmpty();
+                isTouched |= isInPassage;
             }
             offset += change.getLengthChange();
         }
@@ -174,14 +231,40 @@ final class Mark {
             updateState(
                     openText, changes.stream().anyMatch(change -> !change.text().isEmpty()));
         }
-        if (isOpen && isContinued && hasWordings() && users.contains(user) && (openText != null || !isTouched)) {
-            // An author was still typing, so a wording may be half a word.
-            removeWordings();
-            needsText = true;
-            isChanged = true;
-        } else if (!isOpen && (isTouched || (start == end && text == null))) {
+        // A choice would discard the new text. If an author typed it, a wording may also be half a word.
+        boolean areWordingsStale = wasOpen
+                && isOpen
+                && hasNewText
+                && hasWordings()
+                && !(isTouched && text != null && text.equals(openText));
+        if (areWordingsStale) {
+            withdrawWordings();
+        } else if (!isOpen && (isTouched || awaitsPaste())) {
             followMovedText(changes);
         }
+        return areWordingsStale;
+    }
+
+    /** What {@code user} typed in moved text stays behind, so it continues {@code typedText} in another mark than this. */
+    private void removeUnfinishedWordings(List<String> conflictUsers, String user, String typedText) {
+        for (int index = 0; index < wordings.size() && isOpen && users.equals(conflictUsers); index++) {
+            if (wordings.get(index).user().equals(user)
+                    && !typedText.isBlank()
+                    && wordingTexts.get(index).contains(typedText)) {
+                withdrawWordings();
+            }
+        }
+    }
+
+    private void withdrawWordings() {
+        removeWordings();
+        needsText = true;
+        isChanged = true;
+    }
+
+    private void shiftRange(int offset) {
+        start += offset;
+        end += offset;
     }
 
     /** Returns whether {@code insertedText}, at {@code index} in or next to the passage, is more than a separate word. */
@@ -222,9 +305,7 @@ final class Mark {
         int lengthChange = insertedText.length() - (changeEnd - changeStart);
         boolean isInside = changeStart < end && changeEnd > start;
         if (!isInside && !(changeStart == changeEnd && (start == end || restoresText(newText)))) {
-            int shift = changeStart < end ? lengthChange : 0;
-            start += shift;
-            end += shift;
+            shiftRange(changeStart < end ? lengthChange : 0);
             return false;
         }
         if (isOpen && changeStart <= start && changeEnd >= end) {

@@ -96,9 +96,15 @@ public final class MarkTable {
         Mark.advanceMarks(
                 reader, Stream.concat(marks.values().stream(), added.stream()).toList(), seq);
         for (Mark mark : added) {
-            if (mark.isOpen && !marks.containsKey(mark.id) && !stored.isRemoved(mark.id)) {
+            if (marks.containsKey(mark.id) || stored.isRemoved(mark.id)) {
+                continue;
+            }
+            if (mark.isOpen) {
                 fillMark(reader, mark);
                 addMark(mark, update);
+            } else if (mark.awaitsPaste()) {
+                mark.isChanged = true;
+                marks.put(mark.id, mark);
             }
         }
         dismissedIds.stream().map(marks::get).filter(Objects::nonNull).forEach(mark -> deleteMark(mark, update));
@@ -136,7 +142,7 @@ public final class MarkTable {
         if (overlapping.stream().anyMatch(other -> other.hasWordings() && mark.repeats(other))) {
             return;
         }
-        if (overlapping.stream().anyMatch(other -> other.hasWordings() || other.isBetweenOthersThan(mark))) {
+        if (overlapping.stream().anyMatch(Mark::hasWordings)) {
             // Their version of this passage was itself a merge that nobody wrote.
             mark.keepReporterWording();
         }
@@ -145,17 +151,10 @@ public final class MarkTable {
                         > MAX_WORDING_BYTES) {
             mark.removeWordings();
         }
-        if (mark.hasWordings()) {
-            overlapping.stream()
-                    .filter(other -> !other.hasWordings() && mark.contains(other))
-                    .forEach(other -> deleteMark(other, update));
-        } else {
-            // The clients may report that earlier merge only now.
-            overlapping.stream().filter(mark::isBetweenOthersThan).forEach(Mark::keepReporterWording);
-            if (overlapping.stream().anyMatch(other -> other.hasWordings() && other.contains(mark))) {
-                return;
-            }
+        if (overlapping.stream().anyMatch(other -> other.subsumes(mark))) {
+            return;
         }
+        overlapping.stream().filter(mark::subsumes).forEach(other -> deleteMark(other, update));
         boolean isFull = countOpenMarks() >= MAX_OPEN_COUNT;
         Optional<Mark> host = streamOpenMarks()
                 .filter(other -> !other.hasWordings() && (isFull || (!mark.hasWordings() && mark.overlaps(other))))

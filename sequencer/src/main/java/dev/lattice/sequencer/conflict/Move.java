@@ -76,6 +76,37 @@ record Move(Passage source, WordChange change, Passage target, Side mover, Strin
             return Optional.empty();
         }
 
+        /**
+         * Returns the changes of {@code side} in {@code source} with the words around them, if the other side has removed
+         * all of that. A paste of that text would revert them.
+         */
+        Optional<Passage> findCutContext(Passage source, Side side) {
+            List<WordChange> changes = source.listChanges(side);
+            int start = changes.get(0).start();
+            int end = changes.get(changes.size() - 1).end();
+            return source.changes().stream()
+                    .filter(removal -> removal.side() != side && removal.start() <= start && end <= removal.end())
+                    .findFirst()
+                    .map(removal ->
+                            new Passage(skipWords(start, removal.start()), skipWords(end, removal.end()), changes))
+                    .map(context -> stripContext(context, start, end))
+                    .filter(context ->
+                            context.end() - context.start() >= Math.max(MIN_CONTEXT_LENGTH, end - start + 1));
+        }
+
+        private Passage stripContext(Passage context, int changeStart, int changeEnd) {
+            return new Passage(
+                    changeStart
+                            - base.subSequence(context.start(), changeStart)
+                                    .stripLeading()
+                                    .length(),
+                    changeEnd
+                            + base.subSequence(changeEnd, context.end())
+                                    .stripTrailing()
+                                    .length(),
+                    context.changes());
+        }
+
         /** Returns a passage other than {@code source} in which {@code side} inserted {@code text}. */
         Optional<Passage> findTarget(Passage source, Side side, String text) {
             for (Insertion insertion : text.length() < MIN_CONTEXT_LENGTH ? List.<Insertion>of() : insertions) {

@@ -87,7 +87,10 @@ public final class OriginalChecker {
     }
 
     /** Joins the findings for which a document has no marks into one. */
-    private static List<Finding> limitFindings(List<Finding> findings) {
+    private static List<Finding> limitFindings(List<Finding> allFindings) {
+        List<Finding> findings = allFindings.size() <= MarkTable.MAX_OPEN_COUNT
+                ? allFindings
+                : allFindings.stream().filter(Finding::isOpen).toList();
         if (findings.size() <= MarkTable.MAX_OPEN_COUNT) {
             return findings;
         }
@@ -98,7 +101,8 @@ public final class OriginalChecker {
                 rest.stream().mapToInt(Finding::end).max().orElseThrow(),
                 null,
                 rest.get(0).users(),
-                List.of()));
+                List.of(),
+                true));
         return kept;
     }
 
@@ -116,7 +120,7 @@ public final class OriginalChecker {
                         .filter(wording -> hasWordings)
                         .map(wording -> new Conflict.Wording(wording.user(), DeltaCodec.encode(wording.content())))
                         .toList());
-        return new StoredMark(conflict, isRestricted, true, text, text);
+        return new StoredMark(conflict, isRestricted, finding.isOpen(), finding.isOpen() ? text : null, text);
     }
 
     private static long createId(SplittableRandom random) {

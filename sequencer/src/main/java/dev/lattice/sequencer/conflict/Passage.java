@@ -43,6 +43,12 @@ record Passage(int start, int end, List<WordChange> changes) {
         return changes.stream().filter(change -> change.side() == side).toList();
     }
 
+    List<TextChange> listParts(Side side) {
+        return listChanges(side).stream()
+                .flatMap(change -> change.parts().stream())
+                .toList();
+    }
+
     boolean isChangedByBoth() {
         return changes.stream()
                 .anyMatch(change -> change.side() != changes.get(0).side());

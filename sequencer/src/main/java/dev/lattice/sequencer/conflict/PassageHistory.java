@@ -29,6 +29,9 @@ final class PassageHistory {
     @Nullable
     String theirUser;
 
+    /** Whether {@link #theirContent} has changes of other users too, so that it may be a merge that nobody wrote. */
+    boolean hasSeveralAuthors;
+
     /** Whether a remote entry changed the passage after the batch had. */
     boolean isInterleaved;
 
@@ -59,7 +62,8 @@ final class PassageHistory {
                 int startOffset = offset;
                 for (; index < changes.size() && changes.get(index).start() <= history.end; index++) {
                     TextChange change = changes.get(index);
-                    history.recordChange(content, entry.user(), batch.client().isAuthorOf(entry));
+                    history.recordChange(
+                            content, change, entry.user(), batch.client().isAuthorOf(entry));
                     start = Math.min(start, change.start());
                     end = Math.max(end, change.end());
                     offset += change.getLengthChange();
@@ -73,7 +77,7 @@ final class PassageHistory {
         return content;
     }
 
-    private void recordChange(Document contentBefore, String user, boolean isOfBatch) {
+    private void recordChange(Document contentBefore, TextChange change, String user, boolean isOfBatch) {
         if (isOfBatch) {
             isChangedByBatch = true;
             if (theirUser != null && theirContent == null) {
@@ -83,6 +87,9 @@ final class PassageHistory {
         }
         isInterleaved = isChangedByBatch;
         if (theirContent == null) {
+            // Whoever replaces the whole passage has seen it.
+            boolean replacesPassage = start < end && change.start() <= start && end <= change.end();
+            hasSeveralAuthors = theirUser != null && !replacesPassage && (hasSeveralAuthors || !user.equals(theirUser));
             theirUser = user;
             if (users.size() < Conflict.MAX_USER_COUNT) {
                 users.add(user);

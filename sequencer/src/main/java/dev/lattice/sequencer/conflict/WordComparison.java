@@ -22,8 +22,13 @@ final class WordComparison {
     /** A slice of a version that {@code user} had. */
     record Wording(String user, Delta content) {}
 
-    /** A conflict in {@code [start, end)} of the version after the batch, which reads {@code text}. */
-    record Finding(int start, int end, @Nullable String text, List<String> users, List<Wording> wordings) {}
+    /**
+     * A conflict in {@code [start, end)} of the version after the batch, which reads {@code text}.
+     *
+     * @param isOpen false if {@code text} was removed there, and is a conflict only if it is pasted
+     */
+    record Finding(
+            int start, int end, @Nullable String text, List<String> users, List<Wording> wordings, boolean isOpen) {}
 
     /** Changes that are further apart have an unchanged word between them, unless a word is longer than this. */
     private static final int MAX_WORD_LENGTH = 256;
@@ -39,6 +44,7 @@ final class WordComparison {
 
     private final List<Finding> findings = new ArrayList<>();
     private Document merged;
+    private @Nullable BaseCarets carets;
 
     WordComparison(Batch batch, Document baseContent, CostMeter meter) {
         this.batch = batch;
@@ -78,14 +84,61 @@ final class WordComparison {
         merged = PassageHistory.replayEntries(reader, batch, base.content(), List.copyOf(histories.values()), meter);
         for (int index = 0; index < shared.size(); index++) {
             Passage passage = shared.get(index);
+            int firstIndex = findings.size();
             // Without the batch's earlier entries, their side of an interleaved passage is no real version.
-            if (moves.get(index).isEmpty() || getHistory(passage).isInterleaved) {
-                comparePassage(passage);
-            } else {
+            boolean isMoved = !moves.get(index).isEmpty() && !getHistory(passage).isInterleaved;
+            if (isMoved) {
                 compareMoves(passage, moves.get(index), finder);
+            } else {
+                comparePassage(passage);
+            }
+            if (!isMoved && findings.size() == firstIndex) {
+                compareCut(passage, finder);
+            } else if (findings.size() > firstIndex && hasUnfinishedBase(reader, passage, isMoved)) {
+                findings.subList(firstIndex, findings.size())
+                        .replaceAll(finding -> new Finding(
+                                finding.start(), finding.end(), finding.text(), finding.users(), List.of(), true));
             }
         }
         return findings;
+    }
+
+    /** Returns whether one side has kept a part of a word that the other was still typing in the base. */
+    private boolean hasUnfinishedBase(DocumentReader reader, Passage passage, boolean isMoved) {
+        if (carets == null) {
+            Set<String> users = histories.values().stream()
+                    .flatMap(history -> history.users.stream())
+                    .collect(Collectors.toSet());
+            carets = new BaseCarets(reader, batch.baseSeq(), users, meter);
+        }
+        for (String user : getHistory(passage).users) {
+            boolean isMine = user.equals(batch.client().user());
+            int index = carets.findUnfinishedIndex(base, passage, isMine ? mine : theirs, user);
+            if (index >= 0
+                    && (isMoved
+                            || passage.listParts(isMine ? theirs : mine).stream()
+                                    .noneMatch(part -> part.start() < index && index <= part.end()))) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** A deletion in text that the other side removed is a conflict if that text is pasted later. */
+    private void compareCut(Passage passage, Move.Finder finder) {
+        PassageHistory history = getHistory(passage);
+        for (Side side : List.of(mine, theirs)) {
+            finder.findCutContext(passage, side).ifPresent(context -> {
+                String cut = base.subSequence(context.start(), context.end());
+                // A part of a word may be the first of several Backspaces.
+                boolean hasWholeWords = context.changes().stream()
+                        .allMatch(change ->
+                                DocumentText.listWords(change.getText()).isEmpty());
+                var wording =
+                        createWording(history, side, context.getContent(side)).filter(known -> hasWholeWords);
+                findings.add(createFinding(history, history.start, history.start, cut, List.of(wording), false));
+            });
+        }
     }
 
     private PassageHistory getHistory(Passage passage) {
@@ -159,10 +212,8 @@ final class WordComparison {
     }
 
     private static List<String> listInsertedWords(Passage passage, Side side) {
-        return DocumentText.listWords(passage.listChanges(side).stream()
-                .flatMap(change -> change.parts().stream())
-                .map(TextChange::text)
-                .collect(Collectors.joining(" ")));
+        return DocumentText.listWords(
+                passage.listParts(side).stream().map(TextChange::text).collect(Collectors.joining(" ")));
     }
 
     /** Of whole lines that the other side deleted, keeps only those from the first to the last change. */
@@ -237,11 +288,22 @@ final class WordComparison {
         }
     }
 
-    private Wording createWording(PassageHistory history, Side side, Delta content) {
-        return new Wording(side == mine ? batch.client().user() : Objects.requireNonNull(history.theirUser), content);
+    /** The result is empty if {@code side} is the work of several users. */
+    private Optional<Wording> createWording(PassageHistory history, Side side, Delta content) {
+        if (side == mine) {
+            return Optional.of(new Wording(batch.client().user(), content));
+        }
+        return Optional.ofNullable(history.hasSeveralAuthors ? null : history.theirUser)
+                .map(user -> new Wording(user, content));
     }
 
-    private void addFinding(PassageHistory history, int start, int end, List<Wording> wordings) {
-        findings.add(new Finding(start, end, merged.getText(start, end), List.copyOf(history.users), wordings));
+    private void addFinding(PassageHistory history, int start, int end, List<Optional<Wording>> wordings) {
+        findings.add(createFinding(history, start, end, merged.getText(start, end), wordings, true));
+    }
+
+    private static Finding createFinding(
+            PassageHistory history, int start, int end, String text, List<Optional<Wording>> wordings, boolean isOpen) {
+        List<Wording> known = wordings.stream().flatMap(Optional::stream).toList();
+        return new Finding(start, end, text, List.copyOf(history.users), known, isOpen);
     }
 }

@@ -18,7 +18,7 @@ import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
-/** A log in memory, and the client of user "me", which made its edits on version 1. */
+/** A log in memory, and the client of user "me", which made its edits on one base. */
 final class BatchScenario {
     /** {@code [old>new]} replaces text. */
     private static final Pattern CHANGE = Pattern.compile("\\[([^>]*)>([^]]*)]");
@@ -31,6 +31,7 @@ final class BatchScenario {
     private final List<LogRecord> records = new ArrayList<>();
     private final List<Delta> pendingEdits = new ArrayList<>();
     private int loggedCount;
+    private int baseSeq = 1;
 
     BatchScenario(String text) {
         versions.add(Document.fromText(text));
@@ -73,7 +74,14 @@ final class BatchScenario {
         return !pendingEdits.isEmpty();
     }
 
-    /** Call it before any entry is logged. */
+    /** Logs an edit that the client has seen. Call it before {@link #addLocalEdit}. */
+    void logBaseEdit(String user, Delta edit) {
+        appendEntry(user, 0, edit);
+        mine.apply(edit);
+        baseSeq++;
+    }
+
+    /** Call it before any entry is logged after the base. */
     void addLocalEdit(Delta edit) {
         mine.apply(edit);
         pendingEdits.add(edit);
@@ -104,10 +112,15 @@ final class BatchScenario {
     }
 
     byte[] encodeOriginal() {
-        return new Original(1, 1, originalEdits).toBytes();
+        return new Original(baseSeq, 1, originalEdits).toBytes();
     }
 
     List<StoredMark> findMarks() {
+        return findAllMarks().stream().filter(StoredMark::isOpen).toList();
+    }
+
+    /** Includes those that await a paste. */
+    List<StoredMark> findAllMarks() {
         return new OriginalChecker()
                 .checkOriginals(createReader(), createCheck(encodeOriginal()), versions.size())
                 .marks();

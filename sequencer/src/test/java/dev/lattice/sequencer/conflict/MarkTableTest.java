@@ -7,6 +7,7 @@ import dev.lattice.protocol.Conflict;
 import dev.lattice.protocol.codec.DeltaCodec;
 import dev.lattice.sequencer.store.StoredMark;
 import java.util.List;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -52,14 +53,14 @@ class MarkTableTest {
 
     @Test
     void joinsMarksOfOnePassage() {
-        updateTable(List.of(createMark(1, 5, 6, "a"), createMark(2, 8, 9, "b")));
+        updateTable(List.of(createMark(1, 5, 6, "me"), createMark(2, 8, 9, "them")));
         assertThat(listMarkedTexts()).containsExactly("300500");
-        assertThat(table.listConflicts("").get(0).users()).containsExactly("a", "b");
+        assertThat(table.listConflicts("").get(0).users()).containsExactly("me", "them");
 
         MarkTable.Update update = updateTable(scenario.findMarks());
         assertThat(update.closed()).extracting(Conflict::id).containsExactly(1L);
 
-        assertThat(updateTable(List.of(createMark(3, 5, 6, "a"))).opened()).isEmpty();
+        assertThat(updateTable(List.of(createMark(3, 5, 6, "me"))).opened()).isEmpty();
         assertThat(table.listConflicts("a"))
                 .singleElement()
                 .matches(conflict -> conflict.wordings().isEmpty());
@@ -78,6 +79,83 @@ class MarkTableTest {
     }
 
     @ParameterizedTest
+    @CsvSource({
+        "Pay 300[> or ]500, 0",
+        "Pay 3[0>7]0500, 0",
+        "Pay 300500[> net], 2",
+        "Pay 3[0>]0500, 2",
+        "Pay [300500>300500], 2"
+    })
+    void offersNoWordingThatDiscardsAThirdUsersText(String edit, int expectedCount) {
+        updateTable(scenario.findMarks());
+        scenario.logRemoteEdit("third", BatchScenario.parseEdit(edit));
+        updateTable(List.of());
+
+        assertThat(table.listConflicts("").get(0).wordings()).hasSize(expectedCount);
+    }
+
+    /** A third user's conflict, with one wording, covers {@code [start, 10)} of "Pay 300500 now". */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            4 | ''    | Pay [300500>300]                   | 300[third:]
+            4 | ''    | Pay [300500>]                      | [them:300, me:500]
+            4 | 7     | Pay [300500>7]                     | 7[them:300, me:500]
+            0 | Owe 7 | Pay [300500>300]                   | Pay 300[third:Owe 7]
+            0 | Owe 7 | [Pay 300500>Owe 7]                 | Owe 7[]
+            4 | 7     | Pay [300500>7]; Pay [7>300500]     | 300500[them:300, me:500] 300500[third:7]
+            4 | 7     | Pay [300500>7]; Pay [7>300]        | ''
+            4 | 7     | [>So ]Pay [300500>7]               | 7[them:300, me:500]
+            4 | 7     | Pay [300500>400]                   | ''
+            """)
+    void endsOnlyTheConflictOfAChosenWording(int start, String wording, String edits, String expected) {
+        updateTable(scenario.findMarks());
+        var wordings = List.of(new Conflict.Wording("third", DeltaCodec.encode(Delta.insertAt(0, wording))));
+        updateTable(List.of(StoredMark.withoutText(new Conflict(1, 3, start, 10, List.of("third", "me"), wordings))));
+        for (String edit : edits.split("; ")) {
+            scenario.logRemoteEdit("me", BatchScenario.parseEdit(edit));
+            updateTable(List.of());
+        }
+
+        assertThat(describeConflicts()).isEqualTo(expected);
+    }
+
+    @Test
+    void removesTheWordingsInMovedTextOnceAnAuthorTypesOn() {
+        scenario = BatchScenario.mergeEdits(
+                "A\nPay within [>w]10 days net\nB\n", "[>Pay within 10 days net\n]A\n[Pay within 10 days net\n>]B\n");
+        updateTable(scenario.findMarks());
+        assertThat(describeConflicts()).contains("them:w10");
+
+        scenario.logRemoteEdit("them", Delta.insertAt(26, "o"));
+        updateTable(List.of());
+
+        assertThat(describeConflicts()).isEqualTo("10[] woB[]");
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "me, '[not >]', them:the seller is liable for any",
+        "them, '[not >]', me:the seller is liable for any",
+        "them, 'no[t>] ', ''"
+    })
+    void marksADeletedWordThatALaterPasteRestores(String cutter, String change, String expectedWording) {
+        String clause = "So the seller is not liable for any loss\n";
+        String cut = "A\n[" + clause + ">]B\n";
+        String deletion = "A\n" + clause.replace("not ", change) + "B\n";
+        scenario =
+                cutter.equals("me") ? BatchScenario.mergeEdits(deletion, cut) : BatchScenario.mergeEdits(cut, deletion);
+        updateTable(scenario.findAllMarks());
+        scenario.logRemoteEdit(cutter, Delta.insertAt(2, "x"));
+        updateTable(List.of());
+        assertThat(describeConflicts()).isEmpty();
+
+        scenario.logRemoteEdit(cutter, Delta.insertAt(0, clause));
+        updateTable(List.of());
+
+        assertThat(describeConflicts()).isEqualTo("the seller is not liable for any[%s]", expectedWording);
+    }
+
+    @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void offersNoCollisionOfTwoOthersAsAWording(boolean isReportedFirst) {
         scenario = new BatchScenario("Pay 250 now\n");
@@ -88,9 +166,29 @@ class MarkTableTest {
         var collision = StoredMark.withoutText(new Conflict(1, 3, 4, 10, List.of("b", "a"), List.of()));
 
         updateTable(isReportedFirst ? List.of(collision) : scenario.findMarks());
-        MarkTable.Update update = updateTable(isReportedFirst ? scenario.findMarks() : List.of(collision));
+        updateTable(isReportedFirst ? scenario.findMarks() : List.of(collision));
 
-        assertThat(update.opened()).map(BatchScenario::listWordings).containsExactly(List.of("me:500"));
+        assertThat(describeConflicts()).isEqualTo("300400500[me:500]");
+    }
+
+    @Test
+    void endsAMarkOfTheSameUsersThatArrivesWithTheChoice() {
+        updateTable(scenario.findMarks());
+        StoredMark mark = createMark(1, 4, 10, "me");
+        scenario.logRemoteEdit("them", BatchScenario.parseEdit("Pay [300500>500]"));
+        updateTable(List.of(mark));
+
+        assertThat(describeConflicts()).isEmpty();
+    }
+
+    @Test
+    void keepsTheMarkOfAnotherUserInsideAConflict() {
+        updateTable(List.of(createMark(1, 5, 6, "third")));
+        updateTable(scenario.findMarks());
+        scenario.logRemoteEdit("me", BatchScenario.parseEdit("Pay [300500>500]"));
+        updateTable(List.of());
+
+        assertThat(describeConflicts()).isEqualTo("500[]");
     }
 
     @Test
@@ -144,6 +242,13 @@ class MarkTableTest {
 
     private MarkTable.Update updateTable(List<StoredMark> additions) {
         return table.updateMarks(scenario.createReader(), scenario.versions.size(), additions, List.of());
+    }
+
+    private String describeConflicts() {
+        return table.listConflicts("").stream()
+                .map(conflict -> scenario.getHead().getText(conflict.start(), conflict.end())
+                        + BatchScenario.listWordings(conflict))
+                .collect(Collectors.joining(" "));
     }
 
     private List<String> listMarkedTexts() {

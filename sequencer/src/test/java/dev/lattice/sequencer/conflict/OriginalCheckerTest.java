@@ -110,6 +110,44 @@ class OriginalCheckerTest {
         assertThat(describeMarks(scenario)).isEqualTo("300500{}");
     }
 
+    /** Users a and b change "Pay 250 now" in turn, and then the batch that made it 500 is logged. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            Pay [250>300] | Pay 300[>400]  | 300400500{me:500}
+            Pay [2>3]     | Pay 3[5>7]     | 37500{me:500}
+            Pay [250>300] | Pay [300>400]  | 400500{b:400, me:500}
+            """)
+    void offersNoWordingThatSeveralUsersChanged(String first, String second, String expected) {
+        var scenario = new BatchScenario("Pay 250 now\n");
+        scenario.addLocalEdit(BatchScenario.parseEdit("Pay [250>]"));
+        scenario.addLocalEdit(Delta.insertAt(4, "500"));
+        scenario.logRemoteEdit("a", BatchScenario.parseEdit(first));
+        scenario.logRemoteEdit("b", BatchScenario.parseEdit(second));
+        scenario.logLocalEdit();
+        scenario.logLocalEdit();
+
+        assertThat(describeMarks(scenario)).isEqualTo(expected);
+    }
+
+    /** The first edit, of "Pay 250 now", is part of the base. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            them | Pay [250>3]    | Pay 3[>00]     | Pay [>1]3      | 1300{}
+            me   | Pay [250>5]    | Pay [>1]5      | Pay 5[>00]     | 1500{}
+            them | Pay 25[0>]     | Pay 2[5>70]    | Pay [>1]25     | 1270{}
+            them | Pay [250>3]    | Pay 3[>00]     | Pay [3>7]      | 700{them:300, me:7}
+            me   | Pay [250>260]  | Pay [2>3]60    | Pay 2[60>75]   | 375{them:360, me:275}
+            """)
+    void offersNoWordingsIfTheBaseHasHalfAWord(String user, String first, String theirs, String mine, String expected) {
+        var scenario = new BatchScenario("Pay 250 now\n");
+        scenario.logBaseEdit(user, BatchScenario.parseEdit(first));
+        scenario.addLocalEdit(BatchScenario.parseEdit(mine));
+        scenario.logRemoteEdit("them", BatchScenario.parseEdit(theirs));
+        scenario.logLocalEdit();
+
+        assertThat(describeMarks(scenario)).isEqualTo(expected);
+    }
+
     @Test
     void keepsFormatsInWordings() {
         Attributes bold = Attributes.NONE.with("bold", true);

@@ -1,0 +1,57 @@
+package dev.lattice.sequencer.conflict;
+
+import dev.lattice.ot.Delta;
+import dev.lattice.protocol.codec.DeltaCodec;
+import dev.lattice.sequencer.store.DocumentReader;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/** Where users last edited the base. A version can end between two keystrokes of a word, which both sides then share. */
+final class BaseCarets {
+    /** Exceeds the entries between one typist's keystrokes in a room of 300. */
+    private static final int MAX_ENTRY_COUNT = 1000;
+
+    private record Caret(int index, boolean followsDeletion) {}
+
+    private final Map<String, Caret> carets = new HashMap<>();
+
+    BaseCarets(DocumentReader reader, long baseSeq, Set<String> users, CostMeter meter) {
+        reader.visitEntries(Math.max(1, baseSeq - MAX_ENTRY_COUNT), baseSeq, (seq, entry) -> {
+            if (carets.isEmpty() && !users.contains(entry.user())) {
+                return true;
+            }
+            Delta delta = DeltaCodec.decode(entry.delta());
+            meter.addCost((long) entry.delta().length + carets.size());
+            carets.replaceAll(
+                    (user, caret) -> new Caret(delta.transformPosition(caret.index(), true), caret.followsDeletion()));
+            List<TextChange> changes = TextChange.listChanges(delta);
+            if (users.contains(entry.user()) && changes.size() == 1) {
+                TextChange change = changes.get(0);
+                carets.put(
+                        entry.user(),
+                        new Caret(
+                                change.start() + change.text().length(),
+                                change.text().isEmpty()));
+            }
+            return true;
+        });
+    }
+
+    /** Returns the index in the base at which {@code side} continues a word of {@code user} in {@code passage}, or -1. */
+    int findUnfinishedIndex(DocumentText base, Passage passage, Side side, String user) {
+        Caret caret = carets.get(user);
+        if (caret == null || caret.index() == 0 || Character.isWhitespace(base.charAt(caret.index() - 1))) {
+            return -1;
+        }
+        int index = caret.index();
+        boolean isContinued = passage.listParts(side).stream()
+                .anyMatch(part -> caret.followsDeletion()
+                        ? part.end() == index
+                        : part.isInsert()
+                                && part.start() == index
+                                && !Character.isWhitespace(part.text().charAt(0)));
+        return isContinued ? index : -1;
+    }
+}
