@@ -49,6 +49,10 @@ class ConflictPanel {
       this.#nextButton,
     );
     this.element.append(this.#title, this.#passage, this.#users, this.#wordings, actions);
+    // The second press of a double click meets the next conflict, and must not take the focus from the text.
+    this.element.addEventListener("mousedown", (event) => {
+      if (this.#displayTimerId !== undefined) event.preventDefault();
+    });
     const { liveDocument, binding } = context;
     const scheduleRender = throttleCalls(() => this.#render(), REFRESH_INTERVAL_MILLIS);
     for (const name of ["role", "frozen", "error"] as const) liveDocument.on(name, () => this.#render());
