@@ -217,6 +217,12 @@ public final class SharedDocument implements AutoCloseable {
             }
         }
 
+        /** {@link #waitUntilSaved} must wait for it, or a freeze or a close could precede the conflict check. */
+        @Override
+        public void onEmptyEdit(long clientSeq) {
+            pendingSaves.add(new PendingSave(clientSeq, new CompletableFuture<>()));
+        }
+
         @Override
         public void onCurrent() {
             forwardEvent(listener::onCurrent);
