@@ -59,7 +59,7 @@ Together with the other changes of 0.3.0, in ms. The host withheld 1 to 2% of th
 The first second takes half as long. **The capacity of 0.1.0 is not back,** and at 40,000 edits/s the later seconds are worse than in 0.2.0: C1's code, the checks and the pings leave no slack to work off the backlog.
 One run at 24,000 never recovered either.
 
-In `bench overload --scale 0.5` on 12 cores of a busy machine, the other documents' p99 stayed between 0.5 and 1.1 s during the overload, and was under 130 ms in the 2 s after it (one run).
+In `bench overload --scale 0.5` on 12 cores of a busy machine, the other documents' p99 stayed between 0.5 and 1.1 s during the overload, and was under 130 ms in the 2 s after it. That run is invalid, because its generator lagged, and it broke promise 5 outside the overload. Another passed, with a p99 of 1.4 s during the overload and 24 ms outside it; I did not keep its recovery time.
 
 **Costs.** With C1, the event loops of a warm cluster take up to a sixth more CPU, and large comparisons and exports were not measured. So deployed nodes keep C2 and their [warm-up](jit-warmup.md), and so does a local cluster with a core for each node.
 After an overload or a failover, marks appear later: at 10 to 50 checks a second and node while it lasts. The G1 option is not in the roles' own files, because it needs `IgnoreUnrecognizedVMOptions` for a JDK that lacks it.
