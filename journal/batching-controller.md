@@ -115,5 +115,6 @@ One run per row on a quiet 32-core machine, so small differences mean nothing. A
 - At 11 µs per send, the last quarter-peak row needs 1.9 cores for its messages and 0.2 to read and forward its keystrokes. Its loops took 3.3 in the kernel and 1.1 outside, about twice that. `bench floor` was not run as a check.
   Fewer writes would need a longer wait, and p99 is at 47 ms.
 - The first 4 s still have a p99 of 400 to 800 ms. The controller is not the cause any more, since its bucket fills within 50 ms.
-- Five of six runs with 300 typists had a maximum of 200 to 390 ms, which makes their p99. It fits one pause per run, whose cause I did not find. The one run of 0.2.0 had none.
+- Five of six runs with 300 typists had a maximum of 200 to 390 ms, which made their p99. It was neither the controller, nor a collection, nor the machine: a log of class loading put it at the room's first
+  conflict mark. An SDK without presence retained no entries, so it could not move that mark to its version, and all 300 listed the conflicts at once. It now retains 256 to 512.
 - Nothing measures congestion towards clients. The budget bounds the writes instead, and was not tried on networked machines here.

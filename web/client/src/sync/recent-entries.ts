@@ -2,6 +2,8 @@ import type { Edit } from "../delta/edit.js";
 import type { Range } from "../delta/hunks.js";
 
 const RETAINED_ENTRY_COUNT = 4096;
+/** A document's first mark refers to a version just before it arrives. Without that, every client would list the conflicts. */
+const RETAINED_UNREAD_ENTRY_COUNT = 256;
 
 /**
  * The last entries of the log. Selections and marks keep the version that they refer to, and follow these entries only
@@ -15,7 +17,7 @@ export class RecentEntries {
   #extents: number[] = [];
   readonly #readers = new Set<() => void>();
 
-  /** Entries are retained only once there is a reader. `advanceItems` is called before the older half is discarded. */
+  /** Few entries are retained until there is a reader. `advanceItems` is called before the older half is discarded. */
   addReader(advanceItems: () => void): void {
     this.#readers.add(advanceItems);
   }
@@ -27,16 +29,13 @@ export class RecentEntries {
   }
 
   addEntry(logged: Edit): void {
-    if (this.#readers.size === 0) {
-      this.firstSeq++;
-      return;
-    }
+    const retainedCount = this.#readers.size === 0 ? RETAINED_UNREAD_ENTRY_COUNT : RETAINED_ENTRY_COUNT;
     this.#extents.push(logged.index, logged.index + logged.baseLength, logged.lengthChange);
-    if (this.#entries.push(logged) < 2 * RETAINED_ENTRY_COUNT) return;
+    if (this.#entries.push(logged) < 2 * retainedCount) return;
     for (const advanceItems of this.#readers) advanceItems();
-    this.#entries = this.#entries.slice(RETAINED_ENTRY_COUNT);
-    this.#extents = this.#extents.slice(3 * RETAINED_ENTRY_COUNT);
-    this.firstSeq += RETAINED_ENTRY_COUNT;
+    this.#entries = this.#entries.slice(retainedCount);
+    this.#extents = this.#extents.slice(3 * retainedCount);
+    this.firstSeq += retainedCount;
   }
 
   /**

@@ -135,6 +135,17 @@ describe("a stored conflict", () => {
     expect(cluster.conflicts.requests).toEqual(["GET", "GET"]);
   });
 
+  it("needs no request if it is a document's first, for a copy without presence", async () => {
+    const { cluster } = await openPair("Pay 300500 now.\n");
+    const carol = await cluster.openDocument({ user: "carol", presence: false });
+    cluster.appendRemoteEdit(insertAt(0, "So "));
+    await advanceTime(SETTLE_MILLIS);
+    cluster.conflicts.setMark("7", { seq: 1, start: 4, end: 10, users: ["dave", "erin"], wordings: undefined });
+    await advanceTime(SETTLE_MILLIS);
+    expect(describeConflicts(carol)).toEqual([{ text: "300500" }]);
+    expect(cluster.conflicts.requests).toEqual([]);
+  });
+
   it("follows the entries since its version, and pending edits", async () => {
     const { cluster, alice, mark } = await openConflict();
     for (let count = 0; count < 9000; count++)
