@@ -65,7 +65,7 @@ Two earlier runs of the new code, on a saturated machine, sent about 7,000 more 
 
 The Java clients gain less, because they opened together and their introductions had no jitter, so their reports shared writes. Presence inside an edit's write counts as an edit. A ping every 25 s replaces each keepalive upstream.
 
-`slow-links` passes. In `lost-zone` the longest pauses were 2.8 s for a typist and 5.7 s for a reader, in two runs that generator lag made invalid.
+`slow-links` passes. `lost-zone` passed three runs of three on a quiet machine, with longest pauses of 1.8 to 2.1 s for a typist and 5.4 to 5.6 s for a reader.
 
 Released and new SDKs saw each other's selections on the right characters for two minutes, through a killed sequencer and a killed gateway, and nobody was dropped.
 
