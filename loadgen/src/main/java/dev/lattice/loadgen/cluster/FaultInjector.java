@@ -227,13 +227,14 @@ public final class FaultInjector {
     private void waitUntilReady(List<String> nodeIds) throws IOException, InterruptedException {
         double deadlineSecond = clock.getElapsedSeconds() + READY_TIMEOUT_SECONDS;
         for (String nodeId : nodeIds) {
-            Optional<String> reason;
-            while ((reason = probe.findUnreadyReason(findNode(nodeId))).isPresent()) {
+            Optional<String> reason = probe.findUnreadyReason(findNode(nodeId));
+            while (reason.isPresent()) {
                 if (clock.getElapsedSeconds() > deadlineSecond) {
                     throw new IOException(
                             "node=" + nodeId + " was not ready after " + READY_TIMEOUT_SECONDS + " s: " + reason.get());
                 }
                 Thread.sleep(100);
+                reason = probe.findUnreadyReason(findNode(nodeId));
             }
         }
     }
