@@ -8,6 +8,7 @@ import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -220,7 +221,8 @@ final class Mark {
             } else if (otherChoices.contains(change)) {
                 applyOtherChoice(changeStart, changeEnd, change.text());
             } else {
-                hasNewText |= change.isInsert() && users.contains(user) && continuesWord(changeStart, change.text());
+                hasNewText |=
+                        change.isInsert() && users.contains(user) && continuesWording(user, changeStart, change.text());
                 boolean isInPassage = applyChange(changeStart, changeEnd, change.text());
                 hasNewText |= isInPassage && !change.text().isEmpty();
                 isTouched |= isInPassage;
@@ -267,10 +269,16 @@ final class Mark {
         end += offset;
     }
 
-    /** Returns whether {@code insertedText}, at {@code index} in or next to the passage, is more than a separate word. */
-    private boolean continuesWord(int index, String insertedText) {
-        return (index > start || !Character.isWhitespace(insertedText.charAt(insertedText.length() - 1)))
-                && (index < end || !Character.isWhitespace(insertedText.charAt(0)));
+    /** Returns whether {@code insertedText}, at {@code index} in or next to the passage, may belong in a wording. */
+    private boolean continuesWording(String user, int index, String insertedText) {
+        if (index == end && start < end && Character.isWhitespace(insertedText.charAt(0))) {
+            // The other side may have deleted what follows the author's caret, which the wording then has without a
+            // space.
+            return IntStream.range(0, wordings.size())
+                    .anyMatch(wordingIndex -> wordings.get(wordingIndex).user().equals(user)
+                            && (text == null || !text.endsWith(wordingTexts.get(wordingIndex))));
+        }
+        return index > start || !Character.isWhitespace(insertedText.charAt(insertedText.length() - 1));
     }
 
     /** Opens the conflict again if the text around it was deleted, and is inserted again: by a paste, a drag or an undo. */

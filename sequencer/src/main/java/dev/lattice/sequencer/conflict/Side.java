@@ -17,6 +17,12 @@ final class Side {
             return side.text.subSequence(sideStart, sideEnd);
         }
 
+        /** In text that the other side has removed, that may be the first of several Backspaces. */
+        boolean shortensWord() {
+            return parts.stream().allMatch(part -> part.text().isEmpty())
+                    && !DocumentText.listWords(getText()).isEmpty();
+        }
+
         Delta getContent() {
             return side.text.content().getSlice(sideStart, sideEnd);
         }

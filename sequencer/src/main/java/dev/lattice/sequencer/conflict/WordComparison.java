@@ -3,6 +3,7 @@ package dev.lattice.sequencer.conflict;
 import dev.lattice.ot.Delta;
 import dev.lattice.ot.Document;
 import dev.lattice.sequencer.conflict.BatchReplay.Batch;
+import dev.lattice.sequencer.conflict.Side.WordChange;
 import dev.lattice.sequencer.store.DocumentReader;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -130,12 +131,8 @@ final class WordComparison {
         for (Side side : List.of(mine, theirs)) {
             finder.findCutContext(passage, side).ifPresent(context -> {
                 String cut = base.subSequence(context.start(), context.end());
-                // A part of a word may be the first of several Backspaces.
-                boolean hasWholeWords = context.changes().stream()
-                        .allMatch(change ->
-                                DocumentText.listWords(change.getText()).isEmpty());
-                var wording =
-                        createWording(history, side, context.getContent(side)).filter(known -> hasWholeWords);
+                var wording = createWording(history, side, context.getContent(side))
+                        .filter(known -> context.changes().stream().noneMatch(WordChange::shortensWord));
                 findings.add(createFinding(history, history.start, history.start, cut, List.of(wording), false));
             });
         }
@@ -275,7 +272,8 @@ final class WordComparison {
                         end,
                         List.of(
                                 createWording(history, move.mover(), merged.getSlice(start, end)),
-                                createWording(history, other, move.change().getContent())));
+                                createWording(history, other, move.change().getContent())
+                                        .filter(known -> !move.change().shortensWord())));
             }
         }
         // What the other side typed in the moved text stays behind.

@@ -119,6 +119,20 @@ class MarkTableTest {
         assertThat(describeConflicts()).isEqualTo(expected);
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            Pay [>all]250 now   | Pay 300all[> ] | 300all[]
+            Pay [250>all] now   | Pay 300all[> ] | 300all[them:300, me:all]
+            """)
+    void removesAWordingThatLacksTheSpaceThatItsAuthorTypesNext(String mine, String edit, String expected) {
+        scenario = BatchScenario.mergeEdits("Pay [250>300] now\n", mine + "\n");
+        updateTable(scenario.findMarks());
+        scenario.logRemoteEdit("me", BatchScenario.parseEdit(edit));
+        updateTable(List.of());
+
+        assertThat(describeConflicts()).isEqualTo(expected);
+    }
+
     @Test
     void removesTheWordingsInMovedTextOnceAnAuthorTypesOn() {
         scenario = BatchScenario.mergeEdits(

@@ -61,6 +61,7 @@ class OriginalCheckerTest {
     @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
             A/It is [not >]liable at all/B/C     | A/[It is not liable at all/>]B/[>It is not liable at all/]C | not {me:not , them:}
             A/[It is not liable at all/>]B/[>It is not liable at all/]C | A/It is [not >]liable at all/B/C     | not {them:not , me:}
+            A/Pay within 1[0>] days net/B/C      | A/[Pay within 10 days net/>]B/[>Pay within 10 days net/]C   | 10{me:10}
             A/Pay within [10>15] days net/B/C    | A/[Pay within 10 days net/>]B/[>Pay within 10 days net/]C   | 10{me:10, them:15} 15{me:}
             A/Pay within 10 [>work ]days net/B/C | A/[Pay within 10 days net/>]B/[>Pay within 10 days net/]C   | {me:, them:work } work {me:}
             [>Pay within 10 days/]A/[Pay within 10 days/>]B/C | A/[Pay within 10 days/>]B/[>Pay within 10 days/]C | Pay within 10 days/{me:Pay within 10 days/, them:} Pay within 10 days/{them:Pay within 10 days/, me:}
