@@ -41,11 +41,38 @@ The reported faults were gone as written; the backup of a large document, the Ja
 
 Of the 400 new offline seeds, none merged to unmarked text, 4 had such a wording, and in one a choice left text unmarked. All five had three users. The browser rounds and the ordinary editing had no failure.
 
+## The second pass
+
+The review left five faults. The same drivers checked these fixes.
+
+| Fault | Cause | Fix |
+|---|---|---|
+| A choice discarded a third user's typing | Only an author's typing removed the wordings, and the SDK kept wordings that the owner had removed | Any insert in the passage removes them. The SDK withholds them from that entry on, without waiting for the owner |
+| A choice ended another conflict | To that mark, it looked like retyping | The marks follow each entry together, so they know a choice. A mark without wordings joins one with wordings only if it names no other user |
+| A wording held several users' merge | Theirs was a real version, but nobody's | It is offered only if one user made it, or replaced all of it last. This replaces the rule that waited for the clients to report the merge |
+| A wording held half a word | The base, or the batch, ended between two keystrokes | The owner finds each author's last caret in the base, and offers no wording if that author continued a word there which the other side kept. Typing on behind moved text also removes its wordings at the new position |
+| A later paste restored a deleted word | The check saw a deleted clause, which is no conflict | It stores an ended mark that awaits a paste, as a conflict that was cut already did |
+| `neversolely` | A typist's space reset what the SDK knew of the word | The SDK follows one index between the two runs, and reads two characters there once no edit has touched it for 2 s. Marking at the end of each word would mark every pair of typists |
+| A choice within 2 s of another user's edit got a new mark from that user's SDK | Its watched word was still concurrent | Whoever replaces a whole word has seen it |
+
+| Seeds | Text unmarked, or a deletion lost | A wording with a word that nobody wrote | A wording under the wrong name |
+|---|---|---|---|
+| The 240 online ones, before | 8 | 8 | 1 |
+| The same, after the first fixes | 0 | 0 | 0 |
+| The 400 offline ones, before | 1 | 4 | 13 |
+| The same, after the first fixes | 0 | 1 | 1 |
+| 480 new online ones, after more fixes | 2 | 6 | 0 |
+| Another 480 online, after more | 4 | 2 | 0 |
+| FINALON
+| FINALOFF
+
+Zero failures on the known seeds was a wrong reason to stop: new seeds showed batches that end amid Backspaces, or before a space.
+Withholding has a price only online. PAIRS
+Ordinary editing, 14,751 edits in 100 documents, still had no mark.
+
 ## What remains
 
-- Online, inserts at one index can join to a word without a mark: `neversolely`, or `un` before a word that is deleted with its space. So can late `not` and `never`, as two words.
-- A word that is deleted in a cut clause returns unmarked if the paste is logged after that deletion.
-- A wording can still hold a merge or half a word: where one of three users moves or deletes the clause, or where two type over one word at a round trip of 1.4 s. The passage is marked.
-- A wording that several others changed bears the name of the last. A choice also ends another conflict within its range, and discards what a third user has since typed there.
+- Online, one user's prefix and another's suffix fuse to a word without a mark: `reUSDs`. That is every unmarked seed above, after the fixes. Late `not` and `never`, as two words, get none either.
+- A wording can hold a word that its author saw fused to the next line, after another user deleted the line under its caret.
 - An edit whose acknowledgement was lost is checked only when its browser opens the document again.
 - The redline credits a chosen wording, and a moved clause's original text, to the user who chose or moved it.

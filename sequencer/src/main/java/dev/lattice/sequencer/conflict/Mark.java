@@ -275,8 +275,8 @@ final class Mark {
             // The other side may have deleted what follows the author's caret, which the wording then has without a
             // space.
             return IntStream.range(0, wordings.size())
-                    .anyMatch(wordingIndex -> wordings.get(wordingIndex).user().equals(user)
-                            && (text == null || !text.endsWith(wordingTexts.get(wordingIndex))));
+                    .filter(wordingIndex -> wordings.get(wordingIndex).user().equals(user))
+                    .noneMatch(wordingIndex -> text != null && text.endsWith(wordingTexts.get(wordingIndex)));
         }
         return index > start || !Character.isWhitespace(insertedText.charAt(insertedText.length() - 1));
     }

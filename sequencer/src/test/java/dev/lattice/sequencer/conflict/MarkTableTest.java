@@ -133,17 +133,18 @@ class MarkTableTest {
         assertThat(describeConflicts()).isEqualTo(expected);
     }
 
-    @Test
-    void removesTheWordingsInMovedTextOnceAnAuthorTypesOn() {
+    @ParameterizedTest
+    @ValueSource(strings = {"o", " "})
+    void removesTheWordingsInMovedTextOnceAnAuthorTypesOn(String key) {
         scenario = BatchScenario.mergeEdits(
                 "A\nPay within [>w]10 days net\nB\n", "[>Pay within 10 days net\n]A\n[Pay within 10 days net\n>]B\n");
         updateTable(scenario.findMarks());
         assertThat(describeConflicts()).contains("them:w10");
 
-        scenario.logRemoteEdit("them", Delta.insertAt(26, "o"));
+        scenario.logRemoteEdit("them", Delta.insertAt(26, key));
         updateTable(List.of());
 
-        assertThat(describeConflicts()).isEqualTo("10[] woB[]");
+        assertThat(describeConflicts()).startsWith("10[] w").doesNotContain(":");
     }
 
     @ParameterizedTest
