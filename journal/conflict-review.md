@@ -63,16 +63,17 @@ The review left five faults. The same drivers checked these fixes.
 | The same, after the first fixes | 0 | 1 | 1 |
 | 480 new online ones, after more fixes | 2 | 6 | 0 |
 | Another 480 online, after more | 4 | 2 | 0 |
-| FINALON
-| FINALOFF
+| Another 480 online, on the final code | 6 | 1 | 0 |
+| 600 new offline ones, on the final code | 0 | 0 | 0 |
 
 Zero failures on the known seeds was a wrong reason to stop: new seeds showed batches that end amid Backspaces, or before a space.
-Withholding has a price only online. PAIRS
-Ordinary editing, 14,751 edits in 100 documents, still had no mark.
+Withholding costs wordings mainly online. In the last runs, all 295 marked seeds of two users with one offline offered a wording, and 42 of 227 online ones did; the latter was not counted before.
+Ordinary editing, 14,357 edits in 100 documents, still had no mark.
 
 ## What remains
 
-- Online, one user's prefix and another's suffix fuse to a word without a mark: `reUSDs`. That is every unmarked seed above, after the fixes. Late `not` and `never`, as two words, get none either.
+- Online, one user's prefix and another's suffix fuse to a word without a mark: `reUSDs`. That is every unmarked online seed above, after the fixes. Late `not` and `never`, as two words, get none either.
 - A wording can hold a word that its author saw fused to the next line, after another user deleted the line under its caret.
+- At a round trip of 1.4 s, two users who both backspaced in `30` got the wording `7`, without the digit that its author had left. Probably the base had the other's first Backspace.
 - An edit whose acknowledgement was lost is checked only when its browser opens the document again.
 - The redline credits a chosen wording, and a moved clause's original text, to the user who chose or moved it.
