@@ -24,13 +24,13 @@ async function typeAcrossExpiry(scenario: Scenario): Promise<EditorWindow> {
   await editor.waitForStatus("Offline");
   await editor.type("two");
   await editor.waitForStatus("Offline, changes not yet saved");
-  await remote.submit(new Delta().insert("R"));
+  await remote.submit(new Delta().insert("R "));
   return editor;
 }
 
 async function expectResumption(scenario: Scenario, editor: EditorWindow): Promise<void> {
-  await scenario.expectConvergence(editor, "Rone two\n");
-  expect(await editor.page.getByRole("alert").count()).toBe(0);
+  await scenario.expectConvergence(editor, "R one two\n");
+  expect(await editor.page.getByRole("alert").allTextContents()).toEqual([]);
 }
 
 test("a new link in the dialog saves what was typed after the expiry, and a bad one changes nothing", async ({
@@ -51,7 +51,7 @@ test("a new link in the dialog saves what was typed after the expiry, and a bad 
 
   await expectResumption(scenario, editor);
   await editor.page.reload();
-  await editor.waitForText("Rone two\n");
+  await editor.waitForText("R one two\n");
 });
 
 test("a new link in the address bar resumes without a reload", async ({ scenario }) => {
@@ -63,7 +63,7 @@ test("a new link in the address bar resumes without a reload", async ({ scenario
 test("a new link in another tab saves the expired tab's edits", async ({ scenario }) => {
   const editor = await typeAcrossExpiry(scenario);
   const newTab = await scenario.openWindow({ profile: editor.page.context() });
-  await newTab.waitForText("Rone two\n");
+  await newTab.waitForText("R one two\n");
   await expectResumption(scenario, editor);
 });
 
@@ -78,7 +78,7 @@ test("an expired link says that edits are waiting, and a new link saves and anno
   await editor.page.evaluate((newUrl) => location.assign(newUrl), scenario.formatUrl());
 
   await editor.page.getByText("They added: “two”").waitFor();
-  await scenario.expectConvergence(editor, "Rone two\n");
+  await scenario.expectConvergence(editor, "R one two\n");
 });
 
 test("the host page renews the token before the user notices", async ({ scenario, onTestFinished }) => {
