@@ -300,3 +300,106 @@ The transformation by blocks of 64 entries equalled the one-by-one transformatio
 | `test-upgrade.sh` | A load of 180 s instead of 120 s | As strict: the load must still outlast the upgrade. But its stop ignored a node that had crashed, which fails again |
 | `StoredFormatTest`, `BackupTest` | Resend the real delta | As strict: only an intact deduplication table returns the original `seq` |
 | The SDK's `cluster.test.ts` | | Each gateway fault now requires a client on that gateway, and waits for entries. One sleep remains, in which a late checksum error would show |
+
+## Check of lost zones and stalls
+
+A model that wrote none of the changes after `f04f6c4` read them, and ran the tests. It wrote the fixes under [Defects](#defects-in-zones-and-stalls), which have had no second reader. Everything ran on one machine with 32 cores, beside other work.
+
+**Result on `d1c0c2d`.** No run lost, duplicated or reordered an edit. The three fault benchmarks met every target, directly and through both load balancers. The conformance test and the simulator passed on it too.
+
+### Promises of this release
+
+| Source | Promise | Evidence |
+|---|---|---|
+| Targets 1, 2 and 4 | No loss, one order, a resend applies once, no number twice | Every benchmark and conformance record; the simulator |
+| Targets 3 | Copies match within 2 s | The same |
+| Targets 4 | A failover or cut delays an edit by at most 10 s | Every benchmark; every conformance run but the first, whose fault was wrong |
+| Targets 5 | p99 under 200 ms, the warm-up included | Every run from `e58e213` on. Most earlier benchmarks missed it in the first 2 s |
+| Targets | A lost zone: 4 s for typists, 8 s for readers, p99 under 200 ms at its return | `lost-zone`; the simulator. The conformance client tries one gateway at a time, and took up to 6.1 s |
+| Targets | A stalling machine: p99 under 200 ms from 15 s | Both benchmarks, conformance and the simulator |
+| Targets | A rolling upgrade shows no error | `scripts/test-upgrade.sh f04f6c4`. It does not bound each second's p99 |
+| guarantees.md | Each fault's own bound; clients reach their cell within 65 s | The simulator |
+| guarantees.md | One gateway's wrong clock stops nothing | A real gateway 2 days ahead under libfaketime served a benchmark, and `admin status` named it |
+| benchmarks.md | The dashboard's p99 is within 20% | 0 to 14% in the 15 faults of the final runs |
+| Targets | Any of this at peak load or on separate machines; browsers | Not checked |
+
+### Benchmark runs
+
+"Load" is the load average at the start. The runs marked "first" had no priority over the other work. Pauses are the typist's and the reader's. "Error" is that of the dashboard's p99; in brackets it is the earlier comparison, of acknowledgements.
+
+| Commit | Workload | Balancer | Seed | Load | Pauses, s | p99 after the return or from 15 s, ms | Error, % | Result |
+|---|---|---|---|---|---|---|---|---|
+| a317620, first | `stalling-owner` | | 90383868 | 44 | | 33, 15 | (2) | **failed** the warm-up: 311 ms |
+| a317620, first | `stalling-gateway` | | 776066528 | 51 | | 34, 72 | (35) | **failed** the error |
+| a317620, first | `lost-zone` | | 759868695 | 45 to 131 | **4.9**, 7.7 | **1,393** | (0) | **invalid:** generator lag of 298 ms |
+| a317620, first | `stalling-owner` | nginx | 202993046 | 131 | | 80, 43 | (0) | **failed** the warm-up: 218 ms |
+| a317620, modified | `lost-zone` | nginx | 786018693 | 72 | 1.8, 4.3 | 86 | 895 | **failed** the warm-up, and the error by a [wrong guess](latency-split.md#wrong-guesses) |
+| a317620, modified | `lost-zone` | HAProxy | 236553678 | 92 | 2.0, 3.7 | 119 | 940 | **failed** likewise |
+| a317620, modified | `lost-zone` | | 128013736 | 94 | 2.4, 4.5 | **264** | 841 | **failed** likewise, and after the return |
+| a317620, modified | `stalling-gateway` | | 959351375 | 142 | | 39, 26 | 3, 19 | passed |
+| 95e7300 | `lost-zone` | | 722498044 | 132 | 3.2, 5.4 | 120 | 26 | **failed** the warm-up, and the error against the [worst group](latency-split.md#the-readers-of-a-stalled-gateway) |
+| 95e7300 | `frozen-gateway` | | 579938831 | 43 | | | | passed; 67 ms with the warm-up |
+| e58e213 | `stalling-owner` | | 183163523 | 27 | | 20, 19 | 0, 0 | passed |
+| e58e213 | `lost-zone` | | 911626676 | 20 | 2.3, 5.5 | 60 | 1 | passed |
+| d1c0c2d | `lost-zone` | | 748290923 | 7 | 1.8, 5.6 | 85 | 3 | passed |
+| d1c0c2d | `stalling-gateway` | | 936162361 | 35 | | 59, 94 | 6, 13 | passed |
+| d1c0c2d | `stalling-owner` | | 426028402 | 46 | | 25, 21 | 1, 1 | passed |
+| d1c0c2d | `lost-zone` | nginx | 500851799 | 49 | 2.7, 5.7 | 107 | 0 | passed |
+| d1c0c2d | `stalling-gateway` | nginx | 303379913 | 32 | | 53, 64 | 4, 5 | passed |
+| d1c0c2d | `stalling-owner` | nginx | 958103772 | 57 | | 21, 22 | 0, 1 | passed |
+| d1c0c2d | `lost-zone` | HAProxy | 957565237 | 46 | 1.9, 5.6 | 75 | 2 | passed |
+| d1c0c2d | `stalling-gateway` | HAProxy | 771275765 | 55 | | 27, 48 | 3, 14 | passed |
+| d1c0c2d | `stalling-owner` | HAProxy | 701774392 | 46 | | 19, 27 | 1, 1 | passed |
+
+- **The warm-up failures** are the first 2 s of JVMs that compile while they compete for cores; a benchmark's own cluster skips `--jit-warmup`. The load and the code both changed before they ended, so the two are not separated.
+- **The 264 ms after a return** coincide with slow edits of one SDK process's clients alone, whose time was nearly all in the client link. The earlier 427 ms did not recur, and its cause is unknown.
+
+### Conformance runs
+
+The long form, with 10 typists.
+
+| Commit | Seed | Form | Faults | Entries | Longest delivery | Steady p99 | Result |
+|---|---|---|---|---|---|---|---|
+| a317620, modified | 2401 | Cells and partitions | 9 | 233,695 | 10.7 s | 18 ms | **failed:** the test's zone was two zones |
+| 0a3357e, modified | 2401 | The same, with real zones | 9 | 240,864 | 6.1 s | 34 ms | passed |
+| 95e7300 | 2402 | nginx | 4 | 120,240 | 4.1 s | 22 ms | passed |
+| 95e7300 | 2403 | HAProxy | 4 | 120,601 | 4.9 s | 21 ms | passed |
+| d1c0c2d | 2404 | Cells and partitions, with an empty disk and a kill of every node | 11 | 218,820 | 6.3 s | 21 ms | passed |
+
+Of 6,000 simulator seeds from 24,000,000, one failed. On `d1c0c2d`, 8,000 from 25,000,000 passed. `scripts/test-upgrade.sh f04f6c4` passed on `95e7300` and `0a11ffd9`, with 55,227 and 53,846 entries and no lost connection.
+
+### Defects in zones and stalls
+
+| Found by | Defect | Fix |
+|---|---|---|
+| Reading, then the simulator | One pause of 300 ms and then an outage evicted a gateway. That fits the two unexplained evictions of an earlier `lost-zone` run, whose logs are gone | [One stall counts once](judging-nodes.md#wrong-guesses) |
+| Conformance logs | Under TLS, an election waited about a second for a socket to close | [It closes in the background](coordinator-client.md#elections-under-tls) |
+| Simulator, seed 24002711 | Two slow gateways doubled a client's delay before it returned to its cell | [One lost comparison in 30 s counts](gateway-selection.md#wrong-guesses) |
+| The Limits | Behind a load balancer, a degraded gateway refused a client's last resort | Its 503 is gone |
+| `stalling-gateway` | The dashboard missed the readers of a stalled gateway | [A second histogram](latency-split.md#the-readers-of-a-stalled-gateway) |
+| Reading | Stalls of 250 ms in 5 s delay under 1% of the deliveries by 200 ms, so the tests' p99 passed without an eviction | Conformance and the benchmarks require the eviction |
+| Conformance, seed 2401 | Each sequencer was its own zone, and the fault cut off two. Shards that were moving between the cells had replicas on both | The cells' sequencers share three zones |
+
+**A sequencer that stayed unready for 60 s after a stall was not reproduced,** in 12 ordinary stall faults and in 19 of 500 ms in every second. In that stress run, ownership moved only 10 times: a fault that follows a room looks like an overload.
+By reading, a running sequencer becomes unready only if its disk stalls or fails, or a replica needs a copy. Eviction does not affect readiness, and the peers' first connection is never forgotten. The process may also have exited.
+The benchmark polls only the stalled node, so a disk that stalled under the whole machine would look the same. Now `/readyz` and the benchmark name the cause, and a change of the disk's health is logged.
+
+As an operator would, `admin status` and `admin document` were run during stalls. They named the degraded and the vanished gateway, and put 492 of 508 ms on the owner, and 413 of 420 on the gateway. With a gateway of 0.2.0 the list says that it is
+incomplete, and with only such sequencers the command fails and says why. While one of two gateways ran 0.2.0, a stalling owner was not evicted. `admin document` does not say that a document is missing.
+
+### Second reading of the replaced tests
+
+| Test | Change | Verdict |
+|---|---|---|
+| `pasteIsSavedInItsUploadTime` | 20 more edits by the other editor | As strict: the same bound under more load, and the rebase is still required |
+| `DocumentCheckerTest` | Also expects the text check to fail; accepts an untyped entry | Stricter. Only an empty entry is accepted, and the test shows that another fails |
+| `PresenceTest` | An answer after 1.5 s instead of 0.5 s | A new rate, bounded on both sides |
+| `NegotiationTest`, `StorageFuzzTest` | The highest level; the streamed encoding | As strict |
+| Conformance bounds | 15 s for stalls | Unchanged for the earlier faults. Too weak for stalls, as above |
+| `DegradedNodesTest`, `OutlierDetectorTest`, `ProbedLinkTest` | Rewritten for the new rule | As strict, but the cap of each cell had lost its test. `DegradedNodeTest` has one again |
+| The gateway selectors, `ClientConnectionTest` | Rewritten | Stricter: 1.05 s instead of 4 s, and the whole order |
+| `FailoverTest` | A partition of 2 s instead of 10 | The longer one now closes sessions by design, and has its own test |
+| `FairShareTest` | Waits for the first open | As strict: it fixes the order that the test assumed |
+| The simulator's HTTP caller | Avoids the failed zone | Justified: two of its own timeouts of 2 s use up the bound. With both changes undone, 3 of 1,200 zone seeds failed, one of them above level 1. The Limits now name HTTP callers |
+| The simulator's zone faults | Only at the highest level | **Weaker.** Level 1 runs again, with the idle readers' 8 s when the zone is silent |
+| The SDK's `proxies.test.ts`, `cluster.test.ts`; `FakeSequencer` | 500 clients without the counting relays; waits for both copies; converts off its loop | As strict: the same assertions |
