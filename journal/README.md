@@ -105,6 +105,8 @@ time of writing; [docs/](../README.md#documentation) has the current ones.
 | [handover-at-peak](handover-at-peak.md) | Each step of an owner change under load: deferred subscriptions, standby versions, and the pace of a restart |
 | [peak-on-real-machines](peak-on-real-machines.md) | Peak load on a cluster: packet cost, open storms, faults, rolling restarts and 1,000 machines |
 | [thousand-machines](thousand-machines.md) | Two runs on 1,000 machines, their rehearsals, and what grows with the count of nodes |
+| [reference-cluster](reference-cluster.md) | 0.3.0 at the peak beside the floor, its faults and upgrade, and the closing call on real machines |
+| [performance-0.2.0](performance-0.2.0.md) | The superseded measurements of 0.2.0 on 110 server cores |
 
 ## Verification
 
