@@ -126,6 +126,8 @@ test.for(["at once", "in turn"])("two undos of one deletion, %s, restore it once
   }
   aliceLink.restore();
   for (const editor of [alice, bob]) await scenario.expectConvergence(editor, "For  only.\n");
+  // For 2 s, text that returns where both have deleted counts as a concurrent replacement, which is marked.
+  await alice.page.waitForTimeout(2500);
 
   if (order === "at once") aliceLink.holdMessages();
   await bob.press("Mod+z");
