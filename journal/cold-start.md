@@ -83,3 +83,18 @@ After an overload or a failover, marks appear later: at 10 to 50 checks a second
 At 40,000 edits/s the cluster took 83 to 92: gateway loops 37, sequencer loops 22, collectors 10, applies 7, checks 5, journals 2 and coordinators 2. A sequencer's profile is flat: no Java method has over 3%, sequencing is a third of its loop, and commits and replication another fifth.
 
 Once latency exceeds 200 ms, each client pings about once a second, which helps to keep it there. With comparisons disabled, 40,000 edits/s had a p99 of 381 ms instead of 733 and 963. Rarer pings from a client that still receives entries are the next step.
+
+## The last measurement
+
+peer-bench on `e7fecbf`, alternating with 0.2.0: an idle machine of 32 AMD EPYC cores, 4 server cores, JDK 17, and three runs of 10 s after 5 s.
+
+| Load | Figure | `e7fecbf` | 0.2.0 |
+|---|---|---|---|
+| 300 typists | p99, ms | 18.3, 18.4, 22.8 | 18.3, 14.1, 14.5 |
+| | Server cores | 0.78, 0.87, 1.03 | 2.09, 2.03, 2.09 |
+| 40,000 edits/s | p50, ms | 98, 75, 105 | 78, 52, 33 |
+| | p99, ms | 397, 381, 285 | 500, 226, 99 |
+
+The room takes under half the CPU, for up to 8 ms more at p99. At 40,000 edits/s the p99 varies less, but each run's median is above that of its neighbor on 0.2.0.
+
+The first seconds also decide [a quarter of the peak](../docs/performance.md#a-quarter-of-the-peak): p99 was 410 ms with the warm-up at 4.9 keys/s per typist, and over 1 s with five times as many slower typists.

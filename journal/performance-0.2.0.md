@@ -40,3 +40,15 @@ Every run of this release kept promises 1 to 4. The run with faults lasted 290 s
 | Gateway machine cut off: 19,000 clients resume, none by snapshot | **6.7 s** | 3 s for typists | |
 
 ![p99 of each second at peak load, with the faults marked](results-0.2.0/peak-faults.svg)
+
+## One machine
+
+A virtual machine with 32 AMD EPYC cores, over loopback. The editor's rows are its own benchmark, not the closing call.
+
+| Other benchmarks, three runs each | Target | p99 in ms | 0.1.0, alternating |
+|---|---|---|---|
+| [Editor](../docs/editor.md), remote keystroke to paint with 300 typists in 300,000 characters; headless Chromium, 15 s | 100 | 72, 75, 81 | 75, 81, 97 |
+| The same in 1,000,000 characters | 200 | 149, 164, 183 | 157, 206, 206 |
+| [peer-bench](../bench/peer-adapter/README.md), a room of 1,500 typists on 4 server cores | 200, with 2,000 typists | **4,391, 5,636 and a timeout** | 692, 819, 4,882 |
+
+The room of 1,500 is **slower than on 0.1.0.** Its SDK clients saturate their 28 cores, where those of 0.1.0 used up to 88%.
