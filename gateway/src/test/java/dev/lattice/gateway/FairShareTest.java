@@ -21,6 +21,8 @@ import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The fixture's budget gives one user room for four large documents. */
 class FairShareTest {
@@ -117,6 +119,22 @@ class FairShareTest {
         assertThat(other.received.getSeq()).isEqualTo(1);
         assertThat(heavy.received.getErrorCode()).isEqualTo("rate_limited");
         assertThat(fixture.budget.getUsedBytes() / LARGE_BYTES).isEqualTo(4);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2, 3})
+    void deliversLargeEntryToOtherReadersWhenOneIsRefused(int refusedIndex) {
+        List<FakeConnection> readers = new ArrayList<>();
+        IntStream.range(0, 4).forEach(index -> readers.add(fixture.openEditor("user-" + index)));
+        // Half of the budget, less 100 kB.
+        fixture.budget.startJob("user-" + refusedIndex, 24 << 20);
+        fixture.budget.startJob("user-" + refusedIndex, (24 << 20) - 100_000);
+
+        fixture.first.commitInsert(GatewayFixture.DOCUMENT, "x".repeat(200_000));
+        fixture.runMillis(100);
+
+        assertThat(readers.remove(refusedIndex).received.getErrorCode()).isEqualTo("rate_limited");
+        assertThat(readers).extracting(reader -> reader.received.getSeq()).containsExactly(2L, 2L, 2L);
     }
 
     @Test

@@ -192,7 +192,6 @@ final class DocumentStream extends TimerWheel.Task implements SubscriptionListen
         fetcher.addReader(reader);
     }
 
-    /** Returns the list itself, so the caller must not close a session while it iterates. */
     List<StreamReader> getReaders() {
         return fanOut.getReaders();
     }
@@ -228,12 +227,12 @@ final class DocumentStream extends TimerWheel.Task implements SubscriptionListen
         generation = newGeneration;
         onEntries(newHeadSeq + 1, List.of(), 0);
         byte[] reset = new ServerMessage.Reset(headSeq).toBytes();
-        fanOut.copyReaders().forEach(reader -> reader.getSession().sendReset(reset));
+        fanOut.getReaders().forEach(reader -> reader.getSession().sendReset(reset));
         int previousPoolId = poolId;
         poolId = context.routes().identifyPool(documentId);
         if (poolId != 0) {
             // A client gets no route while its document is between owners.
-            fanOut.copyReaders().stream()
+            fanOut.getReaders().stream()
                     .map(StreamReader::getSession)
                     .filter(session -> poolId != previousPoolId || session.lacksRoute())
                     .forEach(hub::requestRoute);
@@ -284,7 +283,7 @@ final class DocumentStream extends TimerWheel.Task implements SubscriptionListen
     @Override
     public void onFrozen() {
         frozen = true;
-        fanOut.copyReaders().forEach(reader -> announceFreeze(reader.getSession()));
+        fanOut.getReaders().forEach(reader -> announceFreeze(reader.getSession()));
     }
 
     @Override
@@ -292,7 +291,7 @@ final class DocumentStream extends TimerWheel.Task implements SubscriptionListen
         hasHadConflicts = true;
         byte[] notice = new ServerMessage.ConflictsChanged(changed.users()).toBytes();
         byte[] marks = changed.changes() == null ? notice : new ServerMessage.Marks(changed.changes()).toBytes();
-        for (StreamReader reader : fanOut.copyReaders()) {
+        for (StreamReader reader : fanOut.getReaders()) {
             ClientSession session = reader.getSession();
             session.sendControl(session.isEnabled(Feature.CONFLICT_CHECKS) ? marks : notice);
         }

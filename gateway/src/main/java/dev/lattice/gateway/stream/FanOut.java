@@ -1,7 +1,7 @@
 package dev.lattice.gateway.stream;
 
-import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 
 /** Sends one document's entries to its readers, as one message that they all share. */
@@ -12,7 +12,8 @@ final class FanOut {
     private final DocumentStream stream;
     private final EntryCache cache;
     private final FlushScheduler scheduler;
-    private final List<StreamReader> readers = new ArrayList<>(2);
+    /** Sending to one reader can close any other, so every loop needs a snapshot. A closed reader ignores its calls. */
+    private final List<StreamReader> readers = new CopyOnWriteArrayList<>();
     /** Readers get entries through this one only, so that all readers that keep up have the same cursor. */
     private long flushedSeq;
 
@@ -43,24 +44,15 @@ final class FanOut {
         return readers;
     }
 
-    List<StreamReader> copyReaders() {
-        return List.copyOf(readers);
-    }
-
     void addReader(StreamReader reader) {
         if (readers.isEmpty()) {
             flushedSeq = stream.getHeadSeq();
         }
-        reader.index = readers.size();
         readers.add(reader);
     }
 
     void removeReader(StreamReader reader) {
-        StreamReader last = readers.remove(readers.size() - 1);
-        if (last != reader) {
-            last.index = reader.index;
-            readers.set(last.index, last);
-        }
+        readers.remove(reader);
     }
 
     /** Schedules a flush of the entries through the stream's head. */

@@ -38,8 +38,6 @@ final class StreamReader {
 
     private boolean turnScheduled;
     private boolean closed;
-    /** The index in the list of {@link FanOut}. */
-    int index;
 
     StreamPresence.ListState presenceState = StreamPresence.ListState.MISSING;
 
@@ -80,7 +78,7 @@ final class StreamReader {
 
     /** Returns whether the reader has been sent every flushed entry, and its connection can take more. */
     boolean isCurrent() {
-        return !lagging && connection.isWritable();
+        return !lagging && isWritable();
     }
 
     boolean isSendingSnapshot() {
@@ -91,7 +89,7 @@ final class StreamReader {
     boolean offerEntries(byte[] message, long afterSeq, long lastSeq) {
         // A page of several entries stays whole: splitting it would multiply the writes of the busiest documents.
         boolean isLargeEntry = lastSeq == afterSeq + 1 && needsParts(message);
-        if (cursor != afterSeq || lagging || isLargeEntry || !connection.isWritable()) {
+        if (cursor != afterSeq || lagging || isLargeEntry || !isWritable()) {
             return false;
         }
         cursor = lastSeq;
@@ -101,7 +99,7 @@ final class StreamReader {
 
     /** Sends a message that may be lost, unless the connection is busy. */
     void offerMessage(byte[] message) {
-        if (snapshot == null && transfer == null && connection.isWritable()) {
+        if (snapshot == null && transfer == null && isWritable()) {
             connection.send(message);
         }
     }
@@ -139,7 +137,7 @@ final class StreamReader {
     private void sendBacklog(byte[] firstPrefix) {
         byte[] prefix = firstPrefix;
         int sentBytes = 0;
-        while (isBehind() && connection.isWritable()) {
+        while (isBehind() && isWritable()) {
             if (sentBytes >= MAX_BYTES_PER_TURN) {
                 scheduleTurn();
                 break;
@@ -165,6 +163,10 @@ final class StreamReader {
 
     private byte[] encodeHeartbeat() {
         return stream.getHeartbeats().encodeHeartbeat(cursor);
+    }
+
+    private boolean isWritable() {
+        return !closed && connection.isWritable();
     }
 
     private boolean isBehind() {
