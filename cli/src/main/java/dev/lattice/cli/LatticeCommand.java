@@ -56,6 +56,10 @@ public final class LatticeCommand {
                 .setExpandAtFiles(false)
                 .registerConverter(Duration.class, DurationParser::parseDuration)
                 .setDefaultValueProvider(new EnvironmentDefaults(System.getenv()))
+                .setExecutionStrategy(parseResult -> {
+                    parseResult.originalArgs().forEach(argument -> requireDecoded(commandLine, argument));
+                    return new CommandLine.RunLast().execute(parseResult);
+                })
                 .setExecutionExceptionHandler((exception, command, parseResult) -> {
                     LOGGER.debug("Command failed", exception);
                     boolean selfExplanatory =
@@ -63,5 +67,15 @@ public final class LatticeCommand {
                     command.getErr().println("lattice: " + (selfExplanatory ? exception.getMessage() : exception));
                     return 1;
                 });
+    }
+
+    /** The JVM replaces bytes that it cannot decode, and the command would then act on another name. */
+    private static void requireDecoded(CommandLine commandLine, String argument) {
+        if (argument.indexOf('\uFFFD') >= 0) {
+            String message =
+                    "argument=%s is not valid in the locale's encoding=%s. Set LC_ALL to a locale that matches it"
+                            .formatted(argument, System.getProperty("native.encoding"));
+            throw new CommandLine.ExecutionException(commandLine, message, new IllegalArgumentException(message));
+        }
     }
 }

@@ -57,7 +57,7 @@ class LauncherHeapTest {
     }
 
     /** Copies the script out of the checkout, where it would start a build, beside an empty jar. */
-    private static Path installLauncher(Path directory) throws IOException {
+    static Path installLauncher(Path directory) throws IOException {
         Path homeDirectory = Path.of(System.getProperty("lattice.home")).toAbsolutePath();
         Path configurationDirectory = Files.createDirectory(directory.resolve("conf"));
         try (var optionFiles = Files.newDirectoryStream(homeDirectory.resolve("conf"))) {
