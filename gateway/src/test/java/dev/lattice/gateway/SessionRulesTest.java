@@ -28,6 +28,17 @@ class SessionRulesTest {
     private final GatewayFixture fixture = new GatewayFixture();
 
     @Test
+    void refusesOpenWithClientIdOfRestore() {
+        var connection = new FakeConnection(fixture.core, GatewayFixture.DOCUMENT, 0);
+        connection.sendToGateway(
+                new ClientMessage.Open(1, fixture.createEditorToken("alice"), "restore:1:2", 0, 0, new byte[0], false));
+        fixture.runMillis(50);
+
+        assertThat(connection.closed).isTrue();
+        assertThat(connection.received.getErrorCode()).isEqualTo("malformed_request");
+    }
+
+    @Test
     void refusesWrongExpiredAndForeignTokens() {
         assertThat(fixture.open("wrong").received.getErrorCode()).isEqualTo("invalid_token");
         assertThat(fixture.open(fixture.createToken("a", DOCUMENT, Role.ADMIN, true, Duration.ZERO))

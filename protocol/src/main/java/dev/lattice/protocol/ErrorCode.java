@@ -36,6 +36,7 @@ public enum ErrorCode {
     GENERATION_REQUIRED(428, false),
     RATE_LIMITED(429, true),
     INTERNAL_ERROR(500, true),
+    OUTCOME_UNKNOWN(500, false),
     OVERLOADED(503, true),
     UNAVAILABLE(503, true),
     /** Between nodes only: the sequencer does not serve the document's shard. */

@@ -16,7 +16,7 @@ public record RestoreClientId(long seq, long baseSeq) {
         return clientId.startsWith(PREFIX) && PATTERN.matcher(clientId).matches();
     }
 
-    /** Any client may choose such an ID, so the numbers need not name versions. */
+    /** Through release 0.3.0 any client could choose such an ID, so the numbers need not name versions. */
     public static Optional<RestoreClientId> parseClientId(String clientId) {
         if (!isRestore(clientId)) {
             return Optional.empty();

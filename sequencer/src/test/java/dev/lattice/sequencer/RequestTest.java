@@ -164,8 +164,8 @@ class RequestTest {
 
         assertThat(gateway.call(DOCUMENT_ID, createEdit("typist", 7, 7, Delta.insertAt(0, "x"))))
                 .isEqualTo(new Committed(8));
-        assertThat(gateway.call(DOCUMENT_ID, createEdit("typist", 7, 30, Delta.insertAt(0, "x"))))
-                .isEqualTo(new Committed(8));
+        assertThat(getErrorCode(gateway.call(DOCUMENT_ID, createEdit("typist", 7, 30, Delta.insertAt(0, "x")))))
+                .isEqualTo(ErrorCode.CLIENT_SEQ_REUSED);
         assertThat(getErrorCode(gateway.call(DOCUMENT_ID, createEdit("typist", 41, 41, Delta.insertAt(0, "X")))))
                 .isEqualTo(ErrorCode.CLIENT_CLOSED);
     }

@@ -9,6 +9,7 @@ import dev.lattice.ot.Schema;
 import dev.lattice.protocol.ErrorCode;
 import dev.lattice.protocol.Limits;
 import dev.lattice.protocol.Originals;
+import dev.lattice.protocol.RestoreClientId;
 import dev.lattice.protocol.codec.ByteChunks;
 import dev.lattice.protocol.codec.DeltaCodec;
 import dev.lattice.protocol.codec.DeltaJson;
@@ -42,6 +43,9 @@ final class EditBody {
         }
         if (!Limits.isValidClientId(edit.clientId)) {
             throw Json.createMalformed("Field clientId must be 1 to 64 characters of A-Z a-z 0-9 _ . : -");
+        }
+        if (RestoreClientId.isRestore(edit.clientId)) {
+            throw Json.createMalformed("clientId=" + edit.clientId + " is reserved for restores");
         }
         if (edit.parsedDelta != null) {
             edit.originals = Originals.encodeEdit(edit.clientSeq, edit.baseSeq, edit.parsedDelta);

@@ -70,6 +70,13 @@ class HttpServerTest {
     }
 
     @Test
+    void refusesEditWithClientIdOfRestore() throws Exception {
+        assertProblem(
+                send("POST", EDITS_PATH, EDITOR, createEdit("restore:1:2", "{'ops':[{'insert':'x'}]}")),
+                ErrorCode.MALFORMED_REQUEST);
+    }
+
+    @Test
     void createsEmptyAndVeryLargeDocuments() throws Exception {
         send("PUT", "/v1/documents/empty", ADMIN, "");
         assertJson(

@@ -1,15 +1,12 @@
 package dev.lattice.sequencer.link;
 
-import dev.lattice.ot.InvalidDeltaException;
 import dev.lattice.protocol.ErrorCode;
 import dev.lattice.protocol.Originals;
 import dev.lattice.protocol.RestoreClientId;
-import dev.lattice.protocol.codec.DeltaCodec;
 import dev.lattice.protocol.link.DocumentRequest;
 import dev.lattice.protocol.link.DocumentResponse;
 import dev.lattice.protocol.link.DocumentResponse.Failure;
 import dev.lattice.runtime.budget.Job;
-import dev.lattice.sequencer.document.Edits;
 import dev.lattice.sequencer.document.Submission;
 import dev.lattice.sequencer.shard.DocumentLog;
 import dev.lattice.sequencer.shard.Failures;
@@ -17,9 +14,6 @@ import dev.lattice.sequencer.shard.TaskClass;
 import dev.lattice.sequencer.store.ClientKey;
 import dev.lattice.sequencer.store.ClientRecord;
 import dev.lattice.sequencer.store.DocumentReader;
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.stream.Stream;
 
 /** An edit that is answered with its number. */
 final class EditRequest implements Submission.Listener {
@@ -144,14 +138,23 @@ final class EditRequest implements Submission.Listener {
 
     private DocumentResponse answerDuplicate(DocumentReader reader, ClientRecord record) {
         long seq = clientSeq == record.lastClientSeq() ? record.lastSeq() : findOriginal(reader, record.lastSeq());
-        // The clientId of a restore names the whole request.
-        if (RestoreClientId.isRestore(client.clientId()) || matchesEntry(reader, seq)) {
-            return new DocumentResponse.Committed(seq);
-        }
-        return Failures.createPermanent(
-                ErrorCode.CLIENT_SEQ_REUSED,
-                "clientId=%s already saved another delta with clientSeq=%d, as seq=%d. This one was not applied; send it with clientSeq=%d or a new clientId"
-                        .formatted(client.clientId(), clientSeq, seq, record.lastClientSeq() + 1));
+        // Only a gateway can choose the clientId of a restore, which names the whole request.
+        ResendComparison.Result result = RestoreClientId.isRestore(client.clientId())
+                ? ResendComparison.Result.SAME
+                : new ResendComparison(reader, client, clientSeq, baseSeq, delta).compareWithEntry(seq);
+        return switch (result) {
+            case SAME -> new DocumentResponse.Committed(seq);
+            case DIFFERENT ->
+                Failures.createPermanent(
+                        ErrorCode.CLIENT_SEQ_REUSED,
+                        "clientId=%s already saved another delta with clientSeq=%d, as seq=%d. This one was not applied; send it with clientSeq=%d or a new clientId"
+                                .formatted(client.clientId(), clientSeq, seq, record.lastClientSeq() + 1));
+            case UNKNOWN ->
+                Failures.createPermanent(
+                        ErrorCode.OUTCOME_UNKNOWN,
+                        "clientId=%s already saved a delta with clientSeq=%d, as seq=%d. The owner cannot determine whether it is this one; read that entry"
+                                .formatted(client.clientId(), clientSeq, seq));
+        };
     }
 
     private long findOriginal(DocumentReader reader, long lastSeq) {
@@ -163,35 +166,5 @@ final class EditRequest implements Submission.Listener {
             throw new IllegalStateException("No entry through lastSeq=" + lastSeq + " has clientSeq=" + clientSeq);
         }
         return seq;
-    }
-
-    /**
-     * Returns whether this edit may be the one that was logged as {@code seq}. The original may have come over a stream,
-     * as a continuation or pipelined. A wrong refusal would make its sender apply it a second time.
-     */
-    private boolean matchesEntry(DocumentReader reader, long seq) {
-        var loggedDeltas = new ArrayList<byte[]>(1);
-        reader.visitEntries(seq - 1, seq, (entrySeq, entry) -> loggedDeltas.add(entry.delta()));
-        byte[] logged = loggedDeltas.get(0);
-        if (baseSeq < 1 || baseSeq >= seq - 1) {
-            return Arrays.equals(logged, delta);
-        }
-        if (clientSeq > 1 && reader.findEdit(client, clientSeq - 1, baseSeq, seq - 1) != 0) {
-            // Transforming a pipelined edit needs its predecessors as they were sent, but never changes what it
-            // inserts.
-            return insertsText(DeltaCodec.decode(logged).getInsertedText());
-        }
-        return Stream.of(false, true)
-                .anyMatch(continuation -> Edits.rebaseEdit(reader, delta, continuation, baseSeq, seq - 1)
-                        .map(expected -> Arrays.equals(logged, expected))
-                        .orElse(true));
-    }
-
-    private boolean insertsText(String text) {
-        try {
-            return DeltaCodec.decode(delta).getInsertedText().equals(text);
-        } catch (InvalidDeltaException exception) {
-            return false;
-        }
     }
 }
