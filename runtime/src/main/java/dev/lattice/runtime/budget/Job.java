@@ -10,7 +10,11 @@ public final class Job {
     /** The user of the node's own work, and of requests from gateways that name none. It has no share of threads. */
     public static final String NO_USER = "";
 
+    /** What a {@link CostMeter} allows a job that has no budget. */
+    private static final long MAX_UNMETERED_BYTES = 128 << 20;
+
     private final String user;
+    private final long maxBytes;
     private @Nullable MemoryBudget budget;
     private long byteCount;
     private long chargedBytes;
@@ -19,6 +23,7 @@ public final class Job {
     Job(String user, @Nullable MemoryBudget budget) {
         this.user = user;
         this.budget = budget;
+        maxBytes = budget == null ? MAX_UNMETERED_BYTES : budget.getMaxJobBytes();
     }
 
     /** Creates a job of the keystroke path, whose memory is bounded elsewhere. It need not be closed. */
@@ -28,6 +33,10 @@ public final class Job {
 
     public String getUser() {
         return user;
+    }
+
+    long getMaxBytes() {
+        return maxBytes;
     }
 
     /** Sets the memory that this job holds, or throws a {@link BudgetException} and changes nothing. */

@@ -43,7 +43,11 @@ public final class MemoryBudget {
 
     /** Returns what a job of {@code byteCount} counts as. */
     long computeCharge(long byteCount) {
-        return Math.min(Math.max(byteCount, capacityBytes / MAX_JOB_COUNT), capacityBytes * MAX_JOB_PERCENT / 100);
+        return Math.min(Math.max(byteCount, capacityBytes / MAX_JOB_COUNT), getMaxJobBytes());
+    }
+
+    long getMaxJobBytes() {
+        return capacityBytes * MAX_JOB_PERCENT / 100;
     }
 
     /** Changes what {@code user} holds. Only an increase can throw. */

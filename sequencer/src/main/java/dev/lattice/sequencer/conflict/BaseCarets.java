@@ -2,6 +2,7 @@ package dev.lattice.sequencer.conflict;
 
 import dev.lattice.ot.Delta;
 import dev.lattice.protocol.codec.DeltaCodec;
+import dev.lattice.runtime.budget.CostMeter;
 import dev.lattice.sequencer.store.DocumentReader;
 import java.util.HashMap;
 import java.util.List;

@@ -8,6 +8,7 @@ import dev.lattice.protocol.Entry;
 import dev.lattice.protocol.Original;
 import dev.lattice.protocol.codec.DeltaCodec;
 import dev.lattice.protocol.codec.OutlineCodec;
+import dev.lattice.runtime.budget.CostMeter;
 import dev.lattice.sequencer.store.ClientKey;
 import dev.lattice.sequencer.store.DocumentReader;
 import java.util.ArrayDeque;

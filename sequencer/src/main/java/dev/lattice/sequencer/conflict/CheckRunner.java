@@ -3,6 +3,7 @@ package dev.lattice.sequencer.conflict;
 import dev.lattice.protocol.link.DocumentResponse.Failure;
 import dev.lattice.runtime.EventLoop;
 import dev.lattice.runtime.budget.BudgetException;
+import dev.lattice.runtime.budget.CostMeter;
 import dev.lattice.runtime.budget.Job;
 import dev.lattice.sequencer.shard.DocumentLog;
 import dev.lattice.sequencer.shard.SequencerMetrics;
@@ -119,7 +120,7 @@ final class CheckRunner {
                 .readCommitted(
                         job,
                         TaskClass.HISTORY,
-                        reader -> currentChecker.checkOriginals(reader, check, idSeed),
+                        reader -> currentChecker.checkOriginals(reader, check, idSeed, new CostMeter(job)),
                         result -> {
                             job.close();
                             metrics.recordCheck(result.ignoredCount());

@@ -1,5 +1,6 @@
 package dev.lattice.sequencer.conflict;
 
+import dev.lattice.runtime.budget.CostMeter;
 import dev.lattice.sequencer.conflict.Side.WordChange;
 import java.util.ArrayList;
 import java.util.List;

@@ -8,6 +8,7 @@ import dev.lattice.protocol.Original;
 import dev.lattice.protocol.codec.ByteReader;
 import dev.lattice.protocol.codec.DeltaCodec;
 import dev.lattice.protocol.codec.MalformedDataException;
+import dev.lattice.runtime.budget.CostMeter;
 import dev.lattice.sequencer.conflict.BatchReplay.Batch;
 import dev.lattice.sequencer.conflict.WordComparison.Finding;
 import dev.lattice.sequencer.store.DocumentReader;
@@ -42,8 +43,7 @@ public final class OriginalChecker {
                 List.of()));
     }
 
-    public Result checkOriginals(DocumentReader reader, PendingCheck check, long idSeed) {
-        var meter = new CostMeter();
+    public Result checkOriginals(DocumentReader reader, PendingCheck check, long idSeed, CostMeter meter) {
         var random = new SplittableRandom(idSeed);
         List<StoredMark> marks = new ArrayList<>();
         int ignoredCount = 0;

@@ -4,6 +4,7 @@ import dev.lattice.ot.Delta;
 import dev.lattice.ot.Document;
 import dev.lattice.protocol.Conflict;
 import dev.lattice.protocol.codec.DeltaCodec;
+import dev.lattice.runtime.budget.CostMeter;
 import dev.lattice.sequencer.conflict.BatchReplay.Batch;
 import dev.lattice.sequencer.store.DocumentReader;
 import java.util.LinkedHashSet;

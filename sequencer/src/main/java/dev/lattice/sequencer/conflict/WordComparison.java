@@ -2,6 +2,7 @@ package dev.lattice.sequencer.conflict;
 
 import dev.lattice.ot.Delta;
 import dev.lattice.ot.Document;
+import dev.lattice.runtime.budget.CostMeter;
 import dev.lattice.sequencer.conflict.BatchReplay.Batch;
 import dev.lattice.sequencer.conflict.Side.WordChange;
 import dev.lattice.sequencer.store.DocumentReader;

@@ -7,6 +7,8 @@ import dev.lattice.protocol.Entry;
 import dev.lattice.protocol.Original;
 import dev.lattice.protocol.Originals;
 import dev.lattice.protocol.codec.DeltaCodec;
+import dev.lattice.runtime.budget.CostMeter;
+import dev.lattice.runtime.budget.Job;
 import dev.lattice.sequencer.store.ClientKey;
 import dev.lattice.sequencer.store.DocumentReader;
 import dev.lattice.sequencer.store.LogRecord;
@@ -122,8 +124,12 @@ final class BatchScenario {
     /** Includes those that await a paste. */
     List<StoredMark> findAllMarks() {
         return new OriginalChecker()
-                .checkOriginals(createReader(), createCheck(encodeOriginal()), versions.size())
+                .checkOriginals(createReader(), createCheck(encodeOriginal()), versions.size(), createMeter())
                 .marks();
+    }
+
+    static CostMeter createMeter() {
+        return new CostMeter(Job.createUnmetered("me"));
     }
 
     private void appendEntry(String user, long clientSeq, Delta edit) {

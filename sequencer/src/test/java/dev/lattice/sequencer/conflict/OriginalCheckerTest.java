@@ -181,7 +181,11 @@ class OriginalCheckerTest {
             bytes[random.nextInt(bytes.length)] ^= (byte) (1 << random.nextInt(8));
 
             assertThat(new OriginalChecker()
-                            .checkOriginals(scenario.createReader(), scenario.createCheck(bytes), 1)
+                            .checkOriginals(
+                                    scenario.createReader(),
+                                    scenario.createCheck(bytes),
+                                    1,
+                                    BatchScenario.createMeter())
                             .marks())
                     .hasSizeLessThanOrEqualTo(1);
         }
@@ -201,7 +205,11 @@ class OriginalCheckerTest {
         DocumentReader reader = scenario.createReader();
         var checker = new OriginalChecker();
         for (int count = 0; count < 300; count++) {
-            assertThat(checker.checkOriginals(reader, scenario.createCheck(scenario.encodeOriginal()), 1)
+            assertThat(checker.checkOriginals(
+                                    reader,
+                                    scenario.createCheck(scenario.encodeOriginal()),
+                                    1,
+                                    BatchScenario.createMeter())
                             .marks())
                     .isEmpty();
         }

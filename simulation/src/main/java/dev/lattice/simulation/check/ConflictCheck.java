@@ -1,6 +1,8 @@
 package dev.lattice.simulation.check;
 
 import dev.lattice.protocol.Conflict;
+import dev.lattice.runtime.budget.CostMeter;
+import dev.lattice.runtime.budget.Job;
 import dev.lattice.sequencer.conflict.MarkTable;
 import dev.lattice.sequencer.conflict.OriginalChecker;
 import dev.lattice.sequencer.store.DocumentReader;
@@ -67,7 +69,8 @@ final class ConflictCheck {
         var checker = new OriginalChecker();
         int conflictCount = 0;
         for (PendingCheck check : checks) {
-            OriginalChecker.Result result = checker.checkOriginals(reader, check, 0);
+            OriginalChecker.Result result =
+                    checker.checkOriginals(reader, check, 0, new CostMeter(Job.createUnmetered(Job.NO_USER)));
             if (result.ignoredCount() > 0) {
                 throw createViolation("has an original at seq=" + check.seq() + " that fails verification");
             }
