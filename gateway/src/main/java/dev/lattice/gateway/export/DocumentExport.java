@@ -107,7 +107,9 @@ final class DocumentExport {
                 default -> throw new IllegalStateException("No markup for inline attribute key=" + attribute.getKey());
             };
             // The schema restricts links to http:, https: and mailto:.
-            String tagAttributes = tag.equals("a") ? " href=\"" + escapeHtml(value) + "\"" : "";
+            String tagAttributes = tag.equals("a")
+                    ? " href=\"" + escapeHtml(value).replace(ExportWriter.SOFT_BREAK, "&#x2028;") + "\""
+                    : "";
             startTags = "<" + tag + tagAttributes + ">" + startTags;
             endTags.append("</").append(tag).append('>');
         }

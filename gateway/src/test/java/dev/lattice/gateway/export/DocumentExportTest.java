@@ -20,6 +20,16 @@ class DocumentExportTest {
     private static final Attributes CLAUSE = Attributes.of("block", "ordered");
 
     @Test
+    void linkTargetKeepsLineSeparator() {
+        Delta content = Delta.builder()
+                .insert("terms", Attributes.of("link", "https://example.com/a\u2028b"))
+                .insert("\n")
+                .build();
+
+        assertThat(renderFile(ExportFormat.HTML, content)).contains("href=\"https://example.com/a&#x2028;b\"");
+    }
+
+    @Test
     void numbersClausesAsEditorDoes() {
         DeltaBuilder content = Delta.builder();
         for (int indent : new int[] {0, 1, 1, 2, 2, 3, 4, 5, 6, 7, 8, 0, 2, 1}) {
