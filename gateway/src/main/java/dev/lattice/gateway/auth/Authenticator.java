@@ -67,13 +67,17 @@ public final class Authenticator {
     }
 
     public long getRemainingMillis(Grant grant) {
-        return grant.expiresAtMillis() - clock.getTimeMillis();
+        return Math.max(0, grant.expiresAtMillis()) - clock.getTimeMillis();
     }
 
     private void deliverGrant(Grant grant, Consumer<Grant> onGranted, Consumer<RefusalException> onRefused) {
         try {
             requireValidNow(grant);
-            onGranted.accept(grant);
+            // An iat in the future, such as one in milliseconds, would outlast every revocation.
+            onGranted.accept(
+                    grant.issuedAtMillis() > clock.getTimeMillis() + NOT_BEFORE_TOLERANCE_MILLIS
+                            ? grant.withoutIssueTime()
+                            : grant);
         } catch (RefusalException refusal) {
             onRefused.accept(refusal);
         }

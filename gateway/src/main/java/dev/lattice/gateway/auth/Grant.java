@@ -22,6 +22,10 @@ public record Grant(
         long notBeforeMillis) {
     public static final String ALL_DOCUMENTS = Revocation.ALL_DOCUMENTS;
 
+    Grant withoutIssueTime() {
+        return new Grant(user, name, documentId, role, history, expiresAtMillis, 0, notBeforeMillis);
+    }
+
     public boolean canReadHistory() {
         return history || role == Role.ADMIN;
     }

@@ -25,6 +25,7 @@ import java.util.Date;
 import java.util.HashSet;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 import javax.crypto.spec.SecretKeySpec;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -59,13 +60,17 @@ public final class JwtVerifier implements TokenVerifier {
 
     /** Accepts RSA and ECDSA signatures. The key set is cached for 5 minutes, and fetched again for an unknown key ID. */
     public static JwtVerifier forKeySet(URI keySetUrl, String issuer, String audience) {
+        return forKeySet(keySetUrl, issuer, audience, System::nanoTime);
+    }
+
+    static JwtVerifier forKeySet(URI keySetUrl, String issuer, String audience, LongSupplier nanoClock) {
         boolean isLoopback = Arrays.asList("localhost", "127.0.0.1", "[::1]").contains(keySetUrl.getHost());
         if (!"https".equals(keySetUrl.getScheme()) && !("http".equals(keySetUrl.getScheme()) && isLoopback)) {
             throw new IllegalArgumentException("The key set URL must use https, or http on loopback: " + keySetUrl);
         }
         ProviderKeys keys;
         try {
-            keys = new ProviderKeys(keySetUrl.toURL());
+            keys = new ProviderKeys(keySetUrl.toURL(), nanoClock);
         } catch (MalformedURLException exception) {
             throw new IllegalArgumentException("Invalid key set URL: " + keySetUrl, exception);
         }

@@ -7,6 +7,7 @@ import com.nimbusds.jose.jwk.JWKSelector;
 import com.nimbusds.jose.jwk.JWKSet;
 import com.nimbusds.jose.jwk.KeyType;
 import com.nimbusds.jose.jwk.KeyUse;
+import com.nimbusds.jose.jwk.source.JWKSetBasedJWKSource;
 import com.nimbusds.jose.jwk.source.JWKSetCacheRefreshEvaluator;
 import com.nimbusds.jose.jwk.source.JWKSetSource;
 import com.nimbusds.jose.jwk.source.JWKSetUnavailableException;
@@ -23,13 +24,16 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * An identity provider's signing keys, cached for 5 minutes and through outages. Only a successful fetch shows that a key
- * does not exist: during an outage an unknown key throws, so that its token gets a retryable error.
+ * An identity provider's signing keys, cached for 5 minutes and through outages. Only a fetch that began after a token arrived shows
+ * that its key does not exist. Otherwise an unknown key throws, so that its token gets a retryable error.
  */
 final class ProviderKeys implements JWKSource<SecurityContext> {
     private static final int TIMEOUT_MILLIS = 2_000;
@@ -42,21 +46,38 @@ final class ProviderKeys implements JWKSource<SecurityContext> {
             .build());
     private static final Logger LOGGER = LoggerFactory.getLogger(ProviderKeys.class);
 
-    private final JWKSource<SecurityContext> cache;
-    private volatile boolean lastFetchFailed;
+    private final JWKSetSource<SecurityContext> cache;
+    private final LongSupplier nanoClock;
+    private final long startNanos;
+    private final AtomicLong startedFetchCount = new AtomicLong();
 
-    ProviderKeys(URL url) {
-        cache = JWKSourceBuilder.create(new Fetcher(url))
+    /** The value of {@link #startedFetchCount} from the start of the last successful fetch. */
+    private volatile long successfulFetchNumber;
+
+    ProviderKeys(URL url, LongSupplier nanoClock) {
+        this.nanoClock = nanoClock;
+        startNanos = nanoClock.getAsLong();
+        JWKSource<SecurityContext> source = JWKSourceBuilder.create(new Fetcher(url))
                 .rateLimited(MIN_FETCH_INTERVAL.toMillis())
                 .outageTolerant(OUTAGE_TOLERANCE.toMillis())
                 .build();
+        // The outermost layer would pass the wall clock to the others, and a step of it would move their deadlines.
+        cache = ((JWKSetBasedJWKSource<SecurityContext>) source).getJWKSetSource();
     }
 
     @Override
     public List<JWK> get(JWKSelector selector, @Nullable SecurityContext context) throws KeySourceException {
-        List<JWK> keys = cache.get(selector, context);
-        if (keys.isEmpty() && lastFetchFailed) {
-            throw new KeySourceException("The key is not cached, and the last fetch failed");
+        long earlierFetchCount = startedFetchCount.get();
+        long nowMillis = TimeUnit.NANOSECONDS.toMillis(nanoClock.getAsLong() - startNanos);
+        JWKSet cached = cache.getJWKSet(JWKSetCacheRefreshEvaluator.noRefresh(), nowMillis, context);
+        List<JWK> keys = selector.select(cached);
+        if (keys.isEmpty()) {
+            keys = selector.select(
+                    cache.getJWKSet(JWKSetCacheRefreshEvaluator.referenceComparison(cached), nowMillis, context));
+        }
+        if (keys.isEmpty() && successfulFetchNumber <= earlierFetchCount) {
+            throw new KeySourceException(
+                    "The key is not cached, and no fetch that began after the request has succeeded");
         }
         return keys;
     }
@@ -98,16 +119,16 @@ final class ProviderKeys implements JWKSource<SecurityContext> {
         @Override
         public JWKSet getJWKSet(JWKSetCacheRefreshEvaluator evaluator, long nowMillis, SecurityContext context)
                 throws KeySourceException {
+            long fetchNumber = startedFetchCount.incrementAndGet();
             try {
                 JWKSet keys = parseKeys(retriever.retrieveResource(url).getContent());
                 if (SIGNING_KEYS.select(keys).isEmpty()) {
                     throw new ParseException("The key set has no usable RSA or EC signing key", 0);
                 }
-                lastFetchFailed = false;
+                successfulFetchNumber = fetchNumber;
                 return keys;
             } catch (IOException | ParseException exception) {
                 LOGGER.warn("Cannot fetch the token key set: {}", exception.getMessage());
-                lastFetchFailed = true;
                 throw new JWKSetUnavailableException("Cannot fetch url=" + url, exception);
             }
         }

@@ -30,7 +30,11 @@ import java.time.Instant;
 import java.util.Base64;
 import java.util.Date;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
@@ -41,6 +45,38 @@ class JwtVerifierTest {
     private static final byte[] SECRET = "0123456789abcdef0123456789abcdef".getBytes(StandardCharsets.UTF_8);
 
     private final JwtVerifier verifier = JwtVerifier.forSecret(SECRET, "issuer", "audience");
+
+    @Test
+    void doesNotRefuseKeyByFetchThatBeganBeforeItsToken() throws Exception {
+        String oldBody = new JWKSet(createKey("old")).toString();
+        ECKey newKey = createKey("new");
+        String token = signWithKey(newKey);
+        var fetchCount = new AtomicInteger();
+        var fetchStart = new CompletableFuture<Boolean>();
+        var delayedBody = new CompletableFuture<String>();
+        HttpServer provider = startProvider(
+                () -> fetchCount.incrementAndGet() == 2 && fetchStart.complete(true) ? delayedBody.join() : oldBody);
+        try {
+            JwtVerifier keySetVerifier = createKeySetVerifier(provider);
+            assertThat(keySetVerifier.hasKeys()).isTrue();
+            String otherToken = signWithKey(createKey("other"));
+            new Thread(new FutureTask<>(() -> keySetVerifier.verifyToken(otherToken))).start();
+            fetchStart.join();
+            var verification =
+                    new FutureTask<>(() -> assertRefused(keySetVerifier, token, ErrorCode.UNAVAILABLE), true);
+            var thread = new Thread(verification);
+            thread.start();
+            while (thread.isAlive() && thread.getState() != Thread.State.TIMED_WAITING) {
+                Thread.sleep(1);
+            }
+            delayedBody.complete(oldBody);
+
+            assertThat(verification.get()).isTrue();
+        } finally {
+            delayedBody.complete(oldBody);
+            provider.stop(0);
+        }
+    }
 
     @Test
     void readsClaimsOfIssuedToken() {
@@ -60,6 +96,28 @@ class JwtVerifierTest {
                         grant.expiresAtMillis() - 3_600_000,
                         0));
         assertThat(grant.expiresAtMillis() - System.currentTimeMillis()).isBetween(3_500_000L, 3_600_000L);
+    }
+
+    @Test
+    void expiresRemovedKeyByMonotonicClock() throws Exception {
+        ECKey oldKey = createKey("old");
+        var body = new AtomicReference<>(new JWKSet(oldKey).toString());
+        var nowNanos = new AtomicLong();
+        HttpServer provider = startProvider(body::get);
+        try {
+            JwtVerifier keySetVerifier = JwtVerifier.forKeySet(
+                    URI.create("http://127.0.0.1:" + provider.getAddress().getPort() + "/keys"),
+                    "issuer",
+                    "audience",
+                    nowNanos::get);
+            assertThat(keySetVerifier.verifyToken(signWithKey(oldKey)).user()).isEqualTo("alice");
+            body.set(new JWKSet(createKey("new")).toString());
+            nowNanos.set(Duration.ofSeconds(301).toNanos());
+
+            assertRefused(keySetVerifier, signWithKey(oldKey), ErrorCode.INVALID_TOKEN);
+        } finally {
+            provider.stop(0);
+        }
     }
 
     @Test
