@@ -9,13 +9,17 @@ import dev.lattice.gateway.http.HttpApi;
 import dev.lattice.ot.Delta;
 import dev.lattice.protocol.ErrorCode;
 import dev.lattice.protocol.client.ClientMessage;
+import dev.lattice.protocol.client.GatewayChoice;
+import dev.lattice.protocol.client.PartialDownload;
 import dev.lattice.protocol.codec.ByteChunks;
 import dev.lattice.protocol.link.DocumentRequest;
 import dev.lattice.protocol.link.DocumentResponse;
 import dev.lattice.protocol.link.GatewayMessage;
+import dev.lattice.protocol.link.OwnerMessage;
 import dev.lattice.runtime.budget.Job;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -39,6 +43,51 @@ class FairShareTest {
     void createDocuments() {
         Delta content = Delta.insertAt(0, "x".repeat(LARGE_BYTES) + "\n");
         IntStream.range(0, 7).forEach(index -> fixture.store.createDocument("large-" + index, content));
+    }
+
+    @Test
+    void chargesLargeEntryToStalledReaderWithoutParts() {
+        var reader = new FakeConnection(fixture.core, GatewayFixture.DOCUMENT, 0);
+        reader.sendToGateway(new ClientMessage.Open(
+                1,
+                createToken("old"),
+                "client",
+                0,
+                0,
+                new byte[0],
+                false,
+                1,
+                1,
+                PartialDownload.NONE,
+                0,
+                GatewayChoice.UNSTATED));
+        fixture.runMillis(3_000);
+        reader.stallsAfterSend = true;
+
+        fixture.first.commitInsert(GatewayFixture.DOCUMENT, "x".repeat(200_000));
+        fixture.runMillis(100);
+
+        assertThat(reader.received.getSeq()).isEqualTo(2);
+        assertThat(fixture.budget.getUsedBytes()).isGreaterThan(200_000);
+        reader.setWritable(true);
+        assertThat(fixture.budget.getUsedBytes()).isZero();
+    }
+
+    @Test
+    void chargesQueuedControlMessagesToStalledReader() {
+        FakeConnection reader = fixture.openEditor("alice");
+        fixture.runMillis(3_000);
+        reader.setWritable(false);
+        List<String> users = Collections.nCopies(400, "u".repeat(250));
+
+        for (int count = 0; count < 10; count++) {
+            fixture.first.publish(GatewayFixture.DOCUMENT, id -> new OwnerMessage.ConflictsChanged(id, users, null));
+        }
+        fixture.runMillis(100);
+
+        assertThat(fixture.budget.getUsedBytes()).isGreaterThan(1_000_000);
+        reader.disconnect();
+        assertThat(fixture.budget.getUsedBytes()).isZero();
     }
 
     @Test

@@ -17,6 +17,7 @@ final class FakeConnection implements ClientConnection {
     final List<byte[]> sentArrays = new ArrayList<>();
     final ConnectionListener listener;
     boolean closed;
+    boolean stallsAfterSend;
     private boolean writable = true;
 
     @SuppressWarnings("NullAway") // The core only stores the connection.
@@ -51,6 +52,7 @@ final class FakeConnection implements ClientConnection {
         assertThat(closed).isFalse();
         sentArrays.add(message);
         received.addMessage(message);
+        writable &= !stallsAfterSend;
     }
 
     @Override

@@ -22,6 +22,7 @@ import dev.lattice.protocol.codec.ByteReader;
 import dev.lattice.protocol.codec.MalformedDataException;
 import dev.lattice.protocol.link.DocumentActivity;
 import dev.lattice.runtime.budget.Job;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
@@ -45,6 +46,7 @@ final class ClientSession extends TimerWheel.Task implements ConnectionListener,
 
     private static final long MAX_TOKEN_LIFETIME_MILLIS = TimeUnit.DAYS.toMillis(3_650);
     private static final int MAX_QUEUED_CONTROL_MESSAGES = 256;
+    private static final int MAX_UNRESERVED_QUEUED_BYTES = 256;
     private static final int MAX_PENDING_REFRESHES = 4;
     private static final int MAX_UNAUTHENTICATED_PINGS = 2_048;
 
@@ -82,6 +84,7 @@ final class ClientSession extends TimerWheel.Task implements ConnectionListener,
     private int featureLevel = FeatureLevel.INITIAL;
     private int maxSchemaVersion;
     private int queuedControlCount;
+    private final List<byte[]> reservedMessages = new ArrayList<>(0);
     private int pendingRefreshCount;
     private int unauthenticatedPingCount;
     /** Null until the client sends its selection. */
@@ -182,6 +185,7 @@ final class ClientSession extends TimerWheel.Task implements ConnectionListener,
     @Override
     public void onWritable() {
         queuedControlCount = 0;
+        releaseQueuedMessages();
         if (reader != null) {
             lastProgressNanos = context.loop().getNanoTime();
             reader.sendBacklog();
@@ -204,6 +208,7 @@ final class ClientSession extends TimerWheel.Task implements ConnectionListener,
             if (participant != null) {
                 stream.getPresence().removeParticipant(connectionId, participant, moving);
             }
+            releaseQueuedMessages();
             stream.removeSession(this, reader);
         }
         if (quota != null) {
@@ -232,9 +237,32 @@ final class ClientSession extends TimerWheel.Task implements ConnectionListener,
             return;
         }
         if (connection.isWritable() || ++queuedControlCount <= MAX_QUEUED_CONTROL_MESSAGES) {
-            connection.send(message);
+            sendReserved(message);
         } else {
             fail(new RefusalException(ErrorCode.OVERLOADED, "The client sends messages but does not read the answers"));
+        }
+    }
+
+    /** Sends a message of any size, which counts against the user's share until the connection has written it, or fails the session. */
+    void sendReserved(byte[] message) {
+        if (state != State.OPEN) {
+            return;
+        }
+        if (message.length > (connection.isWritable() ? Limits.PART_BYTES : MAX_UNRESERVED_QUEUED_BYTES)) {
+            if (!hub.reservations.tryAddHolder(message, message.length, this)) {
+                return;
+            }
+            reservedMessages.add(message);
+        }
+        connection.send(message);
+        if (connection.isWritable()) {
+            releaseQueuedMessages();
+        }
+    }
+
+    private void releaseQueuedMessages() {
+        while (!reservedMessages.isEmpty()) {
+            hub.reservations.removeHolder(reservedMessages.remove(reservedMessages.size() - 1), this);
         }
     }
 
@@ -309,6 +337,7 @@ final class ClientSession extends TimerWheel.Task implements ConnectionListener,
             return;
         }
         state = State.OPEN;
+        context.wheel().schedule(this, expiryNanos);
         ClientMessage.Open request = Objects.requireNonNull(openRequest);
         featureLevel =
                 Math.min(request.maxFeatureLevel(), context.clusterLevel().getLevel());

@@ -93,7 +93,7 @@ final class StreamReader {
             return false;
         }
         cursor = lastSeq;
-        connection.send(message);
+        sendEntries(message);
         return true;
     }
 
@@ -222,7 +222,7 @@ final class StreamReader {
     private void sendTogether(byte[] prefix, byte[] message, byte[] suffix) {
         int length = prefix.length + message.length + suffix.length;
         if (length > message.length && length <= MAX_CONCATENATED_BYTES) {
-            connection.send(new ByteWriter(length)
+            sendEntries(new ByteWriter(length)
                     .writeRaw(prefix)
                     .writeRaw(message)
                     .writeRaw(suffix)
@@ -231,8 +231,16 @@ final class StreamReader {
         }
         for (byte[] part : List.of(prefix, message, suffix)) {
             if (part.length > 0) {
-                connection.send(part);
+                sendEntries(part);
             }
+        }
+    }
+
+    private void sendEntries(byte[] message) {
+        if (acceptsParts) {
+            connection.send(message);
+        } else {
+            session.sendReserved(message);
         }
     }
 
