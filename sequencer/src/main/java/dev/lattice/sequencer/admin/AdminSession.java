@@ -97,9 +97,7 @@ public final class AdminSession implements LinkListener {
             }
             busy = true;
             shards.openForRestore(
-                    part.documentId(),
-                    document -> restorePart(document, restore.nonce(), part),
-                    this::handleOpenFailure);
+                    part.documentId(), document -> restorePart(document, restore.nonce(), part), this::sendFailure);
         }
     }
 
@@ -147,21 +145,17 @@ public final class AdminSession implements LinkListener {
                         ErrorCode.UNAVAILABLE, "The log after index=" + afterIndex + " is not retained", 0));
     }
 
-    private void handleOpenFailure(Failure failure) {
-        // A repeated restore meets the tombstones that it wrote, and must not undo a later deletion.
-        sendResponse(
-                failure.code() == ErrorCode.DOCUMENT_DELETED
-                        ? encodeResult(writer -> writer.writeBoolean(false))
-                        : encodeFailure(failure));
-    }
-
     private void restorePart(DocumentLog document, long nonce, LogRecord.Restoration part) {
         DocumentHead head = document.getCommittedHead();
+        // A tombstone keeps its nonce, so a repeated restore does not undo the deletion of a restored document.
         if (!head.equals(DocumentHead.ABSENT) && head.nonce() == nonce) {
             sendResponse(encodeResult(writer -> writer.writeBoolean(false)));
         } else if (!head.equals(DocumentHead.ABSENT) || document.getAssignedSeq() > 0) {
-            sendFailure(Failures.createPermanent(
-                    ErrorCode.DOCUMENT_EXISTS, "Document " + part.documentId() + " was created during the restore"));
+            sendFailure(
+                    Failures.createPermanent(
+                            ErrorCode.DOCUMENT_EXISTS,
+                            "Document " + part.documentId()
+                                    + " was created during the restore. Restore into a new cluster, with its gateways stopped."));
         } else if (!document.canAppendRestoration()) {
             sendFailure(Failures.createBacklogFull());
         } else {

@@ -64,6 +64,7 @@ public final class DocumentLog {
     private long uncommittedBytes;
     private boolean hasUnannouncedCommit;
     private boolean restoring;
+    private boolean lastRestorationAppended;
 
     DocumentLog(ServedShard shard, String documentId) {
         this.shard = shard;
@@ -196,6 +197,11 @@ public final class DocumentLog {
         return restoring;
     }
 
+    /** Returns whether the log has the last part of a restore. Edits may follow that part, so no other part may. */
+    boolean isLastRestorationAppended() {
+        return lastRestorationAppended;
+    }
+
     /** Like {@link #canAppend}, for a {@link LogRecord.Restoration}. */
     public boolean canAppendRestoration() {
         return !shard.isClosed() && commitWaiters.size() < MAX_WAITER_COUNT && shard.node.log.canAppend(shard.shard);
@@ -220,6 +226,7 @@ public final class DocumentLog {
             lastAppendedOriginalSeq = edit.seq();
         }
         restoring |= record instanceof LogRecord.Restoration;
+        lastRestorationAppended |= isLastRestoration(record);
         uncommittedCount++;
         if (record instanceof LogRecord.UploadExpiry) {
             lastExpiryPosition = getRecordPosition();
@@ -289,6 +296,11 @@ public final class DocumentLog {
     /** Adds a record that an earlier owner appended. Called before the document is opened. */
     void inheritRecord(LogRecord record) {
         overlay.addRecord(record);
+        lastRestorationAppended |= isLastRestoration(record);
+    }
+
+    private static boolean isLastRestoration(LogRecord record) {
+        return record instanceof LogRecord.Restoration part && part.last();
     }
 
     /** Returns whether this is the first commit since {@link #announceCommit}. */

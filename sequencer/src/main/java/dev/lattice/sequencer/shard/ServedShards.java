@@ -136,9 +136,29 @@ public final class ServedShards {
                 onFailure);
     }
 
-    /** Like {@link #openDocument}, but also opens a document whose restore is incomplete. */
+    /**
+     * Like {@link #openDocument}, but also opens a tombstone, and a document that lacks the last part of its restore. While
+     * that part is logged but not applied, the head is unknown and the call fails retryably.
+     */
     public void openForRestore(String documentId, Consumer<DocumentLog> onOpened, Consumer<Failure> onFailure) {
-        loadHead(documentId, TaskClass.LOOKUP, onOpened, onFailure);
+        loadHead(
+                documentId,
+                TaskClass.LOOKUP,
+                document -> {
+                    if (document.isRestoring() && document.isLastRestorationAppended()) {
+                        onFailure.accept(Failures.createRestoring(documentId));
+                    } else {
+                        onOpened.accept(document);
+                    }
+                },
+                failure -> {
+                    if (failure.code() == ErrorCode.DOCUMENT_DELETED) {
+                        int shard = ClusterConfig.getShard(documentId, config.shardCount());
+                        onOpened.accept(requireShard(shard).getDocument(documentId));
+                    } else {
+                        onFailure.accept(failure);
+                    }
+                });
     }
 
     private void loadHead(

@@ -10,10 +10,10 @@ import dev.lattice.runtime.storage.KeyValueReader;
 import dev.lattice.runtime.storage.StorageException;
 import dev.lattice.runtime.storage.WriteBatch;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -31,27 +31,42 @@ public final class DocumentApplier implements EntryApplier {
     public void applyEntries(int shard, List<LogEntry> entries, KeyValueReader store, WriteBatch batch) {
         try {
             Map<String, List<DecodedRecord>> recordsByDocument = new LinkedHashMap<>();
-            Map<String, Long> lastPartIndexes = new HashMap<>();
             for (LogEntry entry : entries) {
                 LogRecord record = LogRecord.decode(entry.payload());
-                if (record instanceof LogRecord.ContentPart) {
-                    lastPartIndexes.put(record.documentId(), entry.index());
-                }
-                if (record instanceof LogRecord.Restoration part) {
-                    // Only parts of an unfinished creation precede this, and nothing follows until it is applied.
-                    recordsByDocument.remove(part.documentId());
-                    applyRestoration(shard, part, store, batch);
-                } else {
-                    recordsByDocument
-                            .computeIfAbsent(record.documentId(), documentId -> new ArrayList<>())
-                            .add(new DecodedRecord(record, entry.payload()));
-                }
+                recordsByDocument
+                        .computeIfAbsent(record.documentId(), documentId -> new ArrayList<>())
+                        .add(new DecodedRecord(record, entry.payload(), entry.index()));
             }
-            recordsByDocument.forEach((documentId, records) -> new DocumentUpdate(shard, documentId, store, batch)
-                    .applyRecords(records, lastPartIndexes.getOrDefault(documentId, 0L)));
+            recordsByDocument.forEach(
+                    (documentId, records) -> applyDocumentRecords(shard, documentId, records, store, batch));
         } catch (MalformedDataException | InvalidDeltaException exception) {
             throw new StorageException(
                     "Cannot apply entries to shard=" + shard + ": " + exception.getMessage(), true, exception);
+        }
+    }
+
+    /** Applies each restoration, and each run of other records, to the values that the preceding steps have written. */
+    private static void applyDocumentRecords(
+            int shard, String documentId, List<DecodedRecord> records, KeyValueReader store, WriteBatch batch) {
+        List<WriteBatch.Mutation> mutations = batch.getMutations();
+        int firstMutationIndex = mutations.size();
+        int startIndex = 0;
+        while (startIndex < records.size()) {
+            KeyValueReader values = startIndex == 0
+                    ? store
+                    : new MutationOverlay(store, mutations.subList(firstMutationIndex, mutations.size()));
+            int endIndex = startIndex + 1;
+            if (records.get(startIndex).record() instanceof LogRecord.Restoration part) {
+                applyRestoration(shard, part, values, batch);
+            } else {
+                while (endIndex < records.size()
+                        && !(records.get(endIndex).record() instanceof LogRecord.Restoration)) {
+                    endIndex++;
+                }
+                new DocumentUpdate(shard, documentId, values, batch)
+                        .applyRecords(records.subList(startIndex, endIndex));
+            }
+            startIndex = endIndex;
         }
     }
 
@@ -75,9 +90,9 @@ public final class DocumentApplier implements EntryApplier {
     }
 
     /** Encoding {@code record} again would lose the fields that a newer release has appended to {@code payload}. */
-    private record DecodedRecord(LogRecord record, byte[] payload) {}
+    private record DecodedRecord(LogRecord record, byte[] payload, long logIndex) {}
 
-    /** The changes to one document in one batch. */
+    /** The changes that consecutive records make to one document. {@code store} reflects all its earlier records. */
     private static final class DocumentUpdate {
         private final int shard;
         private final String documentId;
@@ -105,7 +120,7 @@ public final class DocumentApplier implements EntryApplier {
             schedule = metadata.schedule();
         }
 
-        void applyRecords(List<DecodedRecord> records, long lastPartIndex) {
+        void applyRecords(List<DecodedRecord> records) {
             if (records.get(records.size() - 1).record() instanceof LogRecord.Deletion) {
                 replaceByTombstone(records);
             } else {
@@ -113,12 +128,22 @@ public final class DocumentApplier implements EntryApplier {
             }
             var metadata = new DocumentMetadata(head, schedule);
             if (metadata.hasStagedParts()) {
-                new UploadIndex(shard).putUpload(batch, documentId, lastPartIndex);
+                indexUpload(records);
             } else if (hadStagedParts) {
                 new UploadIndex(shard).deleteUpload(batch, documentId);
             }
             if (!head.equals(DocumentHead.ABSENT) || metadata.hasStagedParts()) {
                 batch.put(keys.createMetadataKey(), StoredFormat.encodeValue(metadata));
+            }
+        }
+
+        private void indexUpload(List<DecodedRecord> records) {
+            OptionalLong lastPartIndex = records.stream()
+                    .filter(decoded -> decoded.record() instanceof LogRecord.ContentPart)
+                    .mapToLong(DecodedRecord::logIndex)
+                    .max();
+            if (lastPartIndex.isPresent() || !hadStagedParts) {
+                new UploadIndex(shard).putUpload(batch, documentId, lastPartIndex.orElse(0));
             }
         }
 
@@ -201,9 +226,10 @@ public final class DocumentApplier implements EntryApplier {
         }
 
         private void replaceByTombstone(List<DecodedRecord> records) {
-            for (DecodedRecord decoded : records) {
-                head = head.applyRecord(decoded.record());
-            }
+            // The tombstone's seq depends on whether one of the earlier records stops the document.
+            int deletionIndex = records.size() - 1;
+            writeRecords(records.subList(0, deletionIndex));
+            head = head.applyRecord(records.get(deletionIndex).record());
             deleteValues();
         }
 

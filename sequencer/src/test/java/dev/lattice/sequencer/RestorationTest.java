@@ -1,0 +1,103 @@
+package dev.lattice.sequencer;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.lattice.ot.Delta;
+import dev.lattice.protocol.Entry;
+import dev.lattice.protocol.ErrorCode;
+import dev.lattice.protocol.codec.ByteReader;
+import dev.lattice.protocol.codec.DeltaCodec;
+import dev.lattice.protocol.link.DocumentRequest;
+import dev.lattice.sequencer.admin.AdminRequest;
+import dev.lattice.sequencer.store.DocumentHead;
+import dev.lattice.sequencer.store.DocumentValue;
+import dev.lattice.sequencer.store.LogRecord;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class RestorationTest {
+    private static final String DOCUMENT_ID = "contract";
+
+    private final SequencerFixture fixture = new SequencerFixture();
+    private final FakeGateway gateway = fixture.gateway;
+    private final FakeAdminClient admin = new FakeAdminClient(fixture);
+    private final AdminRequest.RestorePart backup = createBackup();
+
+    @Test
+    void newOwnerDoesNotRepeatRestorationThatEditFollows() {
+        fixture.log.appliesEntries = false;
+        fixture.log.stopServing();
+        fixture.log.replicateRecord(LogRecord.decode(backup.part()));
+        var entry = new Entry("user", "typist", 1, 0, DeltaCodec.encode(Delta.insertAt(0, "x")));
+        fixture.log.replicateRecord(new LogRecord.Edit(DOCUMENT_ID, 2, entry.toBytes()));
+        fixture.log.startServing();
+
+        assertThat(sendPart()).isEqualTo(ErrorCode.UNAVAILABLE);
+        applyEntries();
+
+        assertThat(sendPart()).isEqualTo(false);
+        assertThat(gateway.readText(DOCUMENT_ID)).isEqualTo("xrestored\n");
+    }
+
+    @Test
+    void ownerDoesNotRepeatLastPartThatItHasNotApplied() {
+        fixture.log.appliesEntries = false;
+        assertThat(sendPart()).isEqualTo(true);
+
+        assertThat(sendPart()).isEqualTo(ErrorCode.UNAVAILABLE);
+        applyEntries();
+
+        assertThat(sendPart()).isEqualTo(false);
+        assertThat(fixture.log.getRecordCount()).isEqualTo(1);
+    }
+
+    @Test
+    void refusesTombstoneOfAnotherDocument() {
+        gateway.createDocument(DOCUMENT_ID, "other\n");
+        gateway.call(DOCUMENT_ID, new DocumentRequest.Delete());
+
+        assertThat(sendPart()).isEqualTo(ErrorCode.DOCUMENT_EXISTS);
+        applyEntries();
+        assertThat(sendPart()).isEqualTo(ErrorCode.DOCUMENT_EXISTS);
+    }
+
+    @Test
+    void keepsDeletionOfRestoredDocument() {
+        assertThat(sendPart()).isEqualTo(true);
+        applyEntries();
+        long generation = gateway.readContent(DOCUMENT_ID, 0).generation();
+        gateway.call(DOCUMENT_ID, new DocumentRequest.IfGeneration(generation, new DocumentRequest.Delete().toBytes()));
+
+        assertThat(sendPart()).isEqualTo(false);
+        assertThat(FakeGateway.getErrorCode(gateway.call(DOCUMENT_ID, new DocumentRequest.ReadContent(0))))
+                .isEqualTo(ErrorCode.DOCUMENT_DELETED);
+    }
+
+    /** Returns whether the part was appended, or an error code. */
+    private Object sendPart() {
+        return admin.sendRequest(backup, ByteReader::readBoolean);
+    }
+
+    private void applyEntries() {
+        fixture.log.appliesEntries = true;
+        fixture.runForMillis(2000);
+    }
+
+    private static AdminRequest.RestorePart createBackup() {
+        var source = new SequencerFixture(2, SequencerSettings.DEFAULT);
+        source.gateway.createDocument(DOCUMENT_ID, "restored\n");
+        source.runForMillis(2000);
+        List<DocumentValue> values = new ArrayList<>();
+        source.disk
+                .getStore()
+                .scanRange(new byte[] {0}, new byte[] {-1}, stored -> values.add(DocumentValue.fromStored(stored)));
+        DocumentHead head = values.stream()
+                .flatMap(value -> value.decodeHead().stream())
+                .findFirst()
+                .orElseThrow();
+        var part = new LogRecord.Restoration(
+                DOCUMENT_ID, true, values.stream().map(DocumentValue::value).toList());
+        return new AdminRequest.RestorePart(head.nonce(), part.encode());
+    }
+}
