@@ -2,6 +2,7 @@ package dev.lattice.log;
 
 import dev.lattice.log.cluster.Registration;
 import dev.lattice.log.shard.ShardHost;
+import dev.lattice.protocol.cluster.ReplicationStatus;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -99,11 +100,12 @@ public final class LogNode implements ReplicatedLog {
     @Override
     public Health getHealth() {
         return joined == null
-                ? new Health(true, List.of(), false)
+                ? new Health(true, List.of(), false, ReplicationStatus.EMPTY)
                 : new Health(
                         joined.host().getNodeHealth().isDiskHealthy(),
                         joined.host().listUnverifiedShards(),
-                        joined.host().isReachedByPeers());
+                        joined.host().isReachedByPeers(),
+                        joined.host().createReplicationStatus());
     }
 
     @Override

@@ -1,5 +1,6 @@
 package dev.lattice.log;
 
+import dev.lattice.protocol.cluster.ReplicationStatus;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -7,7 +8,11 @@ import java.util.function.Consumer;
 /** One node's view of all shard logs. Every method and callback runs on the node's event loop. */
 public interface ReplicatedLog {
     /** A node's own view of its disk and replicas, and whether its peers have found it since it started. */
-    record Health(boolean diskHealthy, List<Integer> unverifiedShards, boolean reachedByPeers) {}
+    record Health(
+            boolean diskHealthy,
+            List<Integer> unverifiedShards,
+            boolean reachedByPeers,
+            ReplicationStatus replication) {}
 
     /** Recovers from disk, joins the cluster and starts calling {@code listener}. */
     void start(OwnershipListener listener);

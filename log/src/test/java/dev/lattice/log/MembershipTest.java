@@ -4,8 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lattice.log.harness.LogCluster;
 import dev.lattice.log.harness.TestNode;
-import dev.lattice.protocol.cluster.ForcedRecovery;
-import dev.lattice.protocol.cluster.MetadataTable;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -69,8 +67,7 @@ class MembershipTest {
         cluster.getNetwork().healPartitions();
         cluster.getHistory(0).clear();
 
-        var recovery = new ForcedRecovery(0, 1, List.of("node-0", "node-1"));
-        cluster.getCoordinator().putRecord(MetadataTable.RECOVERIES, "0", recovery);
+        cluster.forceRecovery(0);
         cluster.commitEntries(0, 3);
         nodes.forEach(TestNode::start);
 
@@ -85,7 +82,7 @@ class MembershipTest {
         cluster.runFor(Duration.ofSeconds(5));
         assertThat(cluster.isServed(0)).isFalse();
 
-        cluster.getCoordinator().putRecord(MetadataTable.RECOVERIES, "0", new ForcedRecovery(0, 1, List.of()));
+        cluster.forceRecovery(0);
 
         cluster.assertReplicasConverge();
         assertThat(cluster.getHistory(0).getEntryCount()).isEqualTo(3);
@@ -98,8 +95,7 @@ class MembershipTest {
         nodes.get(2).kill();
         cluster.setPlan(0, nodes.get(0), List.of(nodes.get(0), nodes.get(3), nodes.get(4)));
 
-        var recovery = new ForcedRecovery(0, 1, List.of("node-1", "node-2"));
-        cluster.getCoordinator().putRecord(MetadataTable.RECOVERIES, "0", recovery);
+        cluster.forceRecovery(0);
 
         cluster.assertReplicasConverge();
         assertThat(cluster.getHistory(0).getEntryCount()).isEqualTo(3);

@@ -7,12 +7,10 @@ import dev.lattice.log.harness.LogCluster;
 import dev.lattice.log.harness.TestNode;
 import dev.lattice.log.storage.LogPosition;
 import dev.lattice.log.storage.Verification;
-import dev.lattice.protocol.cluster.ForcedRecovery;
 import dev.lattice.protocol.cluster.MetadataTable;
 import dev.lattice.testkit.SimulatedCoordinator;
 import dev.lattice.testkit.SimulatedDisk;
 import java.time.Duration;
-import java.util.List;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -206,7 +204,7 @@ class VerificationTest {
         cluster.runFor(Duration.ofSeconds(10));
         assertThat(cluster.isServed(0)).isFalse();
 
-        cluster.getCoordinator().putRecord(MetadataTable.RECOVERIES, "0", new ForcedRecovery(0, 1, List.of()));
+        cluster.forceRecovery(0);
 
         cluster.assertReplicasConverge();
     }
@@ -217,8 +215,7 @@ class VerificationTest {
         follower.kill();
         cluster.getNetwork().healPartitions();
         cluster.getHistory(0).clear();
-        cluster.getCoordinator()
-                .putRecord(MetadataTable.RECOVERIES, "0", new ForcedRecovery(0, 1, List.of("node-0", "node-1")));
+        cluster.forceRecovery(0);
         cluster.waitUntil("the forced recovery", () -> lagging.isServing(0));
         assertThat(cluster.getHistory(0).getEntryCount()).isZero();
         assertThat(lagging.getLog().getRecoveryEpoch(0)).isEqualTo(2);
@@ -241,7 +238,7 @@ class VerificationTest {
         cluster.runFor(Duration.ofSeconds(10));
         assertThat(cluster.isServed(0)).isFalse();
 
-        cluster.getCoordinator().putRecord(MetadataTable.RECOVERIES, "0", new ForcedRecovery(0, 1, List.of("node-2")));
+        cluster.forceRecovery(0);
 
         cluster.assertReplicasConverge();
         assertThat(cluster.getHistory(0).getEntryCount()).isEqualTo(4);

@@ -155,7 +155,8 @@ final class StatusReporter {
                 NodeRelease.CURRENT,
                 sequencerHealth.getGatewayReleases(),
                 sequencerHealth.getGatewayClockSkewsMillis(),
-                gateways.listVanishedGateways());
+                gateways.listVanishedGateways(),
+                health.replication());
         environment
                 .metadata()
                 .compareAndSet(MetadataTable.STATUSES, environment.nodeId(), expectedVersion, status, outcome -> {

@@ -4,6 +4,7 @@ import dev.lattice.log.LogEntry;
 import dev.lattice.log.OwnershipListener;
 import dev.lattice.log.ReplicatedLog;
 import dev.lattice.protocol.cluster.ClusterConfig;
+import dev.lattice.protocol.cluster.ReplicationStatus;
 import dev.lattice.runtime.EventLoop;
 import dev.lattice.runtime.storage.KeyValueStore;
 import dev.lattice.runtime.storage.WriteBatch;
@@ -124,7 +125,7 @@ final class FakeLog implements ReplicatedLog {
 
     @Override
     public Health getHealth() {
-        return new Health(true, List.of(), true);
+        return new Health(true, List.of(), true, ReplicationStatus.EMPTY);
     }
 
     @Override

@@ -1,12 +1,12 @@
 package dev.lattice.cli.admin;
 
-import dev.lattice.coordination.ClusterView;
+import dev.lattice.cli.admin.ShardRecoveryPlanner.Recovery;
+import dev.lattice.coordination.NodeView;
 import dev.lattice.coordination.zookeeper.AdminException;
 import dev.lattice.coordination.zookeeper.ClusterAdmin;
 import dev.lattice.coordination.zookeeper.Ensemble;
 import dev.lattice.coordination.zookeeper.EnsembleAdmin;
 import dev.lattice.coordination.zookeeper.EnsembleAdmin.RecoveryPlan;
-import dev.lattice.protocol.cluster.ForcedRecovery;
 import dev.lattice.protocol.cluster.MetadataTable;
 import java.io.IOException;
 import java.time.Duration;
@@ -23,6 +23,9 @@ import picocli.CommandLine.Option;
                 + "Without --confirm it only says what is at risk.")
 final class ForceRecoverCommand implements Callable<Integer> {
     private static final Duration RECOVERY_TIMEOUT = Duration.ofSeconds(60);
+
+    /** Sequencers need up to two observations to reconnect and to give up a takeover, and a third shows that. */
+    private static final int MAX_OBSERVATION_COUNT = 5;
 
     @Mixin
     private ClusterOptions clusterOptions;
@@ -44,31 +47,8 @@ final class ForceRecoverCommand implements Callable<Integer> {
     @Option(names = "--confirm", description = "Performs the recovery.")
     private boolean confirmed;
 
-    /** Returns the unserved shards that have replicas both on {@code lostNodes} and on another, running node. */
-    static List<ForcedRecovery> planShardRecoveries(ClusterView cluster, List<String> lostNodes) {
-        for (String nodeId : lostNodes) {
-            if (cluster.getNode(nodeId).isLive()
-                    && cluster.shards().stream()
-                            .anyMatch(shard ->
-                                    !shard.served() && shard.healthyReplicas().contains(nodeId))) {
-                throw new AdminException(
-                        "Sequencer " + nodeId + " is running with verified replicas, so it is not lost");
-            }
-        }
-        return cluster.shards().stream()
-                .filter(shard -> !shard.served() && lostNodes.stream().anyMatch(shard::hasMember))
-                .filter(shard -> shard.record().replicas().stream()
-                        .anyMatch(nodeId -> !lostNodes.contains(nodeId)
-                                && cluster.getNode(nodeId).isLive()))
-                .map(shard -> new ForcedRecovery(
-                        shard.getShard(),
-                        shard.record().epoch(),
-                        lostNodes.stream().filter(shard::hasMember).toList()))
-                .toList();
-    }
-
     @Override
-    public Integer call() throws IOException {
+    public Integer call() throws IOException, InterruptedException {
         if (lostSequencers.isEmpty() == lostCoordinators.isEmpty()) {
             throw new IllegalArgumentException(
                     "Give either --lost-sequencers or --lost-coordinators. If both are lost, recover the coordinators first.");
@@ -77,7 +57,7 @@ final class ForceRecoverCommand implements Callable<Integer> {
         return lostSequencers.isEmpty() ? recoverCoordinators(ensemble) : recoverShards(ensemble);
     }
 
-    private int recoverCoordinators(Ensemble ensemble) {
+    private int recoverCoordinators(Ensemble ensemble) throws InterruptedException {
         try (var admin = new EnsembleAdmin(ensemble)) {
             RecoveryPlan plan = admin.planRecovery(lostCoordinators);
             System.out.println("The coordinators will continue from the newest data of " + plan.sources() + ".");
@@ -95,21 +75,67 @@ final class ForceRecoverCommand implements Callable<Integer> {
             }
             admin.forceRecovery(plan, RECOVERY_TIMEOUT);
         }
+        recoverMovedShards(ensemble);
         System.out.println("The coordinators have a quorum. Now restart each sequencer in turn.");
         return 0;
     }
 
-    private int recoverShards(Ensemble ensemble) {
+    /** Returns each shard whose move was among the lost writes to the sequencers that hold it. */
+    private static void recoverMovedShards(Ensemble ensemble) throws InterruptedException {
         try (var admin = new ClusterAdmin(ensemble)) {
-            ClusterView cluster = admin.observeCluster();
-            List<ForcedRecovery> recoveries = planShardRecoveries(cluster, lostSequencers);
-            List<Integer> shards =
-                    recoveries.stream().map(ForcedRecovery::shard).toList();
-            List<Integer> otherShards =
-                    cluster.findShards(shard -> !shard.served() && !shards.contains(shard.getShard()));
+            for (int count = 0; count < MAX_OBSERVATION_COUNT; count++) {
+                ShardRecoveryPlanner planner = observeShards(admin);
+                if (count > 0 && planner.listUnservedShards().isEmpty()) {
+                    return;
+                }
+                writeRecoveries(admin, planner.planRecoveries(List.of()));
+            }
+            System.out.println("Some shards are unserved; see 'lattice admin status'.");
+        } catch (AdminException exception) {
+            System.out.println("Some shards may be unserved: " + exception.getMessage());
+        }
+    }
+
+    private static ShardRecoveryPlanner observeShards(ClusterAdmin admin) throws InterruptedException {
+        // The records are read first, so that a takeover during the observation makes the replacement fail.
+        var records = admin.readTable(MetadataTable.SHARDS).values();
+        var earlierStatuses = admin.readTable(MetadataTable.STATUSES);
+        Thread.sleep(NodeView.SILENCE_TIMEOUT.toMillis());
+        return new ShardRecoveryPlanner(records, earlierStatuses, admin.readTable(MetadataTable.STATUSES));
+    }
+
+    /** Replaces the records, so nothing remains that could act after this command. Returns the shards that failed. */
+    private static List<Integer> writeRecoveries(ClusterAdmin admin, List<Recovery> recoveries) {
+        var failedShards = new ArrayList<Integer>();
+        for (Recovery recovery : recoveries) {
+            int shard = recovery.record().shard();
+            if (!admin.replaceRecord(
+                    MetadataTable.SHARDS, Integer.toString(shard), recovery.expectedVersion(), recovery.record())) {
+                failedShards.add(shard);
+            }
+        }
+        return failedShards;
+    }
+
+    private int recoverShards(Ensemble ensemble) throws InterruptedException {
+        try (var admin = new ClusterAdmin(ensemble)) {
+            admin.readConfig();
+            ShardRecoveryPlanner planner = observeShards(admin);
+            if (planner.planRecoveries(lostSequencers).size()
+                    < planner.listUnservedShards().size()) {
+                // A failure or a start just before the command shows completely only in the second observation.
+                planner = observeShards(admin);
+            }
+            List<Recovery> recoveries = planner.planRecoveries(lostSequencers);
+            List<Integer> shards = recoveries.stream()
+                    .map(recovery -> recovery.record().shard())
+                    .toList();
+            var otherShards = new ArrayList<>(planner.listUnservedShards());
+            otherShards.removeAll(shards);
             if (!otherShards.isEmpty()) {
-                System.out.println(otherShards.size() + " unserved shards (" + ClusterStatus.formatShards(otherShards)
-                        + ") stay so: they wait for other nodes, or have no replica left and need a backup.");
+                System.out.println(
+                        otherShards.size() + " unserved shards (" + ClusterStatus.formatShards(otherShards)
+                                + ") stay so: they are being repaired, wait for other nodes, or have no replica left and need a backup.");
             }
             if (recoveries.isEmpty()) {
                 throw new AdminException("No shard can be recovered by giving up on " + lostSequencers);
@@ -123,8 +149,11 @@ final class ForceRecoverCommand implements Callable<Integer> {
             if (!checkConfirmation()) {
                 return 1;
             }
-            recoveries.forEach(recovery ->
-                    admin.putRecord(MetadataTable.RECOVERIES, Integer.toString(recovery.shard()), recovery));
+            List<Integer> failedShards = writeRecoveries(admin, recoveries);
+            if (!failedShards.isEmpty()) {
+                throw new AdminException("The records of shards " + ClusterStatus.formatShards(failedShards)
+                        + " have changed or cannot be written; repeat the command if they are still unserved");
+            }
         }
         System.out.println("Recovery has started. Follow it with 'lattice admin status', then replace the lost nodes.");
         return 0;

@@ -11,12 +11,12 @@ import dev.lattice.coordination.zookeeper.MemberAddress;
 import dev.lattice.coordination.zookeeper.MemberReport;
 import dev.lattice.coordination.zookeeper.MemberReport.State;
 import dev.lattice.protocol.FeatureLevel;
-import dev.lattice.protocol.cluster.ForcedRecovery;
 import dev.lattice.protocol.cluster.NodeIntent;
 import dev.lattice.protocol.cluster.NodeIntent.Action;
 import dev.lattice.protocol.cluster.NodeRecord;
 import dev.lattice.protocol.cluster.NodeRelease;
 import dev.lattice.protocol.cluster.NodeStatus;
+import dev.lattice.protocol.cluster.ReplicationStatus;
 import dev.lattice.protocol.cluster.ShardPlan;
 import dev.lattice.protocol.cluster.ShardRecord;
 import dev.lattice.runtime.MetadataStore.Versioned;
@@ -83,7 +83,8 @@ class AdminDecisionsTest {
                 NodeRelease.CURRENT,
                 Map.of(),
                 Map.of(),
-                List.of());
+                List.of(),
+                ReplicationStatus.EMPTY);
         nodes.add(new NodeView(new NodeRecord("c", "c", "c", 1, -1), report, Action.ACTIVE, Liveness.STABLE));
 
         ClusterStatus status = summarizeCluster();
@@ -115,7 +116,8 @@ class AdminDecisionsTest {
                 NodeRelease.CURRENT,
                 Map.of("late", NodeRelease.CURRENT),
                 Map.of("late", -90_000L),
-                List.of("late", "lost"));
+                List.of("late", "lost"),
+                ReplicationStatus.EMPTY);
         nodes.add(new NodeView(new NodeRecord("c", "c", "c", 1, -1), report, Action.ACTIVE, Liveness.STABLE));
 
         ClusterStatus status = summarizeCluster();
@@ -153,22 +155,6 @@ class AdminDecisionsTest {
                 .isEqualTo("Plan: move 2 replicas\n  1 from a to c\n  1 from a to d");
     }
 
-    @Test
-    void forcesOnlyUnservedShardsThatHaveSurvivor() {
-        addShard("a", "b", "x");
-        addShard("a", "x", "y");
-        addShard("x", "y", "z");
-        // The owner of shard 1 has no quorum, so it does not report that shard.
-        addLiveNode("a", List.of(0), List.of());
-        addLiveNode("b", List.of(), List.of());
-        List.of("x", "y", "z").forEach(nodeId -> addSilentNode(nodeId, Action.ACTIVE));
-
-        assertThat(ForceRecoverCommand.planShardRecoveries(createView(), List.of("x", "y", "z")))
-                .containsExactly(new ForcedRecovery(1, 7, List.of("x", "y")));
-        assertThatThrownBy(() -> ForceRecoverCommand.planShardRecoveries(createView(), List.of("a", "x")))
-                .hasMessageContaining("a is running with verified replicas");
-    }
-
     private void addShard(String... replicas) {
         int shard = shards.size();
         String key = Integer.toString(shard);
@@ -192,7 +178,8 @@ class AdminDecisionsTest {
                 NodeRelease.CURRENT,
                 Map.of(),
                 Map.of(),
-                List.of());
+                List.of(),
+                ReplicationStatus.EMPTY);
         nodes.add(new NodeView(new NodeRecord(nodeId, nodeId, nodeId, 1, -1), status, Action.ACTIVE, Liveness.STABLE));
     }
 

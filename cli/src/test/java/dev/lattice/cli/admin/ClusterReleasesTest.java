@@ -11,6 +11,7 @@ import dev.lattice.protocol.cluster.NodeIntent.Action;
 import dev.lattice.protocol.cluster.NodeRecord;
 import dev.lattice.protocol.cluster.NodeRelease;
 import dev.lattice.protocol.cluster.NodeStatus;
+import dev.lattice.protocol.cluster.ReplicationStatus;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -60,8 +61,22 @@ class ClusterReleasesTest {
     private static NodeView createSequencer(
             String nodeId, Action action, Liveness liveness, NodeRelease release, Map<String, NodeRelease> gateways) {
         var status = new NodeStatus(
-                nodeId, 1, 0, false, true, List.of(), List.of(), Map.of(), Map.of(), List.of(), List.of(), release,
-                gateways, Map.of(), List.of());
+                nodeId,
+                1,
+                0,
+                false,
+                true,
+                List.of(),
+                List.of(),
+                Map.of(),
+                Map.of(),
+                List.of(),
+                List.of(),
+                release,
+                gateways,
+                Map.of(),
+                List.of(),
+                ReplicationStatus.EMPTY);
         return new NodeView(new NodeRecord(nodeId, nodeId, nodeId, 1, -1), status, action, liveness);
     }
 }

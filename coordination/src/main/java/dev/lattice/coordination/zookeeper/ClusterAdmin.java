@@ -140,6 +140,11 @@ public final class ClusterAdmin implements AutoCloseable {
         }
     }
 
+    /** Writes a record if it is still at {@code expectedVersion}, and returns whether that is known to have applied. */
+    public <T> boolean replaceRecord(MetadataTable<T> table, String key, int expectedVersion, T value) {
+        return blockingStore.compareAndSet(table, key, expectedVersion, value) == Outcome.APPLIED;
+    }
+
     /** Writes a record unless {@code key} has one, and returns the record that it then has. */
     public <T> T putRecordIfAbsent(MetadataTable<T> table, String key, T value) {
         blockingStore.compareAndSet(table, key, MetadataStore.ABSENT, value);

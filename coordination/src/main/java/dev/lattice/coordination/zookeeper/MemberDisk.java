@@ -13,7 +13,6 @@ import java.nio.file.StandardOpenOption;
 import java.util.concurrent.ConcurrentHashMap;
 import org.apache.zookeeper.server.DataTree;
 import org.apache.zookeeper.server.PurgeTxnLog;
-import org.apache.zookeeper.server.ZKDatabase;
 import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
 import org.apache.zookeeper.server.quorum.QuorumPeer;
 import org.jspecify.annotations.Nullable;
@@ -50,7 +49,7 @@ final class MemberDisk implements AutoCloseable {
     }
 
     /**
-     * Returns the position of the database, or null if it is empty or unreadable. An unfinished copy is undone first:
+     * Returns the position of the database, or null if it is empty or damaged. An unfinished copy is undone first:
      * the member acknowledged nothing during it, so its previous database is as good as it was.
      */
     @Nullable
@@ -125,13 +124,8 @@ final class MemberDisk implements AutoCloseable {
             return null;
         }
         EmbeddedZooKeeper.configureProcess();
-        var database = new ZKDatabase(new FileTxnSnapLog(currentDirectory.toFile(), currentDirectory.toFile()));
-        try {
-            long lastZxid = database.loadDataBase();
-            return lastZxid < 0 ? null : new Position(currentEpoch, lastZxid);
-        } finally {
-            database.close();
-        }
+        long lastZxid = DatabaseCheck.readLastZxid(currentDirectory);
+        return lastZxid < 0 ? null : new Position(currentEpoch, lastZxid);
     }
 
     /** Returns -1, as ZooKeeper writes for an empty database, until a copy or initialization has completed. */

@@ -8,6 +8,7 @@ import dev.lattice.protocol.cluster.NodeIntent;
 import dev.lattice.protocol.cluster.NodeRecord;
 import dev.lattice.protocol.cluster.NodeRelease;
 import dev.lattice.protocol.cluster.NodeStatus;
+import dev.lattice.protocol.cluster.ReplicationStatus;
 import dev.lattice.protocol.cluster.ShardPlan;
 import dev.lattice.protocol.cluster.ShardRecord;
 import dev.lattice.runtime.MetadataStore;
@@ -242,7 +243,8 @@ final class ModelCluster {
                         NodeRelease.CURRENT,
                         Map.of(),
                         Map.of(),
-                        List.of()));
+                        List.of(),
+                        ReplicationStatus.EMPTY));
     }
 
     private boolean hasQuorum(ShardRecord shard) {

@@ -191,7 +191,7 @@ public final class Registration {
             // No earlier start can have promised more than this epoch, whatever the disk has forgotten.
             replica.promiseEpoch(record.epoch(), record.owner());
             // At epoch 0 nothing was ever promised or acknowledged, so an empty replica is complete.
-            if (record.epoch() == 0
+            if (replica.getState().promisedEpoch() == 0
                     && !replica.getState().needsCopy()
                     && record.replicas().contains(environment.nodeId())) {
                 replica.markVerified();

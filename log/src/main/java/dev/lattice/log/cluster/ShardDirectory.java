@@ -2,7 +2,6 @@ package dev.lattice.log.cluster;
 
 import dev.lattice.log.LogCounter;
 import dev.lattice.log.NodeContext;
-import dev.lattice.protocol.cluster.ForcedRecovery;
 import dev.lattice.protocol.cluster.MetadataTable;
 import dev.lattice.protocol.cluster.ShardPlan;
 import dev.lattice.protocol.cluster.ShardRecord;
@@ -16,21 +15,20 @@ import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** The latest known record, plan and forced recovery of every shard. Records also arrive from peers. */
+/** The latest known record and plan of every shard. Records also arrive from peers. */
 public final class ShardDirectory {
     /** Receives changes. */
     public interface Listener {
         /** The shard has a record with a higher epoch. */
         void onRecordChanged(int shard);
 
-        /** The shard's plan or forced recovery changed. */
+        /** The shard's plan changed. */
         void onInstructionChanged(int shard);
     }
 
     private final NodeContext context;
     private final List<Versioned<ShardRecord>> records;
     private final @Nullable ShardPlan[] plans;
-    private final @Nullable ForcedRecovery[] recoveries;
     private final long[] changeNanos;
     private final BitSet changingShards = new BitSet();
     private @Nullable Listener listener;
@@ -42,7 +40,6 @@ public final class ShardDirectory {
         this.context = context;
         this.records = new ArrayList<>(initialRecords);
         this.plans = new ShardPlan[records.size()];
-        this.recoveries = new ForcedRecovery[records.size()];
         this.changeNanos = new long[records.size()];
         Arrays.fill(changeNanos, context.clock().getNanos());
     }
@@ -55,10 +52,6 @@ public final class ShardDirectory {
             plans[plan.value().shard()] = plan.value();
             shardPeerIds = null;
             reportInstruction(plan.value().shard());
-        });
-        metadata.watchTable(MetadataTable.RECOVERIES, (key, recovery) -> {
-            recoveries[recovery.value().shard()] = recovery.value();
-            reportInstruction(recovery.value().shard());
         });
     }
 
@@ -95,12 +88,6 @@ public final class ShardDirectory {
     public String getPreferredOwner(int shard) {
         ShardPlan plan = plans[shard];
         return plan == null ? "" : plan.preferredOwner();
-    }
-
-    /** Returns the forced recovery that an operator requested while the shard was at {@code epoch}. */
-    public @Nullable ForcedRecovery findRecovery(int shard, long epoch) {
-        ForcedRecovery recovery = recoveries[shard];
-        return recovery != null && recovery.epoch() == epoch ? recovery : null;
     }
 
     /** Adopts a record that the coordinators have stored, if it is newer than the known one. */

@@ -4,19 +4,14 @@ import dev.lattice.log.NodeContext;
 import dev.lattice.log.storage.Replica;
 import dev.lattice.log.transport.PeerRequest;
 import dev.lattice.log.transport.PeerResponse;
-import dev.lattice.protocol.cluster.ForcedRecovery;
 import dev.lattice.protocol.cluster.ShardRecord;
-import java.util.ArrayList;
 import java.util.List;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Acquires a shard that is claimable: a pre-vote, then a compare-and-set. The pre-vote applies the same test as
  * the takeover, so a node that is cut off, or that could not finish, never raises the epoch.
  */
 final class Claim {
-    private static final Logger LOGGER = LoggerFactory.getLogger(Claim.class);
     private static final int MAX_BACKOFF_TICKS = 5;
     private static final long NOT_SCHEDULED = -1;
 
@@ -43,9 +38,6 @@ final class Claim {
 
     /** Starts a pre-vote if one is due. Called at every review while the shard is claimable. */
     void pursueLease() {
-        if (services.directory().findRecovery(shard, getRecord().epoch()) != null) {
-            replica.acceptDamagedState();
-        }
         if (!canClaim()) {
             return;
         }
@@ -87,21 +79,18 @@ final class Claim {
         votes.addAnswer(context.getNodeId(), replica.createSummary());
         ShardRecord record = getRecord();
         long epoch = Math.max(record.epoch(), votes.getHighestPromisedEpoch()) + 1;
+        List<String> replicas = record.replicas();
+        if (votes.getHighestPromisedEpoch() > record.epoch()) {
+            // The coordinators have lost writes. A replica that has not promised the lost epochs may have moved away.
+            replicas = votes.listCurrentReplicas(record);
+            if (!Quorum.isMajority(record.replicas(), replicas::contains)) {
+                return;
+            }
+        }
         // A claim aborts any membership change, because every entry of a joint epoch is on a majority of the replicas.
-        var claimed = new ShardRecord(
-                shard, epoch, context.getNodeId(), record.replicas(), List.of(), record.recoveryEpoch());
-        if (!votes.isSufficient(claimed)) {
-            ForcedRecovery recovery = services.directory().findRecovery(shard, record.epoch());
-            if (recovery == null) {
-                return;
-            }
-            var survivors = new ArrayList<>(record.replicas());
-            survivors.removeAll(recovery.lostNodes());
-            if (!survivors.contains(context.getNodeId()) || !votes.hasAnswers(survivors)) {
-                return;
-            }
-            LOGGER.warn("Forcing the recovery of shard={} from replicas={}", shard, survivors);
-            claimed = new ShardRecord(shard, epoch, context.getNodeId(), List.copyOf(survivors), List.of(), epoch);
+        var claimed = new ShardRecord(shard, epoch, context.getNodeId(), replicas, List.of(), record.recoveryEpoch());
+        if (!replicas.contains(context.getNodeId()) || !votes.isSufficient(claimed)) {
+            return;
         }
         votes.clear();
         services.directory().changeRecord(claimed);

@@ -29,7 +29,9 @@ final class Follower {
         }
         // A recorded owner that asks has restarted or given up, so its lease does not count against it.
         boolean vacant = record.owner().equals(link.getNodeId()) || services.isClaimable(shard, link.getNodeId());
-        refusedPreVote = vacant ? null : () -> handlePreVote(link, preVote);
+        if (record.replicas().contains(link.getNodeId())) {
+            refusedPreVote = vacant ? null : () -> handlePreVote(link, preVote);
+        }
         boolean behind = preVote.lastIndex() < replica.getTail().getBase().index();
         boolean granted = vacant && !behind && services.health().isDiskHealthy();
         link.sendResponse(

@@ -7,6 +7,7 @@ import dev.lattice.protocol.cluster.ShardRecord;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 
 /** The answers to a pre-vote or a fence, and whether the highest log among them holds every committed entry. */
 final class ReplicaAnswers {
@@ -56,6 +57,18 @@ final class ReplicaAnswers {
                 .mapToLong(summary -> summary.state().promisedEpoch())
                 .max()
                 .orElse(0);
+    }
+
+    /** Returns the replicas of {@code record} that have promised the highest epoch, or none until all have answered. */
+    List<String> listCurrentReplicas(ShardRecord record) {
+        if (!hasAnswers(record.replicas())) {
+            return List.of();
+        }
+        long epoch = getHighestPromisedEpoch();
+        return record.replicas().stream()
+                .filter(nodeId ->
+                        Objects.requireNonNull(answers.get(nodeId)).state().promisedEpoch() == epoch)
+                .toList();
     }
 
     /** Returns whether a verified quorum has answered, or every member with at most one disk known to be stale. */

@@ -2,29 +2,65 @@ package dev.lattice.log.shard;
 
 import dev.lattice.log.storage.LogPosition;
 import dev.lattice.log.storage.Replica;
+import dev.lattice.log.storage.ReplicaSummary;
 import dev.lattice.log.storage.StoreFormat;
+import dev.lattice.log.transport.PeerRequest;
+import dev.lattice.log.transport.PeerResponse;
 import dev.lattice.protocol.cluster.ShardPlan;
+import dev.lattice.protocol.cluster.ShardRecord;
 import dev.lattice.runtime.storage.WriteBatch;
+import java.util.HashSet;
+import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Deletes a replica that has moved away. The promised epoch stays, so the node never accepts an earlier owner. */
+/**
+ * Deletes a replica that has moved away, once a quorum of its successors has shown that they hold its entries. The record
+ * alone proves nothing, because the coordinators can lose writes. The promised epoch stays, so the node never accepts an
+ * earlier owner.
+ */
 final class ReplicaRemoval {
     private static final Logger LOGGER = LoggerFactory.getLogger(ReplicaRemoval.class);
 
     private final ShardServices services;
     private final Replica replica;
+    private final Set<String> provenSuccessors = new HashSet<>();
     private long lastNeededNanos;
+    private long nextPollNanos;
+    private boolean member;
+    private boolean retentionLogged;
     private boolean deleting;
 
     ReplicaRemoval(ShardServices services, Replica replica) {
         this.services = services;
         this.replica = replica;
         this.lastNeededNanos = services.getNanos();
+        this.member = replica.getTail().getLastIndex() > 0;
+        handleRecordChange();
+    }
+
+    /** A replica that has moved away stops counting at once, because a record that was rolled back would name it again. */
+    void handleRecordChange() {
+        provenSuccessors.clear();
+        boolean wasMember = member;
+        member = Quorum.isMember(getRecord(), services.context().getNodeId());
+        if (wasMember && !member) {
+            replica.markStale();
+        }
+    }
+
+    void handleVote(String nodeId, PeerResponse.Vote vote) {
+        ReplicaSummary successor = vote.summary();
+        if (successor.isIntact()
+                && !replica.getTail().getLastPosition().isAfter(successor.committed())
+                && replica.getCommitIndex() <= successor.committed().index()) {
+            provenSuccessors.add(nodeId);
+        }
     }
 
     /** Delays the deletion. An owner can fence a learner before the learner's watch reports the plan. */
     void postponeRemoval() {
+        provenSuccessors.clear();
         lastNeededNanos = services.getNanos();
     }
 
@@ -41,10 +77,50 @@ final class ReplicaRemoval {
         }
         long unusedNanos = services.getNanos()
                 - Math.max(lastNeededNanos, services.directory().getChangeNanos(shard));
-        if (!deleting && unusedNanos > services.context().settings().getLinkTimeoutNanos()) {
+        if (deleting || unusedNanos <= services.context().settings().getLinkTimeoutNanos()) {
+            return true;
+        }
+        if (precedesForcedRecovery()) {
+            logRetention();
+            return false;
+        }
+        if (Quorum.isReached(getRecord(), provenSuccessors::contains)) {
             deleteReplica();
+        } else if (services.getNanos() >= nextPollNanos) {
+            pollSuccessors();
         }
         return true;
+    }
+
+    /** Returns whether the successors' logs may lack this replica's entries although they end at a higher position. */
+    private boolean precedesForcedRecovery() {
+        LogPosition last = replica.getTail().getLastPosition();
+        return last.index() > 0 && last.epoch() < getRecord().recoveryEpoch();
+    }
+
+    private void logRetention() {
+        if (!retentionLogged) {
+            retentionLogged = true;
+            LOGGER.warn(
+                    "Keeping the unused replica of shard={} at position={}, because recoveryEpoch={} may have dropped its entries",
+                    replica.getShard(),
+                    replica.getTail().getLastPosition(),
+                    getRecord().recoveryEpoch());
+        }
+    }
+
+    /** Any answer to a pre-vote describes the sender's log. */
+    private void pollSuccessors() {
+        provenSuccessors.clear();
+        nextPollNanos = services.getNanos() + services.context().settings().leaseTimeoutNanos();
+        var preVote = new PeerRequest.PreVote(
+                services.directory().getVersionedRecord(replica.getShard()),
+                replica.getTail().getLastIndex());
+        services.listPeers(Quorum.listMembers(getRecord())).forEach(peer -> peer.sendRequest(preVote));
+    }
+
+    private ShardRecord getRecord() {
+        return services.directory().getRecord(replica.getShard());
     }
 
     private void deleteReplica() {

@@ -102,7 +102,12 @@ final class Shard {
         boolean hadRole = hasRole();
         resignRole();
         claim.reset();
+        removal.handleRecordChange();
         ShardRecord record = getRecord();
+        if (record.permitsForcedTakeover()
+                && Quorum.isMember(record, services.context().getNodeId())) {
+            replica.acceptDamagedState();
+        }
         if (!services.context().isLocalNode(record.owner())) {
             if (hadRole) {
                 services.network()
@@ -185,6 +190,7 @@ final class Shard {
             }
         } else if (response instanceof PeerResponse.Vote vote) {
             claim.handleVote(peer.getNodeId(), vote);
+            removal.handleVote(peer.getNodeId(), vote);
         }
     }
 
@@ -192,8 +198,7 @@ final class Shard {
         // Without a quorum the owner stops renewing, so that replicas which still hear it can replace it.
         boolean quorumReachable = services.isQuorumReachable(record);
         services.leases().setRenewedEpoch(shard, quorumReachable ? record.epoch() : 0);
-        if ((takeover != null && takeover.hasTimedOut())
-                || (!quorumReachable && services.directory().findRecovery(shard, record.epoch()) != null)) {
+        if (takeover != null && takeover.hasTimedOut()) {
             resignRole();
         } else if (takeover != null) {
             takeover.review();

@@ -8,8 +8,10 @@ import dev.lattice.log.cluster.CommitLatency;
 import dev.lattice.log.cluster.NodeHealth;
 import dev.lattice.log.cluster.Registration;
 import dev.lattice.log.cluster.ShardDirectory;
+import dev.lattice.log.storage.LogPosition;
 import dev.lattice.log.storage.NodeStorage;
 import dev.lattice.log.storage.Replica;
+import dev.lattice.log.storage.ReplicaState;
 import dev.lattice.log.transfer.TransferServer;
 import dev.lattice.log.transfer.Transfers;
 import dev.lattice.log.transport.Hello;
@@ -18,11 +20,14 @@ import dev.lattice.log.transport.PeerNetwork;
 import dev.lattice.log.witness.RollbackDetector;
 import dev.lattice.log.witness.Witness;
 import dev.lattice.protocol.cluster.NodeRecord;
+import dev.lattice.protocol.cluster.ReplicaLog;
+import dev.lattice.protocol.cluster.ReplicationStatus;
 import io.micrometer.core.instrument.Gauge;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -203,6 +208,20 @@ public final class ShardHost {
                 .filter(shard -> shards.get(shard).isUnverifiedMember())
                 .boxed()
                 .toList();
+    }
+
+    public ReplicationStatus createReplicationStatus() {
+        var ownerlessLogs = new TreeMap<Integer, ReplicaLog>();
+        for (Replica replica : storage.getReplicas()) {
+            LogPosition last = replica.getTail().getLastPosition();
+            if (last.index() > 0 && !services.leases().isRenewed(replica.getShard())) {
+                ReplicaState state = replica.getState();
+                ownerlessLogs.put(
+                        replica.getShard(),
+                        new ReplicaLog(last.epoch(), last.index(), state.promisedEpoch(), state.needsCopy()));
+            }
+        }
+        return new ReplicationStatus(ownerlessLogs);
     }
 
     /** Starts handing over every shard. */

@@ -63,14 +63,9 @@ public final class Replica {
         return state;
     }
 
-    /**
-     * Returns whether the replica is verified and holds everything that it has acknowledged. A copy ends at its source's
-     * applied position, which can precede {@link ReplicaState#discardedPosition}.
-     */
+    /** See {@link ReplicaSummary#isIntact}. */
     public boolean isIntact() {
-        return state.isVerified()
-                && !state.needsCopy()
-                && !state.discardedPosition().isAfter(tail.getLastPosition());
+        return createSummary().isIntact();
     }
 
     public long getCommitIndex() {

@@ -11,6 +11,16 @@ public record ReplicaSummary(ReplicaState state, LogPosition committed, LogPosit
                 ReplicaState.readFrom(reader), LogPosition.readFrom(reader), LogPosition.readFrom(reader));
     }
 
+    /**
+     * Returns whether the replica is verified and holds everything that it has acknowledged. A copy ends at its source's
+     * applied position, which can precede {@link ReplicaState#discardedPosition}.
+     */
+    public boolean isIntact() {
+        return state.isVerified()
+                && !state.needsCopy()
+                && !state.discardedPosition().isAfter(last);
+    }
+
     /** Returns what the replica would report if it had lost its log, and kept only its promise. */
     public ReplicaSummary withoutLog() {
         return new ReplicaSummary(

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.lattice.log.LogSettings;
 import dev.lattice.protocol.cluster.ClusterConfig;
 import dev.lattice.protocol.cluster.MetadataTable;
+import dev.lattice.protocol.cluster.ReplicaLog;
 import dev.lattice.protocol.cluster.ShardPlan;
 import dev.lattice.protocol.cluster.ShardRecord;
 import dev.lattice.testkit.SimulatedCoordinator;
@@ -17,6 +18,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.SplittableRandom;
+import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
@@ -113,6 +115,22 @@ public final class LogCluster {
     public void setPlan(int shard, TestNode preferredOwner, List<TestNode> targetReplicas) {
         var plan = new ShardPlan(shard, preferredOwner.getNodeId(), listNodeIds(targetReplicas));
         coordinator.putRecord(MetadataTable.PLANS, Integer.toString(shard), plan);
+    }
+
+    /** Continues {@code shard} from the logs that the active nodes report, as {@code admin force-recover} does. */
+    public void forceRecovery(int shard) {
+        runFor(Duration.ofNanos(settings.getLinkTimeoutNanos()));
+        var logs = new TreeMap<String, ReplicaLog>();
+        for (TestNode node : nodes) {
+            ReplicaLog log = node.isActive()
+                    ? node.getLog().getHealth().replication().ownerlessLogs().get(shard)
+                    : null;
+            if (log != null) {
+                logs.put(node.getNodeId(), log);
+            }
+        }
+        coordinator.putRecord(
+                MetadataTable.SHARDS, Integer.toString(shard), getRecord(shard).createForcedRecovery(logs));
     }
 
     public void partitionNodes(TestNode first, TestNode second) {

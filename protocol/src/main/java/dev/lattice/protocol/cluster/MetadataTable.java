@@ -9,8 +9,6 @@ public record MetadataTable<T>(String name, Class<T> recordType) {
     public static final MetadataTable<NodeStatus> STATUSES = new MetadataTable<>("statuses", NodeStatus.class);
     public static final MetadataTable<WitnessRecord> WITNESSES = new MetadataTable<>("witnesses", WitnessRecord.class);
     public static final MetadataTable<NodeIntent> INTENTS = new MetadataTable<>("intents", NodeIntent.class);
-    public static final MetadataTable<ForcedRecovery> RECOVERIES =
-            new MetadataTable<>("recoveries", ForcedRecovery.class);
     public static final MetadataTable<RevocationBucket> REVOCATIONS =
             new MetadataTable<>("revocations", RevocationBucket.class);
     public static final MetadataTable<RestoreRecord> RESTORES = new MetadataTable<>("restores", RestoreRecord.class);

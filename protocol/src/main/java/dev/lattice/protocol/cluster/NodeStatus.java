@@ -3,9 +3,11 @@ package dev.lattice.protocol.cluster;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
- * What a sequencer reports about itself every two seconds, for placement and operators. Never used for safety.
+ * What a sequencer reports about itself every two seconds, for placement and operators. Only a forced recovery
+ * depends on it for safety.
  *
  * @param reportedAtMillis the node's wall clock; for display, since liveness is judged by the record's version changing
  * @param stopping whether the node is handing over its shards to shut down
@@ -19,6 +21,7 @@ import java.util.Objects;
  * @param gatewayReleases the release of each gateway that has a link to it, by ID
  * @param gatewayClockSkewsMillis how far the clocks of those gateways are ahead, for each that is wrong
  * @param vanishedGateways those whose links to it have lately ended without a goodbye
+ * @param replication null from a release before feature level 4
  */
 public record NodeStatus(
         String nodeId,
@@ -35,7 +38,8 @@ public record NodeStatus(
         NodeRelease release,
         Map<String, NodeRelease> gatewayReleases,
         Map<String, Long> gatewayClockSkewsMillis,
-        List<String> vanishedGateways) {
+        List<String> vanishedGateways,
+        @Nullable ReplicationStatus replication) {
     /** A node of feature level 1 reports no degraded nodes and no releases, and one of level 2 no vanished gateways. */
     public NodeStatus {
         degradedSequencers = Objects.requireNonNullElse(degradedSequencers, List.of());

@@ -1,6 +1,8 @@
 package dev.lattice.protocol.cluster;
 
+import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 
 /**
  * The authority on who may write a shard's log. Changed only by compare-and-set; every change raises {@code epoch}.
@@ -16,6 +18,27 @@ public record ShardRecord(
     /** Returns whether this epoch's takeover may proceed without a verified quorum. */
     public boolean permitsForcedTakeover() {
         return recoveryEpoch == epoch;
+    }
+
+    /**
+     * Returns the record under which the highest of {@code logsByNode} continues the shard, which may lose acknowledged
+     * entries. The other replicas are those whose logs end in the same epoch, and so are prefixes of it.
+     */
+    public ShardRecord createForcedRecovery(Map<String, ReplicaLog> logsByNode) {
+        long lastEpoch =
+                Collections.max(logsByNode.values(), ReplicaLog.POSITION_ORDER).lastEpoch();
+        List<String> survivors = logsByNode.entrySet().stream()
+                .filter(entry -> entry.getValue().lastEpoch() == lastEpoch)
+                .sorted(Map.Entry.comparingByValue(
+                        ReplicaLog.POSITION_ORDER.reversed().thenComparing(ReplicaLog::damaged)))
+                .limit(replicas.size())
+                .map(Map.Entry::getKey)
+                .toList();
+        long newEpoch = 1
+                + logsByNode.values().stream()
+                        .mapToLong(ReplicaLog::promisedEpoch)
+                        .reduce(epoch, Math::max);
+        return new ShardRecord(shard, newEpoch, survivors.get(0), survivors, List.of(), newEpoch);
     }
 
     /**

@@ -1,0 +1,128 @@
+package dev.lattice.cli.admin;
+
+import dev.lattice.coordination.zookeeper.AdminException;
+import dev.lattice.protocol.cluster.NodeStatus;
+import dev.lattice.protocol.cluster.ReplicaLog;
+import dev.lattice.protocol.cluster.ReplicationStatus;
+import dev.lattice.protocol.cluster.ShardRecord;
+import dev.lattice.runtime.MetadataStore.Versioned;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * Decides which shards a forced recovery continues, and from which replicas. It reads the statuses themselves, because
+ * coordinators that have lost writes may have no other record of the sequencers that hold a shard.
+ */
+final class ShardRecoveryPlanner {
+    /** The replacement of the record at {@code expectedVersion}. */
+    record Recovery(int expectedVersion, ShardRecord record) {}
+
+    private final Map<String, NodeStatus> liveStatuses = new TreeMap<>();
+    private final Map<String, NodeStatus> earlierStatuses = new TreeMap<>();
+    private final List<Versioned<ShardRecord>> unservedRecords;
+
+    /** A sequencer counts as running if its status differs between the {@code earlier} and the {@code later} read. */
+    ShardRecoveryPlanner(
+            Collection<Versioned<ShardRecord>> records,
+            Map<String, Versioned<NodeStatus>> earlier,
+            Map<String, Versioned<NodeStatus>> later) {
+        var servedShards = new HashSet<Integer>();
+        later.forEach((nodeId, status) -> {
+            Versioned<NodeStatus> earlierStatus = earlier.get(nodeId);
+            if (!status.equals(earlierStatus)) {
+                liveStatuses.put(nodeId, status.value());
+                servedShards.addAll(status.value().servingShards());
+                if (earlierStatus != null) {
+                    earlierStatuses.put(nodeId, earlierStatus.value());
+                }
+            }
+        });
+        unservedRecords = records.stream()
+                .filter(record -> !servedShards.contains(record.value().shard()))
+                .sorted(Comparator.comparingInt(record -> record.value().shard()))
+                .toList();
+    }
+
+    List<Integer> listUnservedShards() {
+        return unservedRecords.stream().map(record -> record.value().shard()).toList();
+    }
+
+    /** Plans the ownerless shards that wait only for {@code lostNodes}, or whose highest log the record does not name. */
+    List<Recovery> planRecoveries(List<String> lostNodes) {
+        var recoveries = new ArrayList<Recovery>();
+        for (Versioned<ShardRecord> stored : unservedRecords) {
+            requireLogReports();
+            ShardRecord record = stored.value();
+            Map<String, ReplicaLog> logs = collectLogs(liveStatuses, record.shard());
+            // Sequencers report the end of a lease at different times, so the highest log might still be missing.
+            if (!logs.keySet()
+                    .equals(collectLogs(earlierStatuses, record.shard()).keySet())) {
+                continue;
+            }
+            var survivingLogs = new TreeMap<>(logs);
+            lostNodes.forEach(survivingLogs::remove);
+            logs.forEach((nodeId, log) -> {
+                if (lostNodes.contains(nodeId)) {
+                    requireLostReplica(record, nodeId, log, survivingLogs.values());
+                }
+            });
+            if (survivingLogs.isEmpty()
+                    || !record.replicas().stream()
+                            .allMatch(nodeId -> lostNodes.contains(nodeId) || liveStatuses.containsKey(nodeId))) {
+                continue;
+            }
+            ShardRecord recovered = record.createForcedRecovery(survivingLogs);
+            if (!Collections.disjoint(record.replicas(), lostNodes)
+                    || !record.replicas().containsAll(recovered.replicas())
+                    || record.permitsForcedTakeover()) {
+                recoveries.add(new Recovery(stored.version(), recovered));
+            }
+        }
+        return recoveries;
+    }
+
+    private void requireLogReports() {
+        liveStatuses.forEach((nodeId, status) -> {
+            if (status.replication() == null) {
+                throw new AdminException(
+                        "Sequencer %s runs version=%s, which does not report its logs; upgrade it first"
+                                .formatted(nodeId, status.release().version()));
+            }
+        });
+    }
+
+    private void requireLostReplica(
+            ShardRecord record, String nodeId, ReplicaLog log, Collection<ReplicaLog> survivingLogs) {
+        NodeStatus status = liveStatuses.get(nodeId);
+        if (status != null
+                && status.diskHealthy()
+                && record.replicas().contains(nodeId)
+                && !status.unverifiedShards().contains(record.shard())) {
+            throw new AdminException("Sequencer " + nodeId + " is running with verified replicas, so it is not lost");
+        }
+        if (!log.damaged()
+                && survivingLogs.stream().allMatch(other -> ReplicaLog.POSITION_ORDER.compare(log, other) > 0)) {
+            throw new AdminException("Sequencer %s is running with the newest log of shard=%d, so it is not lost"
+                    .formatted(nodeId, record.shard()));
+        }
+    }
+
+    private static Map<String, ReplicaLog> collectLogs(Map<String, NodeStatus> statuses, int shard) {
+        var logs = new TreeMap<String, ReplicaLog>();
+        statuses.forEach((nodeId, status) -> {
+            ReplicationStatus replication = status.replication();
+            ReplicaLog log =
+                    replication == null ? null : replication.ownerlessLogs().get(shard);
+            if (log != null) {
+                logs.put(nodeId, log);
+            }
+        });
+        return logs;
+    }
+}

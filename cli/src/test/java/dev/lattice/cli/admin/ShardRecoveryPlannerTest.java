@@ -1,0 +1,130 @@
+package dev.lattice.cli.admin;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.lattice.protocol.cluster.NodeRelease;
+import dev.lattice.protocol.cluster.NodeStatus;
+import dev.lattice.protocol.cluster.ReplicaLog;
+import dev.lattice.protocol.cluster.ReplicationStatus;
+import dev.lattice.protocol.cluster.ShardRecord;
+import dev.lattice.runtime.MetadataStore.Versioned;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
+
+class ShardRecoveryPlannerTest {
+    private static final ReplicaLog LOG = new ReplicaLog(7, 50, 7, false);
+    private static final ReplicaLog LATER_LOG = new ReplicaLog(12, 90, 13, false);
+
+    private final List<Versioned<ShardRecord>> records = new ArrayList<>();
+    private final Map<String, Versioned<NodeStatus>> earlierStatuses = new TreeMap<>();
+    private final Map<String, Versioned<NodeStatus>> laterStatuses = new TreeMap<>();
+
+    @Test
+    void forcesOnlyUnservedShardsThatHaveSurvivor() {
+        addShard("a", "b", "x");
+        addShard("a", "x", "y");
+        addShard("x", "y", "z");
+        addLiveNode("a", List.of(0), List.of(), Map.of(1, LOG));
+        addLiveNode("b", List.of(), List.of(), Map.of());
+
+        assertThat(planRecords("x", "y", "z")).containsExactly(new ShardRecord(1, 8, "a", List.of("a"), List.of(), 8));
+        assertThat(planRecords("x")).isEmpty();
+        assertThatThrownBy(() -> planRecords("a", "x")).hasMessageContaining("a is running with verified replicas");
+    }
+
+    @Test
+    void leavesShardWhoseOwnerIsRepairingItsFollowers() {
+        addShard("a", "x", "y");
+        addLiveNode("a", List.of(), List.of(), Map.of());
+        addLiveNode("x", List.of(), List.of(0), Map.of());
+        addLiveNode("y", List.of(), List.of(0), Map.of());
+
+        assertThat(planRecords("x", "y")).isEmpty();
+    }
+
+    @Test
+    void neverContinuesFromEmptyReplica() {
+        addShard("empty", "x", "y");
+        addShard("empty", "intact", "x");
+        addLiveNode("empty", List.of(), List.of(0, 1), Map.of());
+        addLiveNode("intact", List.of(), List.of(), Map.of(1, LOG));
+
+        assertThat(planRecords("x", "y"))
+                .containsExactly(new ShardRecord(1, 8, "intact", List.of("intact"), List.of(), 8));
+    }
+
+    @Test
+    void refusesToGiveUpNewestLogOfRunningNode() {
+        addShard("a", "b", "x");
+        addLiveNode("a", List.of(), List.of(0), Map.of(0, LOG));
+        addLiveNode("b", List.of(), List.of(0), Map.of(0, LATER_LOG));
+
+        assertThatThrownBy(() -> planRecords("b", "x")).hasMessageContaining("b is running with the newest log");
+    }
+
+    @Test
+    void continuesFromHighestLogThatRecordDoesNotName() {
+        addShard("a", "b", "c");
+        addLiveNode("a", List.of(), List.of(0), Map.of());
+        addLiveNode("b", List.of(), List.of(0), Map.of());
+        addLiveNode("c", List.of(), List.of(0), Map.of(0, LOG));
+        addLiveNode("d", List.of(), List.of(), Map.of(0, new ReplicaLog(12, 89, 12, false)));
+        addLiveNode("e", List.of(), List.of(), Map.of(0, LATER_LOG));
+
+        assertThat(planRecords()).containsExactly(new ShardRecord(0, 14, "e", List.of("e", "d"), List.of(), 14));
+    }
+
+    @Test
+    void waitsUntilReportsOfShardAreStable() {
+        addShard("a", "x", "y");
+        addLiveNode("a", List.of(), List.of(), Map.of());
+        Versioned<NodeStatus> statusUnderLease = Objects.requireNonNull(earlierStatuses.get("a"));
+        addLiveNode("a", List.of(), List.of(), Map.of(0, LOG));
+        earlierStatuses.put("a", statusUnderLease);
+
+        assertThat(planRecords("x", "y")).isEmpty();
+    }
+
+    private List<ShardRecord> planRecords(String... lostNodes) {
+        return new ShardRecoveryPlanner(records, earlierStatuses, laterStatuses)
+                .planRecoveries(List.of(lostNodes)).stream()
+                        .map(ShardRecoveryPlanner.Recovery::record)
+                        .toList();
+    }
+
+    private void addShard(String... replicas) {
+        records.add(
+                new Versioned<>(new ShardRecord(records.size(), 7, replicas[0], List.of(replicas), List.of(), 0), 0));
+    }
+
+    private void addLiveNode(
+            String nodeId,
+            List<Integer> servingShards,
+            List<Integer> unverifiedShards,
+            Map<Integer, ReplicaLog> ownerlessLogs) {
+        var status = new NodeStatus(
+                nodeId,
+                1,
+                0,
+                false,
+                true,
+                servingShards,
+                unverifiedShards,
+                Map.of(),
+                Map.of(),
+                List.of(),
+                List.of(),
+                NodeRelease.CURRENT,
+                Map.of(),
+                Map.of(),
+                List.of(),
+                new ReplicationStatus(ownerlessLogs));
+        earlierStatuses.put(nodeId, new Versioned<>(status, 0));
+        laterStatuses.put(nodeId, new Versioned<>(status, 1));
+    }
+}
