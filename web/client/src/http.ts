@@ -6,6 +6,8 @@ import { Timer } from "./util/timer.js";
 
 const IDEMPOTENT_METHODS = ["GET", "HEAD", "PUT", "DELETE"];
 const RETRYABLE_STATUSES = [429, 502, 503, 504];
+/** Refusals that depend on the token, the load or the route, so that another attempt of the request may have passed. */
+const ATTEMPT_SPECIFIC_STATUSES = [401, 403, 408, 429];
 /** Longer than an owner failover, so that only a frozen gateway reaches it. */
 const ATTEMPT_TIMEOUT_MILLIS = 12_000;
 
@@ -30,10 +32,13 @@ export async function sendRequest(
   let deadlineMillis = performance.now() + settings.timeoutMillis;
   const isIdempotent = idempotent ?? IDEMPOTENT_METHODS.includes(method.toUpperCase());
   const json = body === undefined ? undefined : JSON.stringify(body);
+  const idempotencyKey = /^(GET|HEAD)$/i.test(method) ? null : crypto.getRandomValues(new Uint32Array(4)).join("-");
+  let isOutcomeUnknown = false;
   for (let failureCount = 0; ; failureCount++) {
     const url = urls[failureCount % urls.length]! + path;
     const headers = new Headers({ authorization: `Bearer ${await settings.getToken()}` });
     if (json !== undefined) headers.set("content-type", "application/json");
+    if (idempotencyKey !== null) headers.set("idempotency-key", idempotencyKey);
     const timeoutMillis = Math.min(
       deadlineMillis - performance.now(),
       isIdempotent ? ATTEMPT_TIMEOUT_MILLIS : Infinity,
@@ -57,7 +62,14 @@ export async function sendRequest(
     const isRetryable = !(result instanceof Response) || RETRYABLE_STATUSES.includes(result.status);
     const retryAfterSeconds = result instanceof Response ? Number(result.headers.get("retry-after")) || 0 : 0;
     const delayMillis = retryAfterSeconds * 1000 + getBackoffMillis(failureCount);
-    if (!isIdempotent || !isRetryable || performance.now() + delayMillis >= deadlineMillis) throw error;
+    if (!isIdempotent || !isRetryable || performance.now() + delayMillis >= deadlineMillis) {
+      if (isOutcomeUnknown && result instanceof Response && ATTEMPT_SPECIFIC_STATUSES.includes(result.status)) {
+        const message = `An earlier attempt may have taken effect, and the last one was refused: ${error.message}`;
+        throw new LatticeError("unavailable", message, { cause: error });
+      }
+      throw error;
+    }
+    isOutcomeUnknown ||= idempotencyKey !== null && !(result instanceof Response && result.status < 500);
     await waitForDelay(delayMillis, signal);
   }
 }

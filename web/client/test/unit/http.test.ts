@@ -67,6 +67,27 @@ it("names the generation in every history request", async () => {
   );
 });
 
+it("sends one idempotency key with all attempts of a write, and another with the next write", async () => {
+  const keys: unknown[] = [];
+  const responders = [503, 200, 200].map((status): Responder => (response) => {
+    keys.push(response.req.headers["idempotency-key"]);
+    response.writeHead(status, JSON_HEADERS).end("{}");
+  });
+  const client = new LatticeClient({ urls: (await startServer(...responders)).urls, token: "secret" });
+  await client.deleteDocument("deal");
+  await client.deleteDocument("deal");
+  expect(keys[1]).toBe(keys[0]);
+  expect(keys[2]).not.toBe(keys[0]);
+});
+
+it("reports an unknown outcome if only the retry of a write is refused for its token", async () => {
+  const refusal: [number, object] = [401, { code: "token_expired" }];
+  const { urls } = await startServer([503, { code: "unavailable" }], refusal, refusal);
+  const history = new LatticeClient({ urls, token: "secret" }).getHistory("deal");
+  await expect(history.freezeDocument(3)).rejects.toMatchObject({ code: "unavailable" });
+  await expect(history.freezeDocument(3)).rejects.toMatchObject({ code: "token_expired" });
+});
+
 it("does not repeat a POST", async () => {
   const { requests, urls } = await startServer([503, { code: "unavailable" }]);
   const response = new LatticeClient({ urls, token: "secret" }).request("/v1/x", { method: "POST" });

@@ -161,6 +161,8 @@ public final class FakeSequencer {
         FakeStore.Log log = store.logs.get(documentId);
         if (!route.serving()) {
             return createFailure(ErrorCode.NOT_OWNER);
+        } else if (request instanceof DocumentRequest.Keyed keyed) {
+            return answerRequest(documentId, DocumentRequest.readFrom(new ByteReader(keyed.request())));
         } else if (request instanceof DocumentRequest.Create create) {
             if (log != null) {
                 return createFailure(ErrorCode.DOCUMENT_EXISTS);

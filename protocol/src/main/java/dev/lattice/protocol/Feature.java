@@ -26,6 +26,8 @@ public enum Feature {
     CONFLICT_CHECKS(3),
     /** The owner holds the list of participants, so clients neither repeat their selections nor answer newcomers. */
     PRESENCE_LISTS(3),
+    /** The owner logs the outcome of a write under its {@link RequestKey}. */
+    REQUEST_KEYS(4),
     /** EDITS leaves the heartbeat interval as it is. */
     STABLE_HEARTBEAT_INTERVAL(3);
 

@@ -10,6 +10,7 @@ import dev.lattice.sequencer.admin.AdminSession;
 import dev.lattice.sequencer.conflict.ConflictWorkers;
 import dev.lattice.sequencer.document.ActiveDocuments;
 import dev.lattice.sequencer.link.GatewayRoster;
+import dev.lattice.sequencer.link.KeyedRequests;
 import dev.lattice.sequencer.link.LiveService;
 import dev.lattice.sequencer.link.RequestSession;
 import dev.lattice.sequencer.link.RevocationRelay;
@@ -93,6 +94,7 @@ public final class SequencerNode {
                     new ConflictWorkers(environment.loop(), environment.getClusterLevel(), metrics),
                     directory,
                     new RevocationRelay(environment.loop(), environment.metadata()),
+                    new KeyedRequests(shards),
                     metrics);
             var health = new SequencerHealth(environment, log, directory);
             var gateways = new GatewayRoster(environment.loop());

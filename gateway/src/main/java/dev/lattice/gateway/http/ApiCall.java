@@ -7,13 +7,18 @@ import dev.lattice.gateway.common.RefusalException;
 import dev.lattice.gateway.routing.RequestClient;
 import dev.lattice.protocol.Feature;
 import dev.lattice.protocol.Originals;
+import dev.lattice.protocol.RequestKey;
 import dev.lattice.protocol.codec.ByteChunks;
+import dev.lattice.protocol.codec.ByteReader;
+import dev.lattice.protocol.codec.ByteWriter;
+import dev.lattice.protocol.codec.Sha256;
 import dev.lattice.protocol.link.DocumentRequest;
 import dev.lattice.protocol.link.DocumentResponse;
 import dev.lattice.runtime.ClusterLevel;
 import dev.lattice.runtime.budget.Job;
 import dev.lattice.runtime.budget.TaskQueue;
 import java.io.OutputStream;
+import java.security.MessageDigest;
 import java.util.Base64;
 import java.util.List;
 import java.util.Map;
@@ -36,6 +41,9 @@ public final class ApiCall {
     /** Decoding this much takes some tens of megabytes at worst. */
     private static final int MAX_GENERAL_BYTES = 1 << 20;
 
+    /** Covers every request but an edit or a creation, whose content the owner compares itself. */
+    private static final int MAX_HASHED_REQUEST_BYTES = 16 << 10;
+
     private static final long BUSY_TIMEOUT_MILLIS = 5_000;
 
     private final RequestClient requests;
@@ -48,6 +56,9 @@ public final class ApiCall {
     private final Grant grant;
     private final Map<String, String> pathParameters;
     private final Map<String, List<String>> query;
+    /** Empty if the caller sent none. */
+    private final String idempotencyKey;
+
     private final ByteChunks body;
     private final Job job;
 
@@ -56,7 +67,7 @@ public final class ApiCall {
             ConversionQueues conversions,
             Grant grant,
             Map<String, String> pathParameters,
-            Map<String, List<String>> query,
+            ApiRequest request,
             ByteChunks body,
             Job job) {
         this.requests = core.getRequests();
@@ -68,13 +79,29 @@ public final class ApiCall {
         this.conversions = conversions;
         this.grant = grant;
         this.pathParameters = pathParameters;
-        this.query = query;
+        this.query = request.query();
+        this.idempotencyKey = Objects.requireNonNullElse(request.idempotencyKey(), "");
         this.body = body;
         this.job = job;
     }
 
-    RandomGenerator getRandom() {
-        return random;
+    private boolean hasIdempotencyKey() {
+        return !idempotencyKey.isEmpty();
+    }
+
+    /** Returns a key that only a repetition of this call shares: one with the same user, Idempotency-Key and {@code request}. */
+    RequestKey createRequestKey(byte[] request) {
+        if (!hasIdempotencyKey()) {
+            return new RequestKey(random.nextLong(), random.nextLong());
+        }
+        MessageDigest digest = Sha256.createDigest();
+        digest.update(new ByteWriter()
+                .writeString(grant.user())
+                .writeString(getDocumentId())
+                .writeString(idempotencyKey)
+                .toByteArray());
+        digest.update(request, 0, Math.min(request.length, MAX_HASHED_REQUEST_BYTES));
+        return RequestKey.readFrom(new ByteReader(digest.digest()));
     }
 
     boolean isEnabled(Feature feature) {
@@ -187,27 +214,37 @@ public final class ApiCall {
     /** Sends {@code request} to the document's owner. A failure response fails the future with a {@link RefusalException}. */
     public <T extends DocumentResponse> CompletableFuture<T> requestOwner(
             DocumentRequest request, Class<T> responseType) {
-        return sendRequest(request, () -> false, responseType);
+        return sendRequest(addGeneration(request), () -> false, responseType);
+    }
+
+    /** Like {@link #requestOwner}, for a step of a write. All of its attempts have one outcome. */
+    <T extends DocumentResponse> CompletableFuture<T> requestWrite(DocumentRequest request, Class<T> responseType) {
+        // An edit has an ID of its own, so a random key would only add a lookup to its latency.
+        if (!isEnabled(Feature.REQUEST_KEYS)
+                || (request instanceof DocumentRequest.SubmitEdit && !hasIdempotencyKey())) {
+            return requestOwner(request, responseType);
+        }
+        byte[] encoded = addGeneration(request).toBytes();
+        return sendRequest(new DocumentRequest.Keyed(createRequestKey(encoded), encoded), () -> false, responseType);
+    }
+
+    private DocumentRequest addGeneration(DocumentRequest request) {
+        OptionalLong generation = findQueryNumber("generation", 1);
+        return generation.isPresent()
+                ? new DocumentRequest.IfGeneration(generation.getAsLong(), request.toBytes())
+                : request;
     }
 
     /** Like {@link #requestOwner}, but repeats the request for several seconds while the owner is overloaded. */
     <T extends DocumentResponse> CompletableFuture<T> requestBusyOwner(DocumentRequest request, Class<T> responseType) {
         long deadlineMillis = clock.getAsLong() + BUSY_TIMEOUT_MILLIS;
-        return sendRequest(request, () -> clock.getAsLong() < deadlineMillis, responseType);
+        return sendRequest(addGeneration(request), () -> clock.getAsLong() < deadlineMillis, responseType);
     }
 
     private <T> CompletableFuture<T> sendRequest(
             DocumentRequest request, BooleanSupplier repeatsIfBusy, Class<T> responseType) {
         var result = new CompletableFuture<DocumentResponse>();
-        OptionalLong generation = findQueryNumber("generation", 1);
-        requests.send(
-                job,
-                getDocumentId(),
-                generation.isPresent()
-                        ? new DocumentRequest.IfGeneration(generation.getAsLong(), request.toBytes())
-                        : request,
-                repeatsIfBusy,
-                result::complete);
+        requests.send(job, getDocumentId(), request, repeatsIfBusy, result::complete);
         return result.thenApply(response -> {
             if (response instanceof DocumentResponse.Failure failure) {
                 throw new RefusalException(failure);

@@ -13,4 +13,9 @@ public record ApiRequest(
         String method,
         String path,
         Map<String, List<String>> query,
-        @Nullable String authorization) {}
+        @Nullable String authorization,
+        @Nullable String idempotencyKey) {
+    public ApiRequest(String method, String path, Map<String, List<String>> query, @Nullable String authorization) {
+        this(method, path, query, authorization, null);
+    }
+}

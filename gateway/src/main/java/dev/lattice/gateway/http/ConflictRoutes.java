@@ -63,7 +63,7 @@ final class ConflictRoutes {
 
     private static CompletableFuture<ApiResponse> commitChange(ApiCall call, DocumentRequest request) {
         String conflictId = Long.toString(parseConflictId(call));
-        return call.requestOwner(request, DocumentResponse.Committed.class)
+        return call.requestWrite(request, DocumentResponse.Committed.class)
                 .thenApply(committed -> ApiResponse.createJson(200, json -> json.writeStringField("id", conflictId)));
     }
 

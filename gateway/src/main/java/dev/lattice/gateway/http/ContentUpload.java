@@ -41,7 +41,7 @@ final class ContentUpload {
     }
 
     private static long drawCreationId(ApiCall call) {
-        return call.getRandom().nextLong(1, 1L << Integer.SIZE);
+        return Math.max(1, call.createRequestKey(new byte[0]).highBits() >>> Integer.SIZE);
     }
 
     private CompletableFuture<Committed> uploadParts() {

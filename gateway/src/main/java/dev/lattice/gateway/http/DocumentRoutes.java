@@ -59,7 +59,7 @@ final class DocumentRoutes {
 
     private static CompletableFuture<ApiResponse> submitEdit(ApiCall call) {
         return call.parseBody(EditBody::parse)
-                .thenCompose(edit -> call.requestOwner(edit.toRequest(call), DocumentResponse.Committed.class)
+                .thenCompose(edit -> call.requestWrite(edit.toRequest(call), DocumentResponse.Committed.class)
                         .exceptionally(failure -> {
                             throw edit.explainRefusal(HttpApi.toRefusal(failure));
                         }))

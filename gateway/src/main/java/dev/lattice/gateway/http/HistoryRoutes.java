@@ -145,7 +145,7 @@ final class HistoryRoutes {
 
     private static CompletableFuture<ApiResponse> setName(ApiCall call, String name) {
         long seq = ApiCall.parseNumber("seq", call.getPathParameter("seq"), 1);
-        return call.requestOwner(new DocumentRequest.NameVersion(seq, name), DocumentResponse.Committed.class)
+        return call.requestWrite(new DocumentRequest.NameVersion(seq, name), DocumentResponse.Committed.class)
                 .thenApply(HistoryRoutes::createSeqResponse);
     }
 
@@ -186,11 +186,11 @@ final class HistoryRoutes {
             ApiCall call, long seq, long baseSeq) {
         // The edit's ID follows from the request, so the owner deduplicates a repeated restore like any other resend.
         String clientId = RestoreClientId.createClientId(seq, baseSeq);
-        return call.requestOwner(new DocumentRequest.ReadRestoringEdit(seq, baseSeq), DocumentResponse.Edit.class)
+        return call.requestWrite(new DocumentRequest.ReadRestoringEdit(seq, baseSeq), DocumentResponse.Edit.class)
                 .thenCompose(edit -> call.convert(
                                 edit.delta().length,
                                 () -> Originals.encodeEdit(1, baseSeq, DeltaCodec.decode(edit.delta())))
-                        .thenCompose(originals -> call.requestOwner(
+                        .thenCompose(originals -> call.requestWrite(
                                 new DocumentRequest.SubmitEdit(
                                         call.getGrant().user(),
                                         clientId,

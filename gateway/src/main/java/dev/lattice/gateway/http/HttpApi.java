@@ -90,8 +90,7 @@ public final class HttpApi {
                 throw new RefusalException(ErrorCode.RATE_LIMITED, "The user exceeds the rate limit", retryAfterMillis);
             }
             return route.handler()
-                    .handleCall(
-                            new ApiCall(core, conversions, grant, pathParameters, request.query(), body, getJob.get()))
+                    .handleCall(new ApiCall(core, conversions, grant, pathParameters, request, body, getJob.get()))
                     .thenApply(response -> {
                         if (route.namesAuthor()) {
                             AuthorNames.storeName(

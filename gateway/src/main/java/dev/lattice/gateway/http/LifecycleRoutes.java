@@ -2,8 +2,10 @@ package dev.lattice.gateway.http;
 
 import com.fasterxml.jackson.core.JsonToken;
 import dev.lattice.gateway.auth.Role;
+import dev.lattice.gateway.common.RefusalException;
 import dev.lattice.gateway.export.ContentDigest;
 import dev.lattice.gateway.export.ExportFormat;
+import dev.lattice.protocol.ErrorCode;
 import dev.lattice.protocol.codec.ByteChunks;
 import dev.lattice.protocol.codec.ChunkedDelta;
 import dev.lattice.protocol.link.DocumentRequest;
@@ -16,6 +18,8 @@ import java.util.concurrent.CompletableFuture;
 final class LifecycleRoutes {
     /** The page is made of users' text, so it gets no script and no origin even if it is opened from here. */
     private static final String EXPORT_SECURITY_POLICY = "sandbox; default-src 'none'; style-src 'unsafe-inline'";
+
+    private static final int DIGEST_RETRY_MILLIS = 1_000;
 
     static final List<ApiRoute> ROUTES = List.of(
             new ApiRoute("GET", "/v1/documents/{id}/export", Role.VIEWER, 0, LifecycleRoutes::exportDocument)
@@ -31,7 +35,8 @@ final class LifecycleRoutes {
                     "/v1/documents/{id}/freeze",
                     Role.VIEWER,
                     0,
-                    call -> requestFreeze(call, new DocumentRequest.ReadFreeze())),
+                    call -> call.requestOwner(new DocumentRequest.ReadFreeze(), DocumentResponse.Frozen.class)
+                            .thenCompose(freeze -> describeFreeze(call, freeze))),
             new ApiRoute("DELETE", "/v1/documents/{id}", Role.ADMIN, 0, LifecycleRoutes::deleteDocument));
 
     private LifecycleRoutes() {}
@@ -60,7 +65,18 @@ final class LifecycleRoutes {
 
     private static CompletableFuture<ApiResponse> freezeDocument(ApiCall call) {
         String user = call.getGrant().user();
-        return call.parseBody(body -> parseFreeze(user, body)).thenCompose(freeze -> requestFreeze(call, freeze));
+        return call.parseBody(body -> parseFreeze(user, body))
+                .thenCompose(request -> call.requestWrite(request, DocumentResponse.Frozen.class))
+                .thenCompose(freeze -> describeFreeze(call, freeze).exceptionally(failure -> {
+                    // A 4xx would promise that nothing changed.
+                    throw new RefusalException(
+                            ErrorCode.UNAVAILABLE,
+                            "The document is frozen at seq=%d, but its digest could not be computed (%s). Repeat the request"
+                                    .formatted(
+                                            freeze.seq(),
+                                            HttpApi.toRefusal(failure).getMessage()),
+                            DIGEST_RETRY_MILLIS);
+                }));
     }
 
     private static DocumentRequest.Freeze parseFreeze(String user, ByteChunks body) {
@@ -90,12 +106,11 @@ final class LifecycleRoutes {
         return new DocumentRequest.Freeze(user, seqs.get(0), !ignoresConflicts[0]);
     }
 
-    private static CompletableFuture<ApiResponse> requestFreeze(ApiCall call, DocumentRequest request) {
+    private static CompletableFuture<ApiResponse> describeFreeze(ApiCall call, DocumentResponse.Frozen freeze) {
         // A frozen document never changes, so its current content is the frozen one.
-        return call.requestOwner(request, DocumentResponse.Frozen.class)
-                .thenCompose(freeze -> HistoryRoutes.readVersion(call, 0)
-                        .thenCompose(version -> call.convertInPieces(
-                                version.chunks().size(), () -> createFreezeResponse(freeze, version))));
+        return HistoryRoutes.readVersion(call, 0)
+                .thenCompose(version ->
+                        call.convertInPieces(version.chunks().size(), () -> createFreezeResponse(freeze, version)));
     }
 
     private static ApiResponse createFreezeResponse(DocumentResponse.Frozen freeze, DocumentResponse.Content version) {
@@ -112,7 +127,7 @@ final class LifecycleRoutes {
     }
 
     private static CompletableFuture<ApiResponse> deleteDocument(ApiCall call) {
-        return call.requestOwner(new DocumentRequest.Delete(), DocumentResponse.Committed.class)
+        return call.requestWrite(new DocumentRequest.Delete(), DocumentResponse.Committed.class)
                 .thenApply(deleted ->
                         ApiResponse.createJson(200, json -> json.writeStringField("id", call.getDocumentId())));
     }

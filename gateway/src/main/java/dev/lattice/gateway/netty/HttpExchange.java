@@ -111,7 +111,7 @@ final class HttpExchange {
         if (allowedOrigin != null && head.method().equals(HttpMethod.OPTIONS)) {
             respond(ApiResponse.createText(204, "")
                     .withHeader("Access-Control-Allow-Methods", String.join(", ", HttpApi.findMethods(path)))
-                    .withHeader("Access-Control-Allow-Headers", "Authorization, Content-Type")
+                    .withHeader("Access-Control-Allow-Headers", "Authorization, Content-Type, Idempotency-Key")
                     .withHeader("Access-Control-Max-Age", "600"));
         } else if (streamDocumentId.isPresent()) {
             openStream(streamDocumentId.get());
@@ -123,7 +123,11 @@ final class HttpExchange {
         } else {
             connection.suspendInput();
             var request = new ApiRequest(
-                    head.method().name(), path, query, head.headers().get(HttpHeaderNames.AUTHORIZATION));
+                    head.method().name(),
+                    path,
+                    query,
+                    head.headers().get(HttpHeaderNames.AUTHORIZATION),
+                    head.headers().get("Idempotency-Key"));
             worker.api().admitRequest(request, this::acceptBody, this::refuse);
         }
     }

@@ -180,7 +180,9 @@ public final class RequestClient {
         } else if (failure.code() == ErrorCode.UNAVAILABLE) {
             call.outcomeUnknown = true;
         } else if (call.outcomeUnknown
-                && (failure.code() == ErrorCode.DOCUMENT_EXISTS || failure.code() == ErrorCode.RATE_LIMITED)) {
+                && (failure.code() == ErrorCode.DOCUMENT_EXISTS
+                        || failure.code() == ErrorCode.RATE_LIMITED
+                        || failure.code() == ErrorCode.FORBIDDEN)) {
             // A 4xx promises that nothing changed, but the earlier transmission may have committed.
             completeAsUnavailable(call);
         } else if (failure.code() != ErrorCode.NOT_OWNER) {

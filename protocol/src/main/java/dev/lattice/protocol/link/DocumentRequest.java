@@ -2,6 +2,7 @@ package dev.lattice.protocol.link;
 
 import dev.lattice.protocol.Conflict;
 import dev.lattice.protocol.Originals;
+import dev.lattice.protocol.RequestKey;
 import dev.lattice.protocol.StagedContent;
 import dev.lattice.protocol.cluster.Revocation;
 import dev.lattice.protocol.cluster.StoredRevocation;
@@ -55,6 +56,7 @@ public sealed interface DocumentRequest extends TypedMessage {
                         Revocation.readFrom(fields),
                         fields.hasRemaining() ? fields.readString() : StoredRevocation.OPERATOR);
             case IfGeneration.TYPE -> new IfGeneration(fields.readVarint(), fields.readBytes());
+            case Keyed.TYPE -> new Keyed(RequestKey.readFrom(fields), fields.readBytes());
             case Cancel.TYPE -> new Cancel();
             default -> throw new MalformedDataException("Unknown message type=" + type);
         };
@@ -382,6 +384,22 @@ public sealed interface DocumentRequest extends TypedMessage {
         @Override
         public void writeFields(ByteWriter writer) {
             writer.writeVarint(generation).writeBytes(request);
+        }
+    }
+
+    /** Answered like the encoded {@code request}, or with the logged outcome of another attempt. Needs {@code Feature.REQUEST_KEYS}. */
+    record Keyed(RequestKey key, byte[] request) implements DocumentRequest {
+        public static final int TYPE = 8;
+
+        @Override
+        public int getType() {
+            return TYPE;
+        }
+
+        @Override
+        public void writeFields(ByteWriter writer) {
+            key.writeTo(writer);
+            writer.writeBytes(request);
         }
     }
 

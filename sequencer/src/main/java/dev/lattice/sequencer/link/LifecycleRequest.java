@@ -1,6 +1,7 @@
 package dev.lattice.sequencer.link;
 
 import dev.lattice.protocol.ErrorCode;
+import dev.lattice.protocol.RequestKey;
 import dev.lattice.protocol.link.DocumentRequest;
 import dev.lattice.protocol.link.DocumentResponse;
 import dev.lattice.sequencer.shard.DocumentLog;
@@ -8,6 +9,7 @@ import dev.lattice.sequencer.shard.Failures;
 import dev.lattice.sequencer.store.FreezeStamp;
 import dev.lattice.sequencer.store.LogRecord;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Names a version of a document, freezes it or deletes it. Each is one log record without a number, and safe to repeat. */
 record LifecycleRequest(ServiceContext context, DocumentLog document, Responder respond) {
@@ -46,12 +48,12 @@ record LifecycleRequest(ServiceContext context, DocumentLog document, Responder 
                 () -> respond.accept(new DocumentResponse.Committed(0)));
     }
 
-    void nameVersion(DocumentRequest.NameVersion request) {
+    void nameVersion(DocumentRequest.NameVersion request, @Nullable RequestKey key) {
         if (request.seq() > document.getCommittedSeq()) {
             respond.accept(Failures.createFutureSeq(request.seq(), document.getCommittedSeq()));
         } else {
             appendRecord(
-                    new LogRecord.VersionName(document.getDocumentId(), request.seq(), request.name()),
+                    new LogRecord.VersionName(document.getDocumentId(), request.seq(), request.name(), key),
                     () -> respond.accept(new DocumentResponse.Committed(request.seq())));
         }
     }

@@ -1,6 +1,7 @@
 package dev.lattice.sequencer.link;
 
 import dev.lattice.protocol.Feature;
+import dev.lattice.protocol.RequestKey;
 import dev.lattice.protocol.cluster.StoredRevocation;
 import dev.lattice.protocol.codec.ByteReader;
 import dev.lattice.protocol.link.DocumentRequest;
@@ -13,6 +14,7 @@ import dev.lattice.runtime.budget.Job;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** One request link. Each request is a {@link Job} of its user, from its arrival until its answer is sent. */
 public final class RequestSession implements LinkListener {
@@ -44,15 +46,30 @@ public final class RequestSession implements LinkListener {
         }
         unansweredJobs.put(frame.requestId(), job);
         var respond = new Responder(job, response -> sendResponse(frame, job, response));
-        if (frame.request() instanceof DocumentRequest.IfGeneration conditional) {
-            DocumentRequest innerRequest = DocumentRequest.readFrom(new ByteReader(conditional.request()));
-            checkRequest(frame.documentId(), innerRequest, conditional.generation(), respond);
+        if (frame.request() instanceof DocumentRequest.Keyed keyed) {
+            DocumentRequest innerRequest = DocumentRequest.readFrom(new ByteReader(keyed.request()));
+            context.keyedRequests()
+                    .handleRequest(
+                            frame.documentId(),
+                            keyed.key(),
+                            respond,
+                            keyedRespond -> checkRequest(frame.documentId(), innerRequest, keyed.key(), keyedRespond));
         } else {
-            checkRequest(frame.documentId(), frame.request(), 0, respond);
+            checkRequest(frame.documentId(), frame.request(), null, respond);
         }
     }
 
-    private void checkRequest(String documentId, DocumentRequest request, long generation, Responder respond) {
+    private void checkRequest(String documentId, DocumentRequest request, @Nullable RequestKey key, Responder respond) {
+        if (request instanceof DocumentRequest.IfGeneration conditional) {
+            DocumentRequest innerRequest = DocumentRequest.readFrom(new ByteReader(conditional.request()));
+            checkRequest(documentId, innerRequest, key, conditional.generation(), respond);
+        } else {
+            checkRequest(documentId, request, key, 0, respond);
+        }
+    }
+
+    private void checkRequest(
+            String documentId, DocumentRequest request, @Nullable RequestKey key, long generation, Responder respond) {
         var check = GenerationCheck.forRequest(request, generation);
         if (request instanceof DocumentRequest.SubmitEdit submit) {
 
@@ -61,14 +78,15 @@ public final class RequestSession implements LinkListener {
             check.openDocument(
                     context.shards(),
                     documentId,
-                    document -> handleRequest(documentId, request, respond),
+                    document -> handleRequest(documentId, request, key, respond),
                     respond::accept);
         } else {
-            handleRequest(documentId, request, respond);
+            handleRequest(documentId, request, key, respond);
         }
     }
 
-    private void handleRequest(String documentId, DocumentRequest request, Responder respond) {
+    private void handleRequest(
+            String documentId, DocumentRequest request, @Nullable RequestKey key, Responder respond) {
         if (request instanceof DocumentRequest.Create create) {
             CreateRequest.handleRequest(context, documentId, create, respond);
         } else if (request instanceof DocumentRequest.StagePart part) {
@@ -103,7 +121,7 @@ public final class RequestSession implements LinkListener {
         } else if (request instanceof DocumentRequest.ReadRestoringEdit read) {
             startHistoryRead(documentId, respond, history -> history.readRestoringEdit(read.seq(), read.baseSeq()));
         } else if (request instanceof DocumentRequest.NameVersion name) {
-            LifecycleRequest.handleRequest(context, documentId, respond, lifecycle -> lifecycle.nameVersion(name));
+            LifecycleRequest.handleRequest(context, documentId, respond, lifecycle -> lifecycle.nameVersion(name, key));
         } else if (request instanceof DocumentRequest.Freeze freeze) {
             LifecycleRequest.handleRequest(context, documentId, respond, lifecycle -> lifecycle.freezeDocument(freeze));
         } else if (request instanceof DocumentRequest.ReadFreeze) {

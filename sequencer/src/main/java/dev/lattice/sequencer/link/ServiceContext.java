@@ -17,4 +17,5 @@ public record ServiceContext(
         ConflictWorkers conflictWorkers,
         ShardDirectory directory,
         RevocationRelay revocations,
+        KeyedRequests keyedRequests,
         SequencerMetrics metrics) {}

@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -46,7 +47,9 @@ public final class DocumentLog {
     private final ServedShard shard;
     private final String documentId;
     private final DocumentTasks tasks;
-    private final List<Listener> listeners = new ArrayList<>(2);
+    /** A callback of one listener may add or remove any other. */
+    private final List<Listener> listeners = new CopyOnWriteArrayList<>();
+
     private final RecordOverlay overlay = new RecordOverlay();
     private final ArrayDeque<Waiter> commitWaiters = new ArrayDeque<>(1);
     private @Nullable List<Waiter> openWaiters;
@@ -180,11 +183,11 @@ public final class DocumentLog {
     }
 
     public void announceChecksum(int checksum) {
-        List.copyOf(listeners).forEach(listener -> listener.onChecksum(checksum));
+        listeners.forEach(listener -> listener.onChecksum(checksum));
     }
 
     public void announceConflicts(List<String> users, @Nullable MarkChanges changes) {
-        List.copyOf(listeners).forEach(listener -> listener.onConflictsChanged(users, changes));
+        listeners.forEach(listener -> listener.onConflictsChanged(users, changes));
     }
 
     /** Returns whether {@link #appendRecord} and {@link #awaitCommit} may be called. */
@@ -318,9 +321,8 @@ public final class DocumentLog {
 
     void announceCommit() {
         hasUnannouncedCommit = false;
-        // Backwards, because a listener may remove itself.
-        for (int index = listeners.size() - 1; index >= 0; index--) {
-            listeners.get(index).onCommitted();
+        for (var iterator = listeners.listIterator(listeners.size()); iterator.hasPrevious(); ) {
+            iterator.previous().onCommitted();
         }
         while (!commitWaiters.isEmpty() && commitWaiters.element().index() <= shard.getCommitIndex()) {
             commitWaiters.remove().onSuccess().run();
@@ -343,7 +345,7 @@ public final class DocumentLog {
     }
 
     private void closeListeners(Failure failure) {
-        List.copyOf(listeners).forEach(listener -> listener.onClosed(failure));
+        listeners.forEach(listener -> listener.onClosed(failure));
     }
 
     public DocumentHead getCommittedHead() {

@@ -33,6 +33,7 @@ public final class DocumentApplier implements EntryApplier {
             Map<String, List<DecodedRecord>> recordsByDocument = new LinkedHashMap<>();
             for (LogEntry entry : entries) {
                 LogRecord record = LogRecord.decode(entry.payload());
+                new RequestOutcomes(shard).putOutcome(batch, record);
                 recordsByDocument
                         .computeIfAbsent(record.documentId(), documentId -> new ArrayList<>())
                         .add(new DecodedRecord(record, entry.payload(), entry.index()));

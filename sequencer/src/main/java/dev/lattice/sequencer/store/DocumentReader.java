@@ -3,6 +3,7 @@ package dev.lattice.sequencer.store;
 import dev.lattice.ot.Document;
 import dev.lattice.ot.InvalidDeltaException;
 import dev.lattice.protocol.Entry;
+import dev.lattice.protocol.RequestKey;
 import dev.lattice.protocol.StagedContent;
 import dev.lattice.protocol.codec.ByteChunks;
 import dev.lattice.protocol.codec.ByteReader;
@@ -11,6 +12,7 @@ import dev.lattice.protocol.codec.ContentCodec;
 import dev.lattice.protocol.codec.DeltaCodec;
 import dev.lattice.protocol.codec.MalformedDataException;
 import dev.lattice.protocol.history.Author;
+import dev.lattice.protocol.link.DocumentResponse;
 import dev.lattice.runtime.budget.BudgetException;
 import dev.lattice.runtime.budget.Job;
 import dev.lattice.runtime.storage.KeyValueReader;
@@ -20,6 +22,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -325,6 +328,11 @@ public final class DocumentReader {
             names.pollFirstEntry();
         }
         return names;
+    }
+
+    /** Returns the logged answer to the request with {@code requestKey}. */
+    public Optional<DocumentResponse> findLoggedResponse(RequestKey requestKey) {
+        return new RequestOutcomes(shard).findResponse(store, overlay, requestKey);
     }
 
     public ConflictReader getConflicts() {

@@ -3,12 +3,15 @@ package dev.lattice.sequencer.store;
 import dev.lattice.ot.InvalidDeltaException;
 import dev.lattice.ot.Schema;
 import dev.lattice.protocol.Originals;
+import dev.lattice.protocol.RequestKey;
 import dev.lattice.protocol.codec.ByteReader;
 import dev.lattice.protocol.codec.ByteWriter;
 import dev.lattice.protocol.codec.MalformedDataException;
 import dev.lattice.protocol.history.Author;
+import dev.lattice.protocol.link.DocumentResponse;
 import dev.lattice.runtime.storage.KeyValueReader.KeyValue;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The payload of a shard log entry: a format version, a kind, the document ID, then the fields of that kind. */
 public sealed interface LogRecord {
@@ -48,7 +51,14 @@ public sealed interface LogRecord {
                         new ClientKey(reader.readString(), reader.readString()),
                         ClientRecord.readFrom(reader));
             case AuthorName.KIND -> new AuthorName(documentId, Author.readFrom(reader));
-            case VersionName.KIND -> new VersionName(documentId, reader.readVarint(), reader.readString());
+            case VersionName.KIND ->
+                new VersionName(
+                        documentId,
+                        reader.readVarint(),
+                        reader.readString(),
+                        reader.hasRemaining() ? RequestKey.readFrom(reader) : null);
+            case RequestRefusal.KIND ->
+                new RequestRefusal(documentId, RequestKey.readFrom(reader), DocumentResponse.readFrom(reader));
             case ConflictReport.KIND -> new ConflictReport(documentId, StoredMark.readFrom(reader));
             case CheckCompletion.KIND -> new CheckCompletion(documentId, reader.readVarint());
             case ConflictResolution.KIND -> new ConflictResolution(documentId, reader.readVarint());
@@ -198,16 +208,40 @@ public sealed interface LogRecord {
         }
     }
 
-    /** Sets the name of version {@code seq}, or removes it if {@code name} is empty. */
-    record VersionName(String documentId, long seq, String name) implements LogRecord {
+    /** Sets the name of version {@code seq}, or removes it if {@code name} is empty. It is also the outcome of {@code requestKey}. */
+    record VersionName(
+            String documentId,
+            long seq,
+            String name,
+            @Nullable RequestKey requestKey) implements LogRecord {
         private static final int KIND = 4;
+
+        public VersionName(String documentId, long seq, String name) {
+            this(documentId, seq, name, null);
+        }
 
         @Override
         public byte[] encode() {
-            return startRecord(KIND, documentId, name.length())
+            ByteWriter writer = startRecord(KIND, documentId, name.length())
                     .writeVarint(seq)
-                    .writeString(name)
-                    .toByteArray();
+                    .writeString(name);
+            if (requestKey != null) {
+                requestKey.writeTo(writer);
+            }
+            return writer.toByteArray();
+        }
+    }
+
+    /** Every later attempt of {@code requestKey} gets {@code response}. The document need not exist. */
+    record RequestRefusal(String documentId, RequestKey requestKey, DocumentResponse response) implements LogRecord {
+        private static final int KIND = 32;
+
+        @Override
+        public byte[] encode() {
+            ByteWriter writer = startRecord(KIND, documentId, 256);
+            requestKey.writeTo(writer);
+            response.writeTo(writer);
+            return writer.toByteArray();
         }
     }
 

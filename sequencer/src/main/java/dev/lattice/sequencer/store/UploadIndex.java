@@ -23,7 +23,8 @@ public record UploadIndex(int shard) {
     public Optional<String> findIdleUpload(KeyValueReader store, String afterDocumentId, long maxLogIndex) {
         int prefixLength = createKey("").length;
         List<String> documentIds = new ArrayList<>(1);
-        store.scanRange(createKey(afterDocumentId + '\0'), createEndKey(), stored -> {
+        // IDs have no control characters, and a second zero byte starts the keys of RequestOutcomes.
+        store.scanRange(createKey(afterDocumentId + '\1'), createEndKey(), stored -> {
             if (StoredFormat.openValue(stored.value()).readVarint() <= maxLogIndex) {
                 byte[] key = stored.key();
                 documentIds.add(new String(key, prefixLength, key.length - prefixLength, StandardCharsets.UTF_8));

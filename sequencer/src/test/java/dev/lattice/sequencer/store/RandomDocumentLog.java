@@ -8,10 +8,12 @@ import dev.lattice.protocol.Conflict;
 import dev.lattice.protocol.Entry;
 import dev.lattice.protocol.ErrorCode;
 import dev.lattice.protocol.Originals;
+import dev.lattice.protocol.RequestKey;
 import dev.lattice.protocol.StagedContent;
 import dev.lattice.protocol.codec.DeltaCodec;
 import dev.lattice.protocol.history.Author;
 import dev.lattice.runtime.storage.KeyValueReader;
+import dev.lattice.sequencer.shard.Failures;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -53,7 +55,7 @@ final class RandomDocumentLog {
             records.add(
                     switch (random.nextInt(4)) {
                         case 0 -> new LogRecord.UploadExpiry(documentId);
-                        case 1 -> new LogRecord.VersionName(documentId, 1, "");
+                        case 1 -> random.nextBoolean() ? createRefusal() : new LogRecord.VersionName(documentId, 1, "");
                         default -> new LogRecord.ContentPart(documentId, 100 + count, 0, new byte[10]);
                     });
         }
@@ -120,10 +122,15 @@ final class RandomDocumentLog {
                 originalsSeq == seq ? new Originals(new byte[] {1}, 1) : Originals.NONE));
     }
 
+    private LogRecord createRefusal() {
+        return new LogRecord.RequestRefusal(
+                documentId, new RequestKey(0, random.nextLong()), Failures.createNotFound(documentId));
+    }
+
     private LogRecord createUnnumberedRecord() {
         long versionSeq = random.nextLong(seq) + 1;
         int id = random.nextInt(3) + 1;
-        return switch (random.nextInt(7)) {
+        return switch (random.nextInt(9)) {
             case 0 -> new LogRecord.AuthorName(documentId, new Author("user", "Name " + id));
             case 1 -> new LogRecord.VersionName(documentId, versionSeq, id == 1 ? "" : "Draft " + id);
             case 2 ->
@@ -133,6 +140,8 @@ final class RandomDocumentLog {
             case 4 ->
                 originalsSeq == 0 ? createUnnumberedRecord() : new LogRecord.CheckCompletion(documentId, originalsSeq);
             case 5 -> new LogRecord.UploadExpiry(documentId);
+            case 6 -> createRefusal();
+            case 7 -> new LogRecord.VersionName(documentId, versionSeq, "Keyed", new RequestKey(0, random.nextLong()));
             default ->
                 new LogRecord.ClientClosure(
                         documentId,

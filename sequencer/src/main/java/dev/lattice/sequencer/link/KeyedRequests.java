@@ -1,0 +1,92 @@
+package dev.lattice.sequencer.link;
+
+import dev.lattice.protocol.ErrorCode;
+import dev.lattice.protocol.RequestKey;
+import dev.lattice.protocol.link.DocumentResponse;
+import dev.lattice.protocol.link.DocumentResponse.Failure;
+import dev.lattice.sequencer.shard.DocumentLog;
+import dev.lattice.sequencer.shard.Failures;
+import dev.lattice.sequencer.shard.ServedShards;
+import dev.lattice.sequencer.shard.TaskClass;
+import dev.lattice.sequencer.store.LogRecord;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.function.Consumer;
+
+/**
+ * Gives all attempts of a write one outcome, however late they arrive. They run one at a time, and a permanent refusal is
+ * committed before it is reported. Of the successes, only a version's name is logged with its key: repeating any other
+ * changes nothing.
+ */
+public final class KeyedRequests {
+    private final ServedShards shards;
+    private final Set<RequestKey> runningKeys = new HashSet<>();
+
+    public KeyedRequests(ServedShards shards) {
+        this.shards = shards;
+    }
+
+    /** Runs {@code handler}, unless another attempt with {@code key} has an outcome. */
+    void handleRequest(String documentId, RequestKey key, Responder respond, Consumer<Responder> handler) {
+        if (!runningKeys.add(key)) {
+            // The gateway repeats the request.
+            respond.accept(new Failure(ErrorCode.UNAVAILABLE, "Another attempt of this request is running", 0));
+            return;
+        }
+        var finish = new Responder(respond.job(), response -> {
+            runningKeys.remove(key);
+            respond.accept(response);
+        });
+        Consumer<Failure> onFailure = failure -> {
+            if (failure.code() == ErrorCode.DOCUMENT_DELETED) {
+                // No attempt can change the document now, and a repeated deletion succeeds.
+                handler.accept(finish);
+            } else {
+                finish.accept(failure);
+            }
+        };
+        shards.openDocument(
+                documentId, document -> new Attempt(document, key, finish).start(handler, onFailure), onFailure);
+    }
+
+    /** As a listener, it keeps the document open while the handler runs. */
+    private record Attempt(DocumentLog document, RequestKey key, Responder respond) implements DocumentLog.Listener {
+        void start(Consumer<Responder> handler, Consumer<Failure> onFailure) {
+            document.awaitCommit(
+                    () -> document.getTasks()
+                            .readCommitted(
+                                    respond.job(),
+                                    TaskClass.LOOKUP,
+                                    reader -> reader.findLoggedResponse(key),
+                                    logged -> logged.ifPresentOrElse(respond, () -> runHandler(handler)),
+                                    onFailure),
+                    onFailure);
+        }
+
+        @Override
+        public void onClosed(Failure failure) {
+            // The handler's own operation fails, and answers the request.
+        }
+
+        private void runHandler(Consumer<Responder> handler) {
+            document.addListener(this);
+            handler.accept(new Responder(respond.job(), response -> {
+                reportResponse(response);
+                document.removeListener(this);
+            }));
+        }
+
+        private void reportResponse(DocumentResponse response) {
+            if (!(response instanceof Failure failure)
+                    || failure.code().isRetryable()
+                    || document.isDeletionCommitted()) {
+                respond.accept(response);
+            } else if (document.canAppend()) {
+                document.appendRecord(new LogRecord.RequestRefusal(document.getDocumentId(), key, failure));
+                document.awaitCommit(() -> respond.accept(failure), respond::accept);
+            } else {
+                respond.accept(Failures.createBacklogFull());
+            }
+        }
+    }
+}
