@@ -130,9 +130,11 @@ export class EditorBinding {
     const undo = () => (this.undo(), true);
     const redo = () => (this.redo(), true);
     // The browser's own menus would otherwise undo changes of the DOM, remote ones included.
-    const beforeinput = (_view: EditorView, event: InputEvent) => {
+    const beforeinput = (view: EditorView, event: InputEvent) => {
       if (!event.inputType.startsWith("history")) return false;
       event.preventDefault();
+      // Chromium has one undo stack per frame, and sends the event here once the focused field has no step left.
+      if (!view.hasFocus()) return true;
       return event.inputType === "historyUndo" ? undo() : redo();
     };
     return [

@@ -11,6 +11,7 @@ import { closeWholeLines, cutWholeLines, NumberingSerializer, serializeText } fr
 import { draggedRangeField, draggedRangeKey, getDraggedRange, recordDraggedRange } from "./dragged-range.js";
 import { type ConvertedHtml, convertHtmlToDelta } from "./html-to-delta.js";
 import { describeRenumbering, DROPPED_FILES } from "./paste-conversions.js";
+import { isUnescapedText, restoreEdgeSpaces } from "./plain-text.js";
 
 export interface ClipboardOptions {
   /** Called after each paste or drop, with a sentence for each thing that it omitted, converted or renumbered. */
@@ -78,7 +79,8 @@ class PasteHandler {
 
   handlePaste(view: EditorView, event: ClipboardEvent, slice: Slice): void {
     const { selection, tr } = view.state;
-    this.#insertLines(view, getLines(slice), event.clipboardData, (lines, hasWholeLines) =>
+    const pastedLines = this.#readLines(view, slice, event.clipboardData, selection.$from);
+    this.#insertLines(view, pastedLines, event.clipboardData, (lines, hasWholeLines) =>
       pasteLines(tr, selection, lines, hasWholeLines)
         .scrollIntoView()
         .setMeta("paste", true)
@@ -94,13 +96,28 @@ class PasteHandler {
     const range = view.dragging ? getDraggedRange(view.state) : null;
     if (range && isMove && position >= range.from && position <= range.to) return;
     // `slice` is the selection as it was when the drag started, without the remote edits since then.
-    const currentSlice = range ? doc.slice(range.from, range.to, true) : slice;
+    const droppedLines = range
+      ? getLines(doc.slice(range.from, range.to, true))
+      : this.#readLines(view, slice, event.dataTransfer, doc.resolve(position));
     view.focus();
-    this.#insertLines(view, getLines(currentSlice), event.dataTransfer, (lines, hasWholeLines) => {
+    this.#insertLines(view, droppedLines, event.dataTransfer, (lines, hasWholeLines) => {
       const removedRange = range && isMove ? range : undefined;
       const dropContent = (range?.hasWholeLines ?? hasWholeLines) ? dropWholeLines : dropLines;
       return dropContent(tr, position, lines, removedRange).setMeta("uiEvent", "drop");
     });
+  }
+
+  /** Returns the lines to insert at `$position` for `data`, which ProseMirror has parsed to `slice`. */
+  #readLines(view: EditorView, slice: Slice, data: DataTransfer | null, $position: ResolvedPos): readonly Node[] {
+    if (!this.#source?.isForeign || data === null) return getLines(slice);
+    const text = data.getData("text/plain");
+    if (isUnescapedText(data.getData("text/html"), text)) {
+      this.#source = null;
+      return getLines(parseText(text, $position, true, view));
+    }
+    const lines = getLines(slice);
+    const isDropped = this.#source.conversions.size > 0 && lines.every((line) => line.content.size === 0);
+    return this.#source.hasWholeLines || isDropped ? lines : restoreEdgeSpaces(lines, text);
   }
 
   #insertLines(

@@ -287,6 +287,13 @@ function readReplacementText(element: Element, style: Style): string | null {
   // Word writes tabs and runs of ordinary spaces as no-break spaces in a marked span.
   const tabCount = /^\d\d?$/.exec(style.get("mso-tab-count") ?? "")?.[0];
   if (tabCount !== undefined) return "\t".repeat(Number(tabCount));
-  if (!style.has("mso-spacerun")) return null;
+  // Chromium and Safari do so for a space at either end of a text node.
+  const isConvertedSpace =
+    element.matches("span.Apple-converted-space") ||
+    (element.localName === "span" &&
+      !element.hasAttributes() &&
+      element.childElementCount === 0 &&
+      element.textContent === "\u00a0");
+  if (!style.has("mso-spacerun") && !isConvertedSpace) return null;
   return element.textContent.replace(COLLAPSIBLE_WHITESPACE, " ").replaceAll("\u00a0", " ");
 }

@@ -62,3 +62,31 @@ test("the caret stays in the paragraph whose format is undone", async ({ scenari
 
   await scenario.expectConvergence(editor, new Delta().insert("oneX\ntwo\n"));
 });
+
+test.for(["link dialog", "version preview"])(
+  "Ctrl+Z in the %s leaves the document unchanged",
+  async (target, { scenario }) => {
+    const { editor } = await scenario.start("Pay\n", { user: "operator" });
+    const { page } = editor;
+    await editor.select(3);
+    await editor.type(" 500");
+    await scenario.expectConvergence(editor, "Pay 500\n");
+    if (target === "link dialog") {
+      await editor.press("Mod+k");
+      await page.getByRole("dialog").waitFor();
+      await editor.type("exmple");
+    } else {
+      await editor.clickButton("History");
+      await page
+        .getByRole("button", { name: /^Version / })
+        .first()
+        .click();
+      await page.locator(".redline").waitFor();
+    }
+
+    await editor.press("Mod+z", "Mod+z", "Mod+z");
+    await editor.clickButton(target === "link dialog" ? "Cancel" : "Back to document");
+
+    await scenario.expectConvergence(editor, "Pay 500\n");
+  },
+);

@@ -121,6 +121,19 @@ export class EditorWindow {
     }, Object.entries(dataByType));
   }
 
+  /** Like `paste`, through the browser's clipboard and with real keys. */
+  async pasteFromClipboard(dataByType: Record<string, string>): Promise<void> {
+    await this.page.evaluate((entries) => {
+      const writeClipboard = (event: ClipboardEvent) => {
+        for (const [type, data] of entries) event.clipboardData!.setData(type, data);
+        event.preventDefault();
+        event.stopPropagation();
+      };
+      addEventListener("copy", writeClipboard, { capture: true, once: true });
+    }, Object.entries(dataByType));
+    await this.press("Mod+c", "Mod+v");
+  }
+
   /** Returns what a copy of the selection puts on the clipboard, by MIME type. */
   copy(): Promise<Record<string, string>> {
     return this.textbox.evaluate((root) => {
