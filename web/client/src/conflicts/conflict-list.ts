@@ -82,8 +82,11 @@ export class ConflictList {
   }
 
   addCollision(overlap: Overlap): void {
+    const last = this.#collisions.at(-1);
+    // Several checks may find one collision.
+    if (last?.user === overlap.user && last.start <= overlap.start && overlap.end <= last.end) return;
     this.#collisions.push({ ...overlap, clientSeq: this.#state.nextClientSeq - 1 });
-    this.#storeCollisions();
+    queueMicrotask(() => this.#storeCollisions());
   }
 
   dismissConflict(id: string): void {

@@ -1,5 +1,5 @@
-import { Delta } from "./delta.js";
-import { Edit, getOpLength } from "./edit.js";
+import { findPartitionIndex } from "../util/binary-search.js";
+import { type Edit, getOpLength } from "./edit.js";
 
 /** A maximal part of an edit without a retain: it replaces `[from, to)` of the base by `text`. */
 export interface Hunk {
@@ -30,8 +30,10 @@ export function getHunks(edit: Edit): Hunk[] {
   return hunks;
 }
 
-export function createDeletion(index: number, length: number): Edit {
-  return Edit.fromOps(new Delta().retain(index).delete(length).chop().ops);
+/** Like `Edit.transformPosition` for the edit with `hunks`, in O(log n). */
+export function transformIndex(hunks: readonly Hunk[], index: number, staysBeforeInsert = true): number {
+  const hunk = hunks[findPartitionIndex(hunks, ({ from }) => from < index + (staysBeforeInsert ? 0 : 1)) - 1];
+  return hunk === undefined ? index : hunk.resultIndex + hunk.text.length + Math.max(index - hunk.to, 0);
 }
 
 export interface Range {

@@ -1,6 +1,9 @@
 /** A letter, a digit or a separator inside a number. In scripts without spaces, each character stands alone. */
 const WORD_CHARACTER = /(?![\p{sc=Han}\p{sc=Hiragana}\p{sc=Katakana}])[\p{L}\p{M}\p{N}]|(?<=\p{N})[.,'’](?=\p{N})/u;
 const WORD_CHARACTER_AT_INDEX = new RegExp(WORD_CHARACTER, "uy");
+const WORDS = new RegExp(`(?:${WORD_CHARACTER.source}){1,64}|\\p{L}`, "gu");
+/** Keeps a search in repetitive text linear. */
+const MAX_OCCURRENCE_COUNT = 64;
 
 function isInWord(text: string, offset: number): boolean {
   WORD_CHARACTER_AT_INDEX.lastIndex = offset;
@@ -20,26 +23,24 @@ export function endsWithWord(text: string): boolean {
 }
 
 /**
- * Returns the part of `restoredText` that `otherText`, which was inserted at the same index, repeats. The texts must be
- * equal, or one must consist of whole words of the other: `10` is no part of `100`.
+ * Returns whether `otherText`, which was inserted at the index of `restoredText`, restores that text too. It must be equal,
+ * because typed text can contain the same words by chance. The restore of a version may contain it as whole words.
  */
-export function selectDuplicate(restoredText: string, otherText: string): [start: number, end: number] | null {
-  const { length } = restoredText;
-  if (restoredText === otherText) return [0, length];
-  for (
-    let offset = otherText.indexOf(restoredText);
-    offset >= 0;
-    offset = otherText.indexOf(restoredText, offset + 1)
-  ) {
-    if (hasWholeWordsAt(otherText, restoredText, offset)) return [0, length];
+export function restoresText(otherText: string, restoredText: string, isVersionRestore: boolean): boolean {
+  if (otherText === restoredText) return true;
+  if (!isVersionRestore || !hasWord(restoredText)) return false;
+  const isBoundary = (index: number) => !isInWord(otherText, index - 1) || !isInWord(otherText, index);
+  for (let count = 0, offset = -1; count < MAX_OCCURRENCE_COUNT; count++) {
+    offset = otherText.indexOf(restoredText, offset + 1);
+    if (offset < 0) break;
+    if (isBoundary(offset) && isBoundary(offset + restoredText.length)) return true;
   }
-  const offset = [0, length - otherText.length].find((start) => hasWholeWordsAt(restoredText, otherText, start));
-  return offset === undefined ? null : [offset, offset + otherText.length];
+  return false;
 }
 
-function hasWholeWordsAt(text: string, part: string, offset: number): boolean {
-  const isBoundary = (index: number) => !isInWord(text, index - 1) || !isInWord(text, index);
-  return text.startsWith(part, offset) && isBoundary(offset) && isBoundary(offset + part.length) && hasWord(part);
+export function haveCommonWord(left: string, right: string): boolean {
+  const leftWords = new Set(left.match(WORDS));
+  return right.match(WORDS)?.some((word) => leftWords.has(word)) ?? false;
 }
 
 /** Returns how far the first and the last word of `text` extend into the text `before` and `after` it. */

@@ -30,12 +30,12 @@ export class InitialLoad {
     if (!this.#hasContent) this.#timer.setDelay(this.#timeoutMillis);
   }
 
-  /** If `recovery` fails, the document stops and calls `fail`. */
+  /** A failure of `recovery` that stops the document calls `fail` first. */
   handleContent(recovery: Promise<void> | undefined): void {
     this.#hasContent = true;
     this.#timer.setDelay(MAX_RECOVERY_WAIT_MILLIS);
     if (recovery === undefined) this.#completion.resolve();
-    else recovery.then(() => this.#completion.resolve()).catch(() => undefined);
+    else void recovery.catch(() => undefined).then(() => this.#completion.resolve());
   }
 
   fail(error: LatticeError): void {

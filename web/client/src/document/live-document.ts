@@ -68,7 +68,8 @@ export class LiveDocument extends Emitter<Api.DocumentEvents> implements Api.Lat
     this.#session = new Session(platform, settings, id, this.#state, this);
     this.#selection = new SelectionPublisher(this.#state, this.#session.stream);
     this.#participants = presence ? new ParticipantTracker(this.#state, (isNew) => this.#reportPresence(isNew)) : null;
-    this.#recordWriter = settings.store && new RecordWriter(settings.store, this.#storeMonitor, this.#state, this);
+    this.#recordWriter =
+      settings.store && new RecordWriter(platform, settings.store, this.#storeMonitor, this.#state, this);
   }
 
   get seq(): number {
@@ -278,7 +279,7 @@ export class LiveDocument extends Emitter<Api.DocumentEvents> implements Api.Lat
   handleOwnEntry(logged: Edit, expected: Edit): void {
     this.#copy.applyOwnEntry(logged, expected);
     this.#state.recentEntries.addEntry(logged);
-    this.#editor.handleOwnEntry();
+    this.#editor.handleOwnEntry(logged);
     this.#selection.handleAcknowledgement();
     if (this.#state.pendingEdits.length === 0) void this.#recordWriter?.requestWrite();
   }
@@ -322,7 +323,7 @@ export class LiveDocument extends Emitter<Api.DocumentEvents> implements Api.Lat
 
   handleBatchEnd(): void {
     this.#conflicts.handleBatchEnd();
-    this.#editor.watcher.handleBatchEnd();
+    this.#editor.handleBatchEnd();
     this.#participants?.reportChanges();
     this.#reportStatus();
   }
@@ -341,8 +342,9 @@ export class LiveDocument extends Emitter<Api.DocumentEvents> implements Api.Lat
   }
 
   handleFailure(error: LatticeError): void {
-    this.#stop(error);
+    // The write starts after this call. A "status" listener may close the document, which ends further requests.
     if (this.#state.pendingEdits.length > 0) void this.#recordWriter?.requestWrite();
+    this.#stop(error);
     this.emit("error", error);
   }
 

@@ -1,5 +1,6 @@
 import type { ConflictList } from "../conflicts/conflict-list.js";
 import { findUndisplayedOverlaps } from "../conflicts/editor-rebase.js";
+import { PendingChoices } from "../conflicts/pending-choices.js";
 import { RestoredRanges } from "../conflicts/restored-ranges.js";
 import { WordWatcher } from "../conflicts/word-watcher.js";
 import { Delta, type DeltaLike } from "../delta/delta.js";
@@ -39,6 +40,7 @@ export class LocalEditor {
   readonly lineFormats: LineFormatKeeper;
   readonly watcher: WordWatcher;
   readonly #restored: RestoredRanges;
+  readonly #choices: PendingChoices;
   readonly #state: SyncState;
   readonly #copy: LocalCopy;
   readonly #conflicts: ConflictList;
@@ -62,7 +64,8 @@ export class LocalEditor {
       handleOverlap: (overlap) => listener.handleOverlap(overlap),
       handleCollision: (overlap) => conflicts.addCollision(overlap),
     });
-    this.#restored = new RestoredRanges(copy.readRange);
+    this.#restored = new RestoredRanges(state, copy.readRange, this.watcher);
+    this.#choices = new PendingChoices(state, copy, (overlap) => this.watcher.reportCollision(overlap));
     this.#state = state;
     this.#copy = copy;
     this.#conflicts = conflicts;
@@ -81,8 +84,9 @@ export class LocalEditor {
   applyHistoryStep(direction: UndoDirection): Delta | null {
     const application = this.history.applyStep(direction, (edit) => this.#listener.validateEdit({ ops: edit.toOps() }));
     if (application === null) return null;
-    const { edit, overlaps } = application;
+    const { edit, overlaps, substitutes } = application;
     if (!edit.isEmpty) void this.#publishEdit(edit, { isRestoring: true, overlaps });
+    for (const substitute of substitutes) this.#restored.watchSubstitute(substitute);
     return edit.toDelta();
   }
 
@@ -104,7 +108,7 @@ export class LocalEditor {
         .concat(wording.content),
     );
     this.history.recordEdit(edit, "step");
-    void this.#publishEdit(edit, { isRestoring: true });
+    this.#choices.trackChoice(conflict, wording.text, () => void this.#publishEdit(edit, { isRestoring: true }));
     return edit.toDelta();
   }
 
@@ -123,10 +127,10 @@ export class LocalEditor {
     }
     if (logged.deletedLength > local.deletedLength) this.#checkSharedCut(local);
     this.#copy.applyEntry(logged);
-    this.#followEdit(local, author.user);
-    const duplicates = this.#restored.findDuplicates(local);
-    if (duplicates === null) this.watcher.handleRemoteEntry(author, logged, local);
-    else this.watcher.transformWords(local);
+    this.#followEdit(local, author);
+    this.#choices.handleRemoteEntry(author.user, logged);
+    this.watcher.handleRemoteEntry(author, logged, local);
+    const duplicates = this.#restored.findDuplicates(author, local);
     if ((duplicates === null && repair === null) || !this.#listener.isEditable) return local;
     if (duplicates !== null && repair !== null) Edit.transformPair(duplicates.clone(), repair);
     const correction = Edit.composeAll([duplicates ?? [], repair ?? []].flat());
@@ -136,15 +140,22 @@ export class LocalEditor {
     return local.compose(correction);
   }
 
-  handleOwnEntry(): void {
+  handleOwnEntry(logged: Edit): void {
+    this.#choices.handleOwnEntry(logged);
     this.#restored.removeRangesBefore(this.#state.firstPendingClientSeq);
+  }
+
+  handleBatchEnd(): void {
+    this.watcher.handleBatchEnd();
+    this.#restored.handleBatchEnd();
   }
 
   /** Call when the content was replaced, or pending edits were removed. */
   reset(): void {
     this.history.clear();
     this.watcher.clear();
-    this.#restored.removeRangesBefore(Infinity);
+    this.#restored.clear();
+    this.#choices.clear();
   }
 
   /** Call if a pending edit and `local` delete the same text. If one is a cut, its paste would revert the other. */
@@ -153,8 +164,8 @@ export class LocalEditor {
     if (edits.some(({ deletedLength }) => deletedLength >= MIN_CUT_LENGTH)) this.#state.originals.requestCheck();
   }
 
-  #followEdit(edit: Edit, user: string | null): void {
-    this.history.followEdit(edit, user);
+  #followEdit(edit: Edit, author: Author | null): void {
+    this.history.followEdit(edit, author);
     this.#restored.transformRanges(edit);
     this.#conflicts.transformCollisions(edit);
   }

@@ -53,5 +53,9 @@ export const browserPlatform: Platform = {
     };
     port2.postMessage(null);
   },
+  addUnloadListener(listener) {
+    addEventListener("pagehide", listener);
+    return () => removeEventListener("pagehide", listener);
+  },
   createDefaultStore: () => new IndexedDbStore(),
 };

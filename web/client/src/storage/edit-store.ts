@@ -25,6 +25,11 @@ export interface StoredEdits {
 export interface RecordLock {
   /** Replaces the record atomically, or deletes it if `edits` is null. Resolves when that is durable. */
   write(edits: StoredEdits | null): Promise<void>;
+  /**
+   * Replaces the record before it returns, and takes precedence over the writes in progress. It is called when the page
+   * may unload before they finish.
+   */
+  writeSync?(edits: StoredEdits): void;
   release(): void;
 }
 

@@ -1,6 +1,7 @@
 import { openDB, type IDBPDatabase } from "idb";
 import { createRandomId } from "../util/random.js";
 import type { AbandonedRecord, EditStore, RecordLock, StoredEdits } from "./edit-store.js";
+import { listUnloadRecordNames, UnloadRecord } from "./unload-records.js";
 
 const OBJECT_STORE = "unsavedEdits";
 
@@ -20,11 +21,12 @@ export class IndexedDbStore implements EditStore {
     this.#databaseName = databaseName;
   }
 
-  async createRecord(user: string, documentId: string): Promise<RecordLock> {
+  /** Resolves before the Web Lock is granted, so that `writeSync` is available in the task of the first edit. */
+  createRecord(user: string, documentId: string): Promise<RecordLock> {
     const key: RecordKey = [user, documentId, createRandomId()];
-    const lock = await this.#tryLockRecord(key);
-    if (lock === null) throw new Error(`The new record ${JSON.stringify(key)} is already locked`);
-    return lock;
+    return Promise.resolve(
+      this.#createLock(key, new UnloadRecord(this.#formatName(key)), this.#requestWebLock(key, {})),
+    );
   }
 
   async claimAbandonedRecords(user: string, documentId: string): Promise<AbandonedRecord[]> {
@@ -32,16 +34,22 @@ export class IndexedDbStore implements EditStore {
     // An array sorts after every string, so this range holds every record ID.
     const keys = await database.getAllKeys(OBJECT_STORE, IDBKeyRange.bound([user, documentId], [user, documentId, []]));
     const records: AbandonedRecord[] = [];
-    for (const key of keys) {
-      const lock = await this.#tryLockRecord(key);
-      if (lock === null) continue;
-      // Read only under the lock: the previous holder may have changed or deleted the record since it was listed.
-      const edits = await database.get(OBJECT_STORE, key).catch((error: unknown) => {
-        for (const held of [lock, ...records.map((record) => record.lock)]) held.release();
+    // A key that is in both lists is locked at its second occurrence.
+    for (const key of [...keys, ...this.#listUnloadKeys(user, documentId)]) {
+      const release = await this.#requestWebLock(key, { ifAvailable: true });
+      if (release === null) continue;
+      try {
+        // Read only under the lock: the previous holder may have changed or deleted the record since it was listed.
+        const storedEdits = await database.get(OBJECT_STORE, key);
+        const unloadRecord = new UnloadRecord(this.#formatName(key));
+        const edits = unloadRecord.readEdits() ?? storedEdits;
+        if (edits === undefined) release();
+        else records.push({ lock: this.#createLock(key, unloadRecord, Promise.resolve(release)), edits });
+      } catch (error) {
+        release();
+        for (const { lock } of records) lock.release();
         throw error;
-      });
-      if (edits === undefined) lock.release();
-      else records.push({ lock, edits });
+      }
     }
     return records;
   }
@@ -49,20 +57,43 @@ export class IndexedDbStore implements EditStore {
   /** Returns whether any user has a record for `documentId`, held or not. */
   async hasRecords(documentId: string): Promise<boolean> {
     const keys = await (await this.#openDatabase()).getAllKeys(OBJECT_STORE);
-    return keys.some((key) => key[1] === documentId);
+    return [...keys, ...this.#listUnloadKeys()].some((key) => key[1] === documentId);
   }
 
-  #tryLockRecord(key: RecordKey): Promise<RecordLock | null> {
+  /** Returns the name of a record's Web Lock and of its `UnloadRecord`. */
+  #formatName(key: readonly string[]): string {
+    return JSON.stringify([this.#databaseName, ...key]);
+  }
+
+  #listUnloadKeys(...keyPrefix: string[]): RecordKey[] {
+    const names = listUnloadRecordNames(`${this.#formatName(keyPrefix).slice(0, -1)},`);
+    return names.map((name) => (JSON.parse(name) as string[]).slice(1) as RecordKey);
+  }
+
+  /** Resolves with the function that releases the lock, or with null if it is not available. */
+  #requestWebLock(key: RecordKey, options: LockOptions): Promise<(() => void) | null> {
     return new Promise((resolve, reject) => {
       const holdLock = (lock: Lock | null) =>
         new Promise<void>((release) => {
           if (lock === null) release();
-          resolve(lock && { write: (edits) => this.#writeRecord(key, edits), release });
+          resolve(lock && release);
         });
-      navigator.locks
-        .request(JSON.stringify([this.#databaseName, ...key]), { ifAvailable: true }, holdLock)
-        .catch(reject);
+      navigator.locks.request(this.#formatName(key), options, holdLock).catch(reject);
     });
+  }
+
+  #createLock(key: RecordKey, unloadRecord: UnloadRecord, webLock: Promise<(() => void) | null>): RecordLock {
+    // Each write reports a failure to lock.
+    let isLockable = true;
+    const settledLock = webLock.catch(() => void (isLockable = false));
+    return {
+      write: (edits) => unloadRecord.supersedeEdits(() => webLock.then(() => this.#writeRecord(key, edits))),
+      writeSync: (edits) => {
+        // Without Web Locks, no page could recover and delete the record.
+        if (isLockable) unloadRecord.writeEdits(edits);
+      },
+      release: () => void settledLock.then((release) => release?.()),
+    };
   }
 
   async #writeRecord(key: RecordKey, edits: StoredEdits | null): Promise<void> {

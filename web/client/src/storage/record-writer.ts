@@ -1,6 +1,7 @@
 import type { Op } from "../delta/delta.js";
 import { createRejection } from "../document/rejection.js";
 import type { LatticeError } from "../errors.js";
+import type { Platform } from "../platform/platform.js";
 import type { SyncState } from "../sync/sync-state.js";
 import type { Rejection } from "../types.js";
 import type { EditStore, RecordLock, StoredEdits } from "./edit-store.js";
@@ -22,21 +23,27 @@ export class RecordWriter {
   readonly #monitor: StoreMonitor;
   readonly #state: SyncState;
   readonly #source: RecordSource;
+  readonly #removeUnloadListener: (() => void) | undefined;
+  #lockRequest: Promise<RecordLock> | null = null;
   #lock: RecordLock | null = null;
   #lastWrite: Promise<boolean> = Promise.resolve(true);
   #isWriteQueued = false;
+  /** Whether the store lacks the state of the last request. */
+  #isDirty = false;
   #isClosed = false;
 
-  constructor(store: EditStore, monitor: StoreMonitor, state: SyncState, source: RecordSource) {
+  constructor(platform: Platform, store: EditStore, monitor: StoreMonitor, state: SyncState, source: RecordSource) {
     this.#store = store;
     this.#monitor = monitor;
     this.#state = state;
     this.#source = source;
+    this.#removeUnloadListener = platform.addUnloadListener?.(() => void this.#flushRecord());
   }
 
   /** Writes the current or a later state, and resolves with whether that succeeded. */
   requestWrite(): Promise<boolean> {
     if (this.#isClosed) return Promise.resolve(false);
+    this.#isDirty = true;
     if (!this.#isWriteQueued) {
       this.#isWriteQueued = true;
       this.#lastWrite = this.#lastWrite.then(() => this.#writeRecord());
@@ -46,17 +53,42 @@ export class RecordWriter {
 
   /** Releases the record after the requested writes, so that the next open can recover it. */
   close(): void {
+    if (this.#isClosed) return;
     this.#isClosed = true;
-    void this.#lastWrite.then(() => this.#lock?.release());
+    this.#removeUnloadListener?.();
+    void this.#flushRecord();
+    this.#lastWrite.then(async () => (await this.#lockRequest)?.release()).catch(() => undefined);
+  }
+
+  /** Stores the current state within this task, because a page that unloads runs no other. */
+  async #flushRecord(): Promise<void> {
+    const record = this.#isDirty ? this.#createRecord() : null;
+    if (record === null) return;
+    try {
+      // Firefox may run no further microtask in a tab that closes.
+      (this.#lock ?? (await this.#acquireLock())).writeSync?.(record);
+    } catch {
+      // The requested write stores the same state if the page stays, and reports a failure of the store.
+    }
+  }
+
+  async #acquireLock(): Promise<RecordLock> {
+    try {
+      return (this.#lock = await (this.#lockRequest ??= this.#store.createRecord(this.#state.user, this.#source.id)));
+    } catch (error) {
+      this.#lockRequest = null;
+      throw error;
+    }
   }
 
   async #writeRecord(): Promise<boolean> {
     this.#isWriteQueued = false;
+    const write = this.#lastWrite;
     const record = this.#createRecord();
-    const outcome = await this.#monitor.runOperation("store unsaved edits", async () => {
-      this.#lock ??= await this.#store.createRecord(this.#state.user, this.#source.id);
-      await this.#lock.write(record);
-    });
+    const outcome = await this.#monitor.runOperation("store unsaved edits", async () =>
+      (await this.#acquireLock()).write(record),
+    );
+    if (outcome !== null && write === this.#lastWrite) this.#isDirty = false;
     return outcome !== null;
   }
 

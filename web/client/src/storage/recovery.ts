@@ -7,7 +7,7 @@ import type { Platform } from "../platform/platform.js";
 import type { Settings } from "../settings.js";
 import { Session } from "../sync/session.js";
 import { SyncState } from "../sync/sync-state.js";
-import type { Rejection } from "../types.js";
+import type { Rejection, Role } from "../types.js";
 import { Deferred } from "../util/deferred.js";
 import { Timer } from "../util/timer.js";
 import { createRandomId } from "../util/random.js";
@@ -18,12 +18,13 @@ import type { StoreMonitor } from "./store-monitor.js";
 /** A tab that crashes announces nothing, so the store is polled. */
 const SCAN_INTERVAL_MILLIS = 1000;
 /** After these failures, a later open with another token can still save the edits, so their record stays. */
-const TOKEN_ERROR_CODES = ["invalid_token", "token_expired", "token_revoked", "user_changed"];
+const TOKEN_ERROR_CODES = ["forbidden", "invalid_token", "token_expired", "token_revoked", "user_changed"];
 const PARTLY_SAVED_MESSAGE = "A copy of this browser profile has saved another version of these edits";
 
 export interface RecoveryListener {
   readonly id: string;
   readonly user: string;
+  readonly role: Role;
   /** Takes over rejections from a record, and resolves with whether they are now stored elsewhere. */
   adoptRejections(rejections: readonly Rejection[]): Promise<boolean>;
   /** `isBusy` or `savedEdits` has changed. */
@@ -74,7 +75,7 @@ export class Recovery {
     return this.#sessions.size > 0;
   }
 
-  /** Resolves when the records found so far are saved or rejected. Rejects if some must stay in the store. */
+  /** Resolves when the records found so far are saved. Rejects if some are rejected or must stay in the store. */
   async waitUntilDone(): Promise<void> {
     await this.#firstScan.promise;
     await Promise.all(this.#completions);
@@ -103,28 +104,41 @@ export class Recovery {
       () => this.#store.claimAbandonedRecords(this.#listener.user, this.#listener.id),
       () => this.#firstScan.resolve(),
     );
-    for (const record of outcome?.result ?? []) {
-      const completion = this.#recoverRecord(record).finally(() => this.#completions.delete(completion));
-      this.#completions.add(completion);
-      completion.catch((error: unknown) => this.#listener.handleRecoveryFailure(error as LatticeError));
-    }
+    for (const record of outcome?.result ?? []) void this.#recoverRecord(record);
     this.#firstScan.resolve();
     if (!this.#isClosed) this.#scanTimer.setDelay(SCAN_INTERVAL_MILLIS);
   }
 
   async #recoverRecord({ lock, edits: record }: AbandonedRecord): Promise<void> {
+    // It settles with the edits, because the store may hang afterwards.
+    const completion = new Deferred<void>();
     let keepsLock = false;
     try {
       if (this.#isClosed) throw createClosedError();
       // A newer SDK in another tab may have written the record.
       if (record.formatVersion > 3) return;
+      // A later open with the role "editor" can save these edits.
+      if (record.edits.length > 0 && this.#listener.role === "viewer") return;
+      this.#completions.add(completion.promise);
       const rejections = record.rejections.map(({ code, message, edits }) =>
         createRejection(code, message, toEdits(edits)),
       );
       const rejection = record.edits.length > 0 ? await this.#saveEdits(record) : null;
-      if (rejection !== null && rejection.deltas.length > 0) rejections.push(rejection);
+      this.#completions.delete(completion.promise);
+      if (rejection === null || rejection.deltas.length === 0) {
+        completion.resolve();
+      } else {
+        rejections.push(rejection);
+        completion.reject(new LatticeError(rejection.code, rejection.message));
+      }
       const isDeletable = rejections.length === 0 || (await this.#listener.adoptRejections(rejections));
       keepsLock = !isDeletable || !(await this.#monitor.runOperation("store unsaved edits", () => lock.write(null)));
+    } catch (cause) {
+      const error = cause as LatticeError;
+      this.#completions.delete(completion.promise);
+      // After "forbidden", the token function has changed to a role that the open document has yet to learn.
+      if (error.code !== "forbidden") this.#listener.handleRecoveryFailure(error);
+      completion.reject(error);
     } finally {
       if (keepsLock && !this.#isClosed) this.#heldLocks.push(lock);
       else lock.release();
@@ -163,9 +177,9 @@ export class Recovery {
           finishSession(createRejection("partly_saved", PARTLY_SAVED_MESSAGE, [expected, ...state.getUnsavedEdits()]));
           return;
         }
-        // An empty edit of the record only carries an original.
-        const isEmpty = record.edits.at(-1 - state.pendingEdits.length)!.length === 0;
-        if (state.seq > headSeqAtOpen! && !isEmpty) savedEdits.push(logged);
+        // Unlike their entries, the record's edits are consecutive. An empty one only carries an original.
+        const recorded = Edit.fromOps(record.edits.at(-1 - state.pendingEdits.length)!);
+        if (state.seq > headSeqAtOpen! && !recorded.isEmpty) savedEdits.push(recorded);
         if (isLast) finishSession(null);
       },
       handleRejection: ({ code, message }, edits) => finishSession(createRejection(code, message, edits)),

@@ -2,6 +2,7 @@
 import { Delta, type Attributes } from "../delta/delta.js";
 import { getOpLength, type Edit, type RangeReader } from "../delta/edit.js";
 import { endsWithWord, startsWithWord } from "../delta/words.js";
+import { isVersionRestore, type Author } from "../protocol/authors.js";
 import type { SpanList } from "./span-list.js";
 import { countSpan, createPlainSpan, isPlain, type Interference, type Span, type Step } from "./span.js";
 
@@ -35,21 +36,21 @@ export function recordEdit(list: SpanList, step: Step, edit: Edit, readBase: Ran
   list.compactIfNeeded();
 }
 
-/** Follows an edit that no step reverts, by `user` or else this copy. */
-export function followEdit(list: SpanList, edit: Edit, user: string | null, tick: number): void {
+/** Follows an edit that no step reverts, by `author` or else this copy. */
+export function followEdit(list: SpanList, edit: Edit, author: Author | null, tick: number): void {
   const spanIndex = list.findSpanIndex(edit.index);
   const span = list.spans[spanIndex]!;
   if (edit.index + edit.baseLength < list.foundStart + span.length && isPlain(span)) {
     list.resizeSpan(spanIndex, edit.lengthChange);
     return;
   }
+  const origin = { user: author?.user ?? null, tick, isRestore: author !== null && isVersionRestore(author) };
   let index = edit.index;
   for (const op of getOpsWithDeletesFirst(edit)) {
     const length = getOpLength(op);
     if (op.insert !== undefined)
-      followInsert(list, index, op.insert as string, { user, tick, hasDeletedContext: false });
-    else if (op.delete !== undefined)
-      followDelete(list, index, index + length, { user, tick, hasDeletedContext: true });
+      followInsert(list, index, op.insert as string, { ...origin, hasDeletedContext: false });
+    else if (op.delete !== undefined) followDelete(list, index, index + length, { ...origin, hasDeletedContext: true });
     else if (op.attributes !== undefined) followFormat(list, index, index + length, op.attributes);
     if (op.delete === undefined) index += length;
   }
@@ -109,6 +110,8 @@ function followInsert(list: SpanList, index: number, text: string, interference:
   const isInside = left?.toggles.some((step) => right.toggles.includes(step)) === true;
   if (left?.deletedRuns === null && (isInside || startsWithWord(text))) left.interference = interference;
   if (right.deletedRuns !== null || isInside || endsWithWord(text)) right.interference = interference;
+  if (left !== undefined) left.adjacentInsert = interference;
+  right.adjacentInsert = interference;
   if (right.deletedRuns !== null || isPlain(right)) list.resizeSpan(spanIndex, text.length);
   else if (left !== undefined && isPlain(left)) list.resizeSpan(spanIndex - 1, text.length);
   else list.insertSpan(spanIndex, createPlainSpan(text.length));

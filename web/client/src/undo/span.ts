@@ -4,6 +4,8 @@ import type { Attributes, Op } from "../delta/delta.js";
 export class Step {
   /** How much the step changes. It is 0 once other edits have left the step without effect. */
   size = 0;
+  /** Whether its own edits cancel each other, as a key and its Backspace do. */
+  isCancelled = false;
   /** Whether the step has left the history. Compaction then removes it from its spans. */
   isDiscarded = false;
 
@@ -24,6 +26,8 @@ export interface Interference {
   readonly user: string | null;
   readonly tick: number;
   readonly hasDeletedContext: boolean;
+  /** Whether its text is known to be restored, and not typed. */
+  readonly isRestore: boolean;
 }
 
 /**
@@ -40,6 +44,8 @@ export interface Span {
   /** From the oldest to the newest. */
   formats: readonly FormatChange[];
   interference: Interference | null;
+  /** The last insert beside the text, also one that joins none of its words. */
+  adjacentInsert: Interference | null;
   /** Set by the `SpanList`. */
   blockIndex: number;
 }
@@ -48,7 +54,15 @@ export interface Span {
 const NONE: readonly never[] = [];
 
 export function createPlainSpan(length: number): Span {
-  return { length, deletedRuns: null, toggles: NONE, formats: NONE, interference: null, blockIndex: 0 };
+  return {
+    length,
+    deletedRuns: null,
+    toggles: NONE,
+    formats: NONE,
+    interference: null,
+    adjacentInsert: null,
+    blockIndex: 0,
+  };
 }
 
 export function isPlain({ deletedRuns, toggles, formats }: Span): boolean {
@@ -65,6 +79,8 @@ export function countSpan({ length, deletedRuns, toggles, formats }: Span, sign:
 /** Returns `spans` without discarded steps and empty spans, and with equal neighbors merged. It reuses their objects. */
 export function compactSpans(spans: readonly Span[]): Span[] {
   const result: Span[] = [];
+  /** The runs of the last merged tombstone. Other arrays of runs may be shared between spans. */
+  let mergedRuns: Op[] = [];
   for (const span of spans) {
     countSpan(span, -1);
     if (span.toggles.length > 0) span.toggles = span.toggles.filter((step) => !step.isDiscarded);
@@ -74,7 +90,11 @@ export function compactSpans(spans: readonly Span[]): Span[] {
     if (previous !== undefined && canMerge(previous, span)) {
       countSpan(previous, -1);
       previous.length += span.length;
-      previous.deletedRuns &&= previous.deletedRuns.concat(span.deletedRuns!);
+      if (previous.deletedRuns !== null) {
+        if (previous.deletedRuns !== mergedRuns) previous.deletedRuns = mergedRuns = [...previous.deletedRuns];
+        for (const run of span.deletedRuns!) mergedRuns.push(run);
+      }
+      previous.adjacentInsert ??= span.adjacentInsert;
       previous.interference ??= span.interference;
       countSpan(previous, 1);
     } else if (span.length > 0 || span.deletedRuns !== null) {

@@ -1,14 +1,18 @@
 import { Delta, type Attributes, type Op } from "../delta/delta.js";
 import { Edit, type RangeReader } from "../delta/edit.js";
+import { getHunks, transformIndex, type Hunk } from "../delta/hunks.js";
 import { appendFormattedRuns, getRunText } from "../delta/runs.js";
-import { selectDuplicate } from "../delta/words.js";
+import { restoresText } from "../delta/words.js";
 import type { Overlap } from "../types.js";
-import { createPlainSpan, type Span, type Step } from "./span.js";
+import { findPartitionIndex } from "../util/binary-search.js";
+import { createPlainSpan, type Interference, type Span, type Step } from "./span.js";
 
 export interface StepApplication {
   readonly edit: Edit;
   /** Where `edit` meets what other users have changed since the step, in the content after it. */
   readonly overlaps: Overlap[];
+  /** The text of other users for which `edit` omits equal text of the step, in the content after it. */
+  readonly substitutes: Overlap[];
   /** The spans after `edit`, in which the step now reverts `edit`. */
   readonly spans: Span[];
 }
@@ -16,7 +20,10 @@ export interface StepApplication {
 /** Computes the undo or redo of `step` in O(n), and modifies nothing. `readCopy` reads the local copy. */
 export function computeStepApplication(spans: readonly Span[], step: Step, readCopy: RangeReader): StepApplication {
   const overlaps: Overlap[] = [];
-  const result = removeDuplicates(spans, step, readCopy, overlaps);
+  const substitutes: Overlap[] = [];
+  const result = removeDuplicates(spans, step, readCopy, overlaps, substitutes);
+  /** The start of each deleted span beside which another user has inserted text, and that user. */
+  const neighbors = new Map<number, string>();
   const delta = new Delta();
   let index = 0;
   /** The end of the last text that the step deletes, if another user has written beside it. */
@@ -27,7 +34,9 @@ export function computeStepApplication(spans: readonly Span[], step: Step, readC
     if (!span.toggles.includes(step)) {
       delta.retain(length, deletedRuns === null ? attributes : undefined);
     } else if (deletedRuns === null) {
-      const user = findInterferingUser(span, step);
+      const neighbor = findInterferingUser(span.adjacentInsert, step);
+      if (neighbor !== null) neighbors.set(index, neighbor);
+      const user = findInterferingUser(span.interference, step);
       if (user !== null && overlapStart !== null && overlapStart < index) {
         overlaps.push({ user, start: overlapStart, end: index });
       }
@@ -43,76 +52,84 @@ export function computeStepApplication(spans: readonly Span[], step: Step, readC
     index += length;
   }
   const edit = Edit.fromOps(delta.chop().ops);
+  const hunks = getHunks(edit);
+  const findHunk = (spanStart: number) => hunks[findPartitionIndex(hunks, ({ to }) => to <= spanStart)]!;
+  for (const [hunk, user] of new Map([...neighbors].map(([spanStart, user]) => [findHunk(spanStart), user]))) {
+    if (joinsLines(hunk, readCopy)) overlaps.push({ user, start: hunk.from - 1, end: hunk.to + 1 });
+  }
   const transformOverlap = ({ user, start, end }: Overlap) => ({
     user,
-    start: edit.transformPosition(start),
-    end: edit.transformPosition(end, false),
+    start: transformIndex(hunks, start),
+    end: transformIndex(hunks, end, false),
   });
-  return { edit, overlaps: overlaps.map(transformOverlap), spans: result };
+  return {
+    edit,
+    overlaps: overlaps.map(transformOverlap),
+    substitutes: substitutes.map(transformOverlap),
+    spans: result,
+  };
+}
+
+/** Returns whether `hunk` puts text of two lines in one. */
+function joinsLines({ from, to, text }: Hunk, readCopy: RangeReader): boolean {
+  if (from === 0 || text.includes("\n")) return false;
+  const context = getRunText(readCopy(from - 1, to + 1));
+  return context.includes("\n") && !context.startsWith("\n") && !context.endsWith("\n");
 }
 
 /**
- * Returns copies of `spans`, in which the tombstones of `step` are empty and lack the words that another edit has restored
- * already. Adds an overlap for those that restore text where another user has changed it otherwise.
+ * Returns copies of `spans`, in which the tombstones of `step` are empty, and absent if another edit has restored their
+ * text already. Adds an overlap for those that restore text where another user has changed it otherwise.
  */
-function removeDuplicates(spans: readonly Span[], step: Step, readCopy: RangeReader, overlaps: Overlap[]): Span[] {
+function removeDuplicates(
+  spans: readonly Span[],
+  step: Step,
+  readCopy: RangeReader,
+  overlaps: Overlap[],
+  substitutes: Overlap[],
+): Span[] {
   const result: Span[] = [];
   const isRestored = (span: Span) => span.deletedRuns !== null && span.toggles.includes(step);
+  const getDeletedText = (group: Span[]) => getRunText(group.flatMap((span) => span.deletedRuns ?? []));
   for (let spanIndex = 0, index = 0; spanIndex < spans.length;) {
     // Of the tombstones at one index, only the first has a length.
     const first = spans[spanIndex++]!;
-    const group = [{ ...first }];
+    let group = [{ ...first }];
     while (spans[spanIndex]?.length === 0) group.push({ ...spans[spanIndex++]! });
     const restored = group.filter(isRestored);
     const start = index;
     index += first.length;
-    let isBeforeOtherText = false;
     if (restored.length > 0) {
-      const hasOtherText = first.deletedRuns !== null && first.length > 0 && hasInterference(first, step);
-      const text = getRunText(restored.flatMap((span) => span.deletedRuns!));
-      const duplicate = hasOtherText ? selectDuplicate(text, getRunText(readCopy(start, index))) : null;
-      if (duplicate === null) {
+      let { interference } = first;
+      const hasOtherText = first.deletedRuns !== null && first.length > 0 && hasInterference(interference, step);
+      const otherText = hasOtherText ? getRunText(readCopy(start, index)) : "";
+      const typist = interference?.isRestore ? null : findInterferingUser(interference, step);
+      // Several steps may have deleted what the other user has restored at once.
+      if (hasOtherText && otherText === getDeletedText(group)) interference = { ...interference!, isRestore: true };
+      if (first.deletedRuns !== null) group[0]!.length = 0;
+      if (hasOtherText && restoresText(otherText, getDeletedText(restored), interference!.isRestore)) {
+        group = group.filter((span) => !isRestored(span));
+        if (typist !== null) substitutes.push({ user: typist, start, end: index });
+      } else {
         const replacement = [first, spans[spanIndex]!].filter(
           (span) => !isRestored(span) && span.toggles.includes(step),
         );
-        const orphaned = restored.filter(({ interference }) => interference?.hasDeletedContext);
+        const orphaned = restored.filter((span) => span.interference?.hasDeletedContext);
         const users = [...(hasOtherText ? [first] : replacement), ...orphaned].map((span) =>
-          findInterferingUser(span, step),
+          findInterferingUser(span.interference, step),
         );
         const user = users.find((candidate) => candidate !== null);
         if (user !== undefined) overlaps.push({ user, start: hasOtherText ? start : index, end: index });
-      } else {
-        removeDeletedText(restored, ...duplicate);
-        isBeforeOtherText = duplicate[0] > 0;
+      }
+      if (first.deletedRuns !== null) {
+        // The text that was inserted here passes to the next tombstone that remains, for the steps before this one.
+        if (group.length === 0 || isRestored(group[0]!)) group.unshift(createPlainSpan(0));
+        Object.assign(group[0]!, { length: first.length, interference });
       }
     }
-    if (restored.length > 0 && first.deletedRuns !== null) {
-      // The text that was inserted here passes to the next tombstone that remains, for the steps before this one.
-      group[0]!.length = 0;
-      const kept = group.filter((span) => span.deletedRuns!.length > 0 || !isRestored(span));
-      const successor = kept.find((span) => (isBeforeOtherText ? !isRestored(span) : true));
-      const holder = successor === undefined || isRestored(successor) ? createPlainSpan(0) : successor;
-      Object.assign(holder, { length: first.length, interference: first.interference });
-      const others = kept.filter((span) => span !== holder);
-      const leading = isBeforeOtherText ? others.filter(isRestored) : [];
-      result.push(...leading, holder, ...others.filter((span) => !leading.includes(span)));
-    } else {
-      result.push(...group);
-    }
+    for (const span of group) result.push(span);
   }
   return result;
-}
-
-/** Removes `[start, end)` from the concatenated text of `tombstones`. */
-function removeDeletedText(tombstones: readonly Span[], start: number, end: number): void {
-  let offset = 0;
-  for (const span of tombstones) {
-    const content = new Delta([...span.deletedRuns!]);
-    span.deletedRuns = content
-      .slice(0, Math.max(start - offset, 0))
-      .concat(content.slice(Math.max(end - offset, 0))).ops;
-    offset += content.length();
-  }
 }
 
 /** Returns the attributes that `step` sets on `span`, and records their inverse there. */
@@ -125,10 +142,10 @@ function swapFormats(span: Span, step: Step): Attributes | undefined {
   return next;
 }
 
-function hasInterference({ interference }: Span, step: Step): boolean {
+function hasInterference(interference: Interference | null, step: Step): boolean {
   return interference !== null && interference.tick >= step.tick;
 }
 
-function findInterferingUser(span: Span, step: Step): string | null {
-  return hasInterference(span, step) ? span.interference!.user : null;
+function findInterferingUser(interference: Interference | null, step: Step): string | null {
+  return hasInterference(interference, step) ? interference!.user : null;
 }

@@ -1,4 +1,5 @@
 import type { Edit, RangeReader } from "../delta/edit.js";
+import type { Author } from "../protocol/authors.js";
 import { followEdit, recordEdit } from "./span-edits.js";
 import { SpanList } from "./span-list.js";
 import { countSpan, Step } from "./span.js";
@@ -59,6 +60,7 @@ export class UndoHistory {
     }
     for (const step of [...redo.splice(0), ...undo.splice(0, undo.length - this.#depth)]) step.isDiscarded = true;
     recordEdit((this.#list ??= new SpanList()), open.step, edit, this.#readCopy);
+    open.step.isCancelled = open.step.size === 0;
     open.start = Math.min(open.start, edit.index);
     open.end = Math.max(open.end, edit.index + edit.baseLength) + edit.lengthChange;
     open.hasInserted ||= edit.insertedLength > 0;
@@ -66,20 +68,20 @@ export class UndoHistory {
     this.#openStep = open;
   }
 
-  /** Adjusts the steps for an edit that must not be undone, by `user` or else this copy. */
-  followEdit(edit: Edit, user: string | null): void {
+  /** Adjusts the steps for an edit that must not be undone, by `author` or else this copy. */
+  followEdit(edit: Edit, author: Author | null): void {
     if (this.#list === null) return;
-    followEdit(this.#list, edit, user, this.#tick);
+    followEdit(this.#list, edit, author, this.#tick);
     const open = this.#openStep;
     if (open === null) return;
     open.start = edit.transformPosition(open.start);
     open.end = edit.transformPosition(open.end, false);
   }
 
-  /** Discards the steps that other users' edits have left without effect, and returns whether one remains. */
+  /** Discards the steps whose edits cancel each other, and returns whether one remains. */
   hasStep(direction: UndoDirection): boolean {
     const stack = this.#stacks[direction];
-    while (stack.at(-1)?.size === 0) {
+    while (stack.at(-1)?.isCancelled) {
       if (stack.pop() === this.#openStep?.step) this.#openStep = null;
     }
     return stack.length > 0;
@@ -87,7 +89,7 @@ export class UndoHistory {
 
   /**
    * Applies the next step, unless `validateEdit` throws, and moves it to the opposite stack. Its edit is empty if another
-   * one has restored its text: its user may not have seen that, and does not expect an earlier step to be undone instead.
+   * one has restored or deleted its text: its user may not have seen that, and expects no earlier step to be undone.
    */
   applyStep(direction: UndoDirection, validateEdit: (edit: Edit) => void): StepApplication | null {
     if (!this.hasStep(direction)) return null;

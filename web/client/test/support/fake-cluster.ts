@@ -103,8 +103,8 @@ export class FakeCluster implements Platform {
   }
 
   /** Logs an edit of the user "remote" to the current version. */
-  appendRemoteEdit(delta: Delta): void {
-    this.log.entries.push({ user: "remote", clientId: "remote-client", clientSeq: this.log.seq + 1, delta });
+  appendRemoteEdit(delta: Delta, clientId = "remote-client"): void {
+    this.log.entries.push({ user: "remote", clientId, clientSeq: this.log.seq + 1, delta });
     this.deliverEntries();
   }
 

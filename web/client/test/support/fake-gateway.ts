@@ -35,6 +35,7 @@ export class FakeConnection implements Socket {
   #sentSeq: number | null = null;
   #upload = new ByteWriter();
   #expiresAtMillis = Infinity;
+  #role = "editor";
   #heartbeatTimer: ReturnType<typeof setInterval> | undefined;
 
   constructor(
@@ -148,6 +149,7 @@ export class FakeConnection implements Socket {
   #acceptToken(token: string, fields: ByteWriter): ByteWriter {
     const { role = "editor", expiresAtMillis = Date.now() + 2 ** 40 } = JSON.parse(token) as TokenClaims;
     this.#expiresAtMillis = expiresAtMillis;
+    this.#role = role;
     return fields.writeString(role).writeVarint(Math.max(expiresAtMillis - Date.now(), 0));
   }
 
@@ -226,6 +228,10 @@ export class FakeConnection implements Socket {
     isContinuation,
     originalsBytes,
   }: ReturnType<typeof readSubmit>): void {
+    if (this.#role === "viewer") {
+      this.sendError("forbidden", false);
+      return;
+    }
     const { user, clientId } = this;
     const delta = new Delta(readEdit(new ByteReader(encodedDelta)).toOps());
     const submission: Submission = { user, clientId, clientSeq, baseSeq, attempt, delta, isContinuation };

@@ -312,3 +312,78 @@ it("returns a closed tab's edit if a copied profile has saved only part of it", 
   const reloaded = (await openTab(cluster, store)).document;
   expect(reloaded.getRejections()).toMatchObject([{ code: "partly_saved", text: "Pay now" }]);
 });
+
+/** Returns a store with the record of a tab that has inserted `keys` offline, one edit each, at the end of the first line. */
+async function closeOfflineTab(cluster: FakeCluster, keys: string): Promise<MemoryStore> {
+  const { store, document } = await openTab(cluster);
+  document.disconnect();
+  for (const key of keys) void document.submit(insertAt(document.getText().indexOf("\n"), key), { startsEntry: true });
+  document.close();
+  await advanceTime(1);
+  return store;
+}
+
+it.for([0, 1])(
+  "keeps a record for an editor's token if all tokens after the first %i are a viewer's",
+  async (editorTokenCount) => {
+    const cluster = new FakeCluster("\n");
+    const store = await closeOfflineTab(cluster, "A");
+    let tokenCount = 0;
+    const token = () =>
+      Promise.resolve(createToken({ user: "alice", role: tokenCount++ < editorTokenCount ? "editor" : "viewer" }));
+    const viewer = await cluster.openDocument({ store: store.openTab(), token });
+    await advanceTime(3000);
+    expect([cluster.log.getText(), viewer.error, viewer.getRejections()]).toEqual(["\n", null, []]);
+    viewer.close();
+    await openTab(cluster, store);
+    await advanceTime(3000);
+    expect(cluster.log.getText()).toBe("A\n");
+  },
+);
+
+it("rejects waitUntilSaved if recovered edits are rejected", async () => {
+  const cluster = new FakeCluster("\n");
+  const store = await closeOfflineTab(cluster, "A");
+  cluster.ignoresSubmissions = true;
+  const { document } = await openTab(cluster, store);
+  const outcome = document.waitUntilSaved().catch((error: unknown) => [error, document.getRejections()]);
+  cluster.log.shouldReject = () => true;
+  cluster.ignoresSubmissions = false;
+  await advanceTime(5000);
+  expect(await outcome).toMatchObject([{ code: "document_frozen" }, [{ text: "A" }]]);
+});
+
+it("resolves waitUntilSaved although the deletion of a recovered record hangs", async () => {
+  const cluster = new FakeCluster("\n");
+  const store = (await closeOfflineTab(cluster, "A")).openTab();
+  store.writeMode = "stalled";
+  const document = await cluster.openDocument({ store });
+  const savedTexts: string[] = [];
+  void document.waitUntilSaved().then(() => savedTexts.push(cluster.log.getText()));
+  await advanceTime(1000);
+  expect(savedTexts).toEqual(["A\n"]);
+});
+
+it("reports recovered text as it was typed, although other entries separate its edits", async () => {
+  const cluster = new FakeCluster(`${"x".repeat(300)}\n`);
+  const store = await closeOfflineTab(cluster, "USD 1250");
+  const timer = setInterval(() => cluster.appendRemoteEdit(new Delta().delete(2)), cluster.latencyMillis);
+  const { document } = await openTab(cluster, store);
+  clearInterval(timer);
+  expect(document.getRecoveredTexts()).toEqual(["USD 1250"]);
+});
+
+it("never sends the edits of a stopped document that a status listener closes", async () => {
+  const cluster = new FakeCluster("\n");
+  const { store, document } = await openTab(cluster);
+  document.on("status", (status) => status === "error" && document.close());
+  cluster.ignoresSubmissions = true;
+  void document.submit(insertAt(0, "Indemnity"));
+  await advanceTime(100);
+  cluster.getConnection(document).sendError("token_expired", true);
+  await advanceTime(100);
+  cluster.ignoresSubmissions = false;
+  const reopened = (await openTab(cluster, store)).document;
+  await advanceTime(2000);
+  expect([cluster.log.getText(), reopened.getRejections()]).toMatchObject(["\n", [{ text: "Indemnity" }]]);
+});

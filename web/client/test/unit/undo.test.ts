@@ -102,25 +102,41 @@ it("keeps 1,000 steps by default", async () => {
 });
 
 it.for([
-  { name: "the same text", restored: "24 months", expected: "for 24 months.\n" },
-  { name: "more text", restored: "at most 24 months", expected: "for at most 24 months.\n" },
-  { name: "its first word", restored: "24", expected: "for 24 months.\n" },
-  { name: "its last word", restored: "months", expected: "for 24 months.\n" },
-])("does not double deleted text after another user has restored $name", async ({ restored, expected }) => {
-  const cluster = new FakeCluster("or 24 months.\n");
-  const document = await cluster.openDocument();
-  void document.submit(insertAt(0, "f"));
-  void document.submit(deleteAt(4, 9), { undo: "step" });
-  await advanceTime(20);
-  cluster.appendRemoteEdit(insertAt(4, restored));
-  await advanceTime(20);
-  document.undo();
-  expect(document.getText()).toBe(expected);
-  document.undo();
-  expect(document.getText()).toBe(expected.slice(1));
-});
+  { clientId: "typist", restored: "24 months", expected: "for 24 months.\n", marks: [] },
+  { clientId: "restore:1", restored: "at most 24 months", expected: "for at most 24 months.\n", marks: [] },
+  {
+    clientId: "restore:1",
+    restored: "124 months",
+    expected: "for 124 months24 months.\n",
+    marks: ["124 months24 months"],
+  },
+  {
+    clientId: "typist",
+    restored: "at most 24 months",
+    expected: "for at most 24 months24 months.\n",
+    marks: ["at most 24 months24 months"],
+  },
+  { clientId: "typist", restored: "24", expected: "for 2424 months.\n", marks: ["2424 months"] },
+  { clientId: "typist", restored: "months", expected: "for months24 months.\n", marks: ["months24 months"] },
+])(
+  "restores deleted text once or marks it, after $clientId has inserted $restored",
+  async ({ clientId, restored, expected, marks }) => {
+    const cluster = new FakeCluster("or 24 months.\n");
+    const document = await cluster.openDocument();
+    void document.submit(insertAt(0, "f"));
+    void document.submit(deleteAt(4, 9), { undo: "step" });
+    await advanceTime(20);
+    cluster.appendRemoteEdit(insertAt(4, restored), clientId);
+    await advanceTime(20);
+    document.undo();
+    await advanceTime(100);
+    expect([document.getText(), cluster.conflicts.listMarkedTexts()]).toEqual([expected, marks]);
+    document.undo();
+    expect(document.getText()).toBe(expected.slice(1));
+  },
+);
 
-it("skips an excluded edit and a step that a remote edit has made empty", async () => {
+it("skips an excluded edit, but not a step that a remote edit has made empty", async () => {
   const cluster = new FakeCluster("\n");
   const document = await cluster.openDocument();
   void document.submit(insertAt(0, "a"));
@@ -129,8 +145,18 @@ it("skips an excluded edit and a step that a remote edit has made empty", async 
   await advanceTime(20);
   cluster.appendRemoteEdit(new Delta().retain(2).delete(1));
   await advanceTime(20);
+  expect([document.undo(), document.getText()]).toEqual([new Delta(), "Ta\n"]);
   document.undo();
   expect([document.getText(), document.canUndo()]).toEqual(["T\n", false]);
+});
+
+it("skips a step whose keys were all backspaced", async () => {
+  const document = await new FakeCluster("\n").openDocument();
+  void document.submit(insertAt(0, "a"));
+  void document.submit(insertAt(1, "b"), { undo: "step" });
+  void document.submit(deleteAt(1, 1));
+  document.undo();
+  expect([document.getText(), document.canUndo()]).toEqual(["\n", false]);
 });
 
 it("keeps only undoDepth steps", async () => {
