@@ -57,3 +57,5 @@ The proof is used only while some member does not answer. If all answer, the bar
 A race of that kind remains, in which the missing member starts with an old disk during the other's 2 s poll and the running one misses the election.
 
 `CoordinatorRestartTest` covers both outcomes, and `RestartClusterTest` kills real processes machine by machine. A resumed coordinator process is not checked: ZooKeeper votes before a poll could stop it.
+
+This proof was later removed, and the price accepted, because it lost writes on real processes: see [storage-6](bugs/storage-6.md).

@@ -41,11 +41,9 @@ class MetadataRollbackTest {
 
     @Test
     void replicaThatMissedItsRemovalDoesNotCompleteQuorum() {
-        nodes.get(0).stop();
-        cluster.waitUntil("the shutdown", () -> !nodes.get(0).isRunning());
+        nodes.get(0).stopAndWait();
         moveShard(nodes.subList(1, 4));
-        nodes.get(2).stop();
-        cluster.waitUntil("the shutdown", () -> !nodes.get(2).isRunning());
+        nodes.get(2).stopAndWait();
         cluster.commitEntries(0, 1);
         cluster.isolateNode(nodes.get(1));
 

@@ -59,6 +59,26 @@ class RollbackTest {
         assertThat(cluster.getHistory(0).getEntryCount()).isEqualTo(4);
     }
 
+    /** No witness is left: the coordinators were down during the commit, and its other replica is dead. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void restartFromSnapshotLosesNothingWithoutAnyWitness(int restoredIndex) {
+        TestNode restored = cluster.getNode(restoredIndex);
+        lagging.stopAndWait();
+        cluster.getCoordinator().setAvailable(false);
+        Runnable restoreSnapshot = restored.saveDiskAndMarker();
+        cluster.commitEntries(0, 1);
+        cluster.getNodes().forEach(TestNode::kill);
+        cluster.runFor(Duration.ofSeconds(10));
+        cluster.getCoordinator().setAvailable(true);
+
+        restoreSnapshot.run();
+        restored.start();
+        lagging.start();
+
+        assertShardWaitsFor(cluster.getNode(1 - restoredIndex));
+    }
+
     /** The owner appends before it can notice anything, so its counters pass the witnessed ones again. */
     @ParameterizedTest
     @CsvSource({"0, 0", "0, 1", "0, 50", "1, 0"})
@@ -66,7 +86,7 @@ class RollbackTest {
         TestNode restored = cluster.getNode(restoredIndex);
         TestNode dead = cluster.getNode(1 - restoredIndex);
         Runnable restoreSnapshot = restored.saveMachine();
-        lagging.kill();
+        lagging.stopAndWait();
         cluster.runFor(Duration.ofMillis(100));
         cluster.commitEntries(0, 1);
         cluster.getNodes().forEach(TestNode::kill);

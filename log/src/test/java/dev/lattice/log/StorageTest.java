@@ -136,7 +136,7 @@ class StorageTest {
         TestNode intact = cluster.getNode(0);
         TestNode damaged = cluster.getNode(1);
         TestNode lagging = cluster.getNode(2);
-        lagging.kill();
+        lagging.stopAndWait();
         cluster.commitEntries(0, 5);
         cluster.runFor(Duration.ofMillis(110));
         // The owner dies before it has applied, with an uncommitted suffix, so it can resume only from its old store.
@@ -158,7 +158,7 @@ class StorageTest {
         TestNode formerOwner = cluster.getNode(0);
         TestNode owner = cluster.getNode(1);
         TestNode lagging = cluster.getNode(2);
-        lagging.kill();
+        lagging.stopAndWait();
         cluster.commitEntries(0, 500);
         cluster.runFor(Duration.ofSeconds(1));
         cluster.commitEntries(0, 1);

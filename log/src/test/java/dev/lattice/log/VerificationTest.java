@@ -56,11 +56,11 @@ class VerificationTest {
     }
 
     @Test
-    void crashMarkerProvesDiskCurrent() {
+    void crashMarkerDoesNotProveDiskCurrent() {
         commitWithoutLaggingReplica();
         follower.kill();
 
-        assertShardRecoversWithoutOwner();
+        assertShardWaitsForOwner();
     }
 
     @Test
@@ -134,8 +134,8 @@ class VerificationTest {
         lagging.kill();
         cluster.isolateNode(owner);
         assertThat(owner.getUser().tryAppend(0, 1 << 20)).isPresent();
-        cluster.runFor(Duration.ofMillis(20));
-        owner.kill();
+        cluster.waitUntil("the loss of the quorum", () -> !owner.getLog().hasQuorum(0));
+        owner.stopAndWait();
         cluster.getNetwork().resetConnections(owner.getNodeId(), 1);
         cluster.getNetwork().healPartitions();
         // The large entry fills the link, so it is acknowledged before the epoch-start entry is sent.

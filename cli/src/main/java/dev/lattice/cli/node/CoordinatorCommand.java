@@ -4,11 +4,9 @@ import dev.lattice.coordination.placement.PlacementSettings;
 import dev.lattice.coordination.zookeeper.CoordinatorNode;
 import dev.lattice.coordination.zookeeper.CoordinatorSettings;
 import dev.lattice.coordination.zookeeper.Ensemble;
-import dev.lattice.log.disk.MappedCrashMarker;
 import dev.lattice.runtime.netty.ClusterCredentials;
 import dev.lattice.runtime.netty.NettyEventLoop;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Optional;
@@ -57,10 +55,7 @@ public final class CoordinatorCommand implements Callable<Integer> {
                 address,
                 dataDirectory,
                 PlacementSettings.DEFAULTS.withReplaceAfter(replaceAfter));
-        var crashMarker = new MappedCrashMarker(CrashMarkerFiles.prepareMarkerFile(
-                Files.createDirectories(dataDirectory).toRealPath()));
-        CoordinatorNode node =
-                CoordinatorNode.start(settings, crashMarker, new NettyEventLoop("placement"), process.getMetrics());
+        CoordinatorNode node = CoordinatorNode.start(settings, new NettyEventLoop("placement"), process.getMetrics());
         process.runUntilSignal(() -> node.isReady() ? Optional.empty() : Optional.of("it is in no quorum"), node);
         return 0;
     }

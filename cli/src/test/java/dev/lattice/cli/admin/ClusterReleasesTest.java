@@ -55,7 +55,7 @@ class ClusterReleasesTest {
     }
 
     private static MemberReport createReport(NodeRelease release) {
-        return new MemberReport(MEMBERS, MemberReport.State.FOLLOWING, null, "", release, null);
+        return new MemberReport(MEMBERS, MemberReport.State.FOLLOWING, null, "", release);
     }
 
     private static NodeView createSequencer(

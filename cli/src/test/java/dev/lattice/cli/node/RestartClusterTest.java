@@ -4,10 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lattice.cli.TestCluster;
 import dev.lattice.cli.local.LocalCluster;
-import dev.lattice.coordination.zookeeper.ClusterAdmin;
-import dev.lattice.coordination.zookeeper.Ensemble;
-import dev.lattice.log.disk.MappedCrashMarker;
-import dev.lattice.protocol.cluster.MetadataTable;
 import dev.lattice.runtime.disk.FileOperations;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -36,13 +32,10 @@ class RestartClusterTest {
             nodes.pauseNode("sequencer-1");
             FileOperations.copyTree(replicas, snapshot);
             byte[] savedMarker = Files.readAllBytes(marker);
-            long savedCounter =
-                    new MappedCrashMarker(marker).readPosition().orElseThrow().writeCounter();
             nodes.resumeNode("sequencer-1");
 
             nodes.stopNode("sequencer-2");
             prependText(cluster, 1, "saved ");
-            waitUntilWitnessed(nodes, "sequencer-1", savedCounter);
             nodes.killNode("sequencer-1");
             nodes.killNode("sequencer-3");
             FileOperations.deleteTree(replicas);
@@ -59,16 +52,22 @@ class RestartClusterTest {
     }
 
     @Test
-    void editingResumesAfterEachOtherMachineIsKilledWhileOneIsDown() throws Exception {
+    void editingResumesWithEmptyReplacementAfterEachOtherMachineIsKilledWhileOneIsLost() throws Exception {
         try (var cluster = new TestCluster(directory, 3, 1)) {
             LocalCluster nodes = cluster.getCluster();
             cluster.createDocument("deal", "{\"text\":\"kept\"}");
-            List.of("coordinator-1", "sequencer-1").forEach(nodes::killNode);
+            List<String> lostNodeIds = List.of("coordinator-1", "sequencer-1");
+            lostNodeIds.forEach(nodes::killNode);
             prependText(cluster, 1, "1 ");
             for (int machine : new int[] {2, 3}) {
                 String[] nodeIds = {"coordinator-" + machine, "sequencer-" + machine};
                 List.of(nodeIds).forEach(nodes::killNode);
+                for (String nodeId : lostNodeIds) {
+                    FileOperations.deleteTree(Path.of(nodes.getNode(nodeId).dataDir()));
+                    nodes.startNode(nodeId);
+                }
                 cluster.startNodes(nodeIds);
+                lostNodeIds.forEach(nodes::killNode);
                 prependText(cluster, machine, machine + " ");
             }
             assertThat(cluster.readText("deal")).isEqualTo("3 2 1 kept\n");
@@ -89,24 +88,6 @@ class RestartClusterTest {
 
             assertThat(process.onExit()).succeedsWithin(Duration.ofSeconds(60));
             cluster.startNodes("coordinator-3");
-        }
-    }
-
-    /** The owner does not wait for the coordinators, so a kill could otherwise fall into the documented window. */
-    private static void waitUntilWitnessed(LocalCluster nodes, String nodeId, long exceededCounter)
-            throws InterruptedException {
-        long deadlineNanos = System.nanoTime() + Duration.ofSeconds(60).toNanos();
-        try (var admin =
-                new ClusterAdmin(Ensemble.parse("127.0.0.1:" + (nodes.getSpec().basePort() + 80), null))) {
-            while (admin.readTable(MetadataTable.WITNESSES).values().stream()
-                    .flatMap(record -> record.value().observations().stream())
-                    .noneMatch(observation -> observation.nodeId().equals(nodeId)
-                            && observation.report().writeCounter() > exceededCounter)) {
-                assertThat(System.nanoTime() - deadlineNanos)
-                        .as("the wait for a witness of nodeId=%s", nodeId)
-                        .isNegative();
-                Thread.sleep(10);
-            }
         }
     }
 

@@ -70,17 +70,6 @@ final class ControlClient implements AutoCloseable {
                 lostMembers.stream().map(MemberAddress::toString).collect(Collectors.joining(",")));
     }
 
-    /** Tries once. Returns false if {@code member} is down, or of a release without witnesses. */
-    boolean trySendPosition(MemberAddress member, WitnessedPosition position) {
-        try {
-            putBody(member, ControlServer.WITNESS_PATH, Json.encodeValue(position), REPORT_TIMEOUT_MILLIS);
-            return true;
-        } catch (IOException exception) {
-            LOGGER.debug("Cannot send position={} to coordinator={}: {}", position, member, exception.toString());
-            return false;
-        }
-    }
-
     @Override
     public void close() {
         executor.shutdown();
@@ -98,14 +87,14 @@ final class ControlClient implements AutoCloseable {
 
     private void sendCommand(MemberAddress member, String path, String body) {
         try {
-            putBody(member, path, body.getBytes(StandardCharsets.UTF_8), COMMAND_TIMEOUT_MILLIS);
+            putBody(member, path, body.getBytes(StandardCharsets.UTF_8));
         } catch (IOException exception) {
             throw new AdminException("PUT %s failed on coordinator %s: %s".formatted(path, member, exception));
         }
     }
 
-    private void putBody(MemberAddress member, String path, byte[] body, int timeoutMillis) throws IOException {
-        HttpURLConnection connection = openConnection(member, path, timeoutMillis);
+    private void putBody(MemberAddress member, String path, byte[] body) throws IOException {
+        HttpURLConnection connection = openConnection(member, path, COMMAND_TIMEOUT_MILLIS);
         connection.setRequestMethod("PUT");
         connection.setDoOutput(true);
         try (OutputStream output = connection.getOutputStream()) {

@@ -29,7 +29,6 @@ final class ControlServer implements AutoCloseable {
     static final String ELECTION_STOP_PATH = "/v1/election-stop";
     static final String GENERATIONS_PATH = "/v1/generations";
     static final String LOST_MEMBERS_PATH = "/v1/lost-members";
-    static final String WITNESS_PATH = "/v1/witness";
 
     private static final Logger LOGGER = LoggerFactory.getLogger(ControlServer.class);
     private static final int THREAD_COUNT = 8;
@@ -87,10 +86,6 @@ final class ControlServer implements AutoCloseable {
             int status = executeRequest(
                     exchange.getRequestMethod() + " " + exchange.getRequestURI().getPath(),
                     exchange.getRequestBody().readNBytes(MAX_BODY_BYTES));
-            if (status == HttpURLConnection.HTTP_NO_CONTENT) {
-                exchange.sendResponseHeaders(status, -1);
-                return;
-            }
             byte[] body = Json.encodeValue(supervisor.getReport());
             exchange.getResponseHeaders().set("Content-Type", "application/json");
             exchange.sendResponseHeaders(status, body.length);
@@ -109,10 +104,6 @@ final class ControlServer implements AutoCloseable {
                     supervisor.setLostMembers(Arrays.stream(new String(body, StandardCharsets.UTF_8).split(","))
                             .map(ensemble::getMember)
                             .collect(Collectors.toSet()));
-                case "PUT " + WITNESS_PATH -> {
-                    supervisor.recordPeerPosition(Json.decodeValue(body, WitnessedPosition.class));
-                    return HttpURLConnection.HTTP_NO_CONTENT;
-                }
                 default -> {
                     return HttpURLConnection.HTTP_NOT_FOUND;
                 }

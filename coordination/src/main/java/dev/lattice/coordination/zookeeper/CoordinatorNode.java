@@ -3,7 +3,6 @@ package dev.lattice.coordination.zookeeper;
 import dev.lattice.coordination.placement.Placement;
 import dev.lattice.coordination.zookeeper.MemberReport.State;
 import dev.lattice.runtime.EventLoop;
-import dev.lattice.runtime.storage.CrashMarker;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
@@ -16,21 +15,19 @@ public final class CoordinatorNode implements AutoCloseable {
     private final ControlServer controlServer;
     private final ZooKeeperMetadataStore store;
 
-    private CoordinatorNode(CoordinatorSettings settings, MemberDisk disk, CrashMarker crashMarker, EventLoop loop)
-            throws IOException {
+    private CoordinatorNode(CoordinatorSettings settings, MemberDisk disk, EventLoop loop) throws IOException {
         MemberAddress self = settings.ensemble().getMember(settings.address());
         this.disk = disk;
-        supervisor = new MemberSupervisor(settings.ensemble(), self, disk, crashMarker, loop);
+        supervisor = new MemberSupervisor(settings.ensemble(), self, disk, loop);
         controlServer = new ControlServer(settings.ensemble(), self, supervisor);
         store = new ZooKeeperMetadataStore(settings.ensemble(), loop);
     }
 
     /** Returns without waiting for a quorum. Close the node before {@code loop}. */
-    public static CoordinatorNode start(
-            CoordinatorSettings settings, CrashMarker crashMarker, EventLoop loop, MeterRegistry metrics) {
+    public static CoordinatorNode start(CoordinatorSettings settings, EventLoop loop, MeterRegistry metrics) {
         CoordinatorNode node;
         try {
-            node = openNode(settings, crashMarker, loop);
+            node = openNode(settings, loop);
         } catch (IOException exception) {
             throw new UncheckedIOException(
                     "Cannot start coordinator address=%s with dataDirectory=%s: %s"
@@ -68,11 +65,10 @@ public final class CoordinatorNode implements AutoCloseable {
         }
     }
 
-    private static CoordinatorNode openNode(CoordinatorSettings settings, CrashMarker crashMarker, EventLoop loop)
-            throws IOException {
+    private static CoordinatorNode openNode(CoordinatorSettings settings, EventLoop loop) throws IOException {
         var disk = new MemberDisk(settings.dataDirectory());
         try {
-            return new CoordinatorNode(settings, disk, crashMarker, loop);
+            return new CoordinatorNode(settings, disk, loop);
         } catch (IOException | RuntimeException exception) {
             disk.close();
             throw exception;

@@ -1,11 +1,11 @@
 package dev.lattice.coordination.zookeeper;
 
+import dev.lattice.runtime.disk.FileOperations;
 import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.LongConsumer;
 import org.apache.zookeeper.server.DataTree;
 import org.apache.zookeeper.server.Request;
 import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
@@ -17,45 +17,34 @@ import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
  * <p>A failed write is fatal. ZooKeeper would rejoin in a busy loop, with a log that ends in a partial transaction.
  */
 final class DurableSnapshotLog extends FileTxnSnapLog {
-    private final LongConsumer onSynced;
-    private volatile long lastAppendedZxid;
-
     DurableSnapshotLog(Path databaseDirectory) throws IOException {
-        this(databaseDirectory, zxid -> {});
-    }
-
-    /** {@code onSynced} receives the last zxid of each fsync, before ZooKeeper can acknowledge it. */
-    DurableSnapshotLog(Path databaseDirectory, LongConsumer onSynced) throws IOException {
         super(databaseDirectory.toFile(), databaseDirectory.toFile());
-        this.onSynced = onSynced;
     }
 
     @Override
     public boolean append(Request request) throws IOException {
-        boolean appended = writeOrHalt(() -> super.append(request));
-        if (appended) {
-            lastAppendedZxid = request.getHdr().getZxid();
-        }
-        return appended;
+        return writeOrHalt(() -> super.append(request));
     }
 
     @Override
     public void commit() throws IOException {
-        long zxid = lastAppendedZxid;
         writeOrHalt(() -> {
             super.commit();
             return true;
         });
-        onSynced.accept(zxid);
     }
 
     @Override
     public File save(DataTree dataTree, ConcurrentHashMap<Long, Integer> sessions, boolean syncSnap)
             throws IOException {
-        long zxid = dataTree.lastProcessedZxid;
         File snapshot = writeOrHalt(() -> super.save(dataTree, sessions, /* syncSnap= */ true));
-        onSynced.accept(zxid);
+        syncDirectory();
         return snapshot;
+    }
+
+    /** ZooKeeper renames snapshots and epoch files into place, and does not sync the rename. */
+    void syncDirectory() throws IOException {
+        FileOperations.syncPath(getSnapDir().toPath());
     }
 
     private <T> T writeOrHalt(Write<T> write) throws IOException {

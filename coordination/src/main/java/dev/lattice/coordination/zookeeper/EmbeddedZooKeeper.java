@@ -25,8 +25,7 @@ final class EmbeddedZooKeeper {
 
     private final QuorumPeer peer;
 
-    EmbeddedZooKeeper(Ensemble ensemble, MemberAddress self, Path databaseDirectory, MemberMarker marker)
-            throws IOException {
+    EmbeddedZooKeeper(Ensemble ensemble, MemberAddress self, Path databaseDirectory) throws IOException {
         configureProcess();
         boolean secure = ensemble.credentials() != null;
         if (ensemble.credentials() != null) {
@@ -41,6 +40,7 @@ final class EmbeddedZooKeeper {
         }
         ServerCnxnFactory connections = ServerCnxnFactory.createFactory();
         connections.configure(self.resolveClientAddress(), MAX_CONNECTIONS_PER_HOST, -1, secure);
+        var files = new DurableSnapshotLog(databaseDirectory);
         peer =
                 new QuorumPeer(
                         servers,
@@ -56,12 +56,17 @@ final class EmbeddedZooKeeper {
                     @Override
                     public void setAcceptedEpoch(long epoch) throws IOException {
                         super.setAcceptedEpoch(epoch);
-                        marker.recordSync(new SyncedPosition(epoch, 0));
+                        files.syncDirectory();
+                    }
+
+                    @Override
+                    public void setCurrentEpoch(long epoch) throws IOException {
+                        super.setCurrentEpoch(epoch);
+                        files.syncDirectory();
                     }
                 };
         peer.getTxnFactory().close();
-        peer.setTxnFactory(
-                new DurableSnapshotLog(databaseDirectory, zxid -> marker.recordSync(new SyncedPosition(0, zxid))));
+        peer.setTxnFactory(files);
         peer.setZKDatabase(new ZKDatabase(peer.getTxnFactory()));
         peer.setSslQuorum(secure);
         peer.setMultiAddressEnabled(false);

@@ -11,15 +11,9 @@ import org.jspecify.annotations.Nullable;
  * @param members its list of coordinators
  * @param position the end of the data on its disk; null if it has none, and while its ZooKeeper server runs
  * @param detail what it is waiting for, if anything
- * @param witnessedPositions what its peers have told it; null unless its running server has been part of a quorum
  */
 public record MemberReport(
-        List<MemberAddress> members,
-        State state,
-        @Nullable Position position,
-        String detail,
-        NodeRelease release,
-        @Nullable List<WitnessedPosition> witnessedPositions) {
+        List<MemberAddress> members, State state, @Nullable Position position, String detail, NodeRelease release) {
     /** A coordinator of feature level 1 reports no release. */
     public MemberReport {
         release = Objects.requireNonNullElse(release, NodeRelease.INITIAL);
@@ -27,11 +21,7 @@ public record MemberReport(
 
     /** The report of this process. */
     public MemberReport(List<MemberAddress> members, State state, @Nullable Position position, String detail) {
-        this(members, state, position, detail, NodeRelease.CURRENT, null);
-    }
-
-    MemberReport withWitnessedPositions(@Nullable List<WitnessedPosition> positions) {
-        return new MemberReport(members, state, position, detail, release, positions);
+        this(members, state, position, detail, NodeRelease.CURRENT);
     }
 
     /** The member's part in the ensemble. */

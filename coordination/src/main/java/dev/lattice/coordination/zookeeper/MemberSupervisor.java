@@ -4,7 +4,6 @@ import dev.lattice.coordination.zookeeper.MemberReport.Position;
 import dev.lattice.coordination.zookeeper.MemberReport.State;
 import dev.lattice.protocol.cluster.MetadataTable;
 import dev.lattice.runtime.EventLoop;
-import dev.lattice.runtime.storage.CrashMarker;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Map;
@@ -22,8 +21,7 @@ import org.slf4j.LoggerFactory;
  *
  * <ul>
  *   <li>WAITING to JOINING: a write succeeded through the other members, so they hold every acknowledged write.
- *   <li>WAITING to ELECTING: no quorum is serving, and {@link ColdStartPolicy} selects this member or
- *       {@link DiskProof} finds its disk current.
+ *   <li>WAITING to ELECTING: no quorum is serving, and {@link ColdStartPolicy} selects this member.
  *   <li>JOINING to WAITING: the leader was lost before the copy completed.
  *   <li>ELECTING to WAITING: an operator forces a recovery.
  *   <li>JOINING or ELECTING to FOLLOWING or LEADING, and from those to ELECTING: decided by ZooKeeper.
@@ -40,8 +38,6 @@ final class MemberSupervisor implements AutoCloseable {
     private final Ensemble ensemble;
     private final MemberAddress self;
     private final MemberDisk disk;
-    private final MemberMarker marker;
-    private final MemberWitness witness = new MemberWitness();
     private final ControlClient controlClient;
     private final EventLoop loop;
     private final Thread thread = new Thread(this::runUntilClosed, "coordinator-supervisor");
@@ -49,16 +45,13 @@ final class MemberSupervisor implements AutoCloseable {
     private volatile MemberReport report;
     private volatile Set<MemberAddress> lostMembers = Set.of();
     private @Nullable EmbeddedZooKeeper server;
-    private @Nullable PositionSender positionSender;
     private long stateStartNanos = System.nanoTime();
     private long lastPurgeNanos = System.nanoTime();
 
-    MemberSupervisor(Ensemble ensemble, MemberAddress self, MemberDisk disk, CrashMarker crashMarker, EventLoop loop)
-            throws IOException {
+    MemberSupervisor(Ensemble ensemble, MemberAddress self, MemberDisk disk, EventLoop loop) throws IOException {
         this.ensemble = ensemble;
         this.self = self;
         this.disk = disk;
-        marker = new MemberMarker(crashMarker);
         this.loop = loop;
         controlClient = new ControlClient(ensemble);
         report = new MemberReport(ensemble.members(), State.WAITING, disk.recoverDatabase(), "starting");
@@ -69,14 +62,7 @@ final class MemberSupervisor implements AutoCloseable {
     }
 
     MemberReport getReport() {
-        return report.withWitnessedPositions(witness.listPositions());
-    }
-
-    void recordPeerPosition(WitnessedPosition position) {
-        if (!ensemble.members().contains(position.member())) {
-            throw new IllegalArgumentException("position=" + position + " is not of a member");
-        }
-        witness.recordPosition(position);
+        return report;
     }
 
     /** Gives an empty disk a database without records. Does nothing to any other disk. */
@@ -117,9 +103,6 @@ final class MemberSupervisor implements AutoCloseable {
             if (server != null) {
                 server.stop();
             }
-            if (positionSender != null) {
-                positionSender.finish();
-            }
         } catch (InterruptedException exception) {
             Thread.currentThread().interrupt();
         }
@@ -156,35 +139,16 @@ final class MemberSupervisor implements AutoCloseable {
             if (quorumConfirmed) {
                 setReport(State.JOINING, null, "copying the leader's database");
                 disk.moveDatabaseAside();
-                marker.beginServer(SyncedPosition.START);
             } else if (!tryBeginElection(reports)) {
                 return;
             }
-            if (positionSender == null) {
-                positionSender = new PositionSender(
-                        ensemble,
-                        self,
-                        marker,
-                        controlClient,
-                        () -> report.state().isServing());
-            }
-            server = new EmbeddedZooKeeper(ensemble, self, disk.getDatabaseDirectory(), marker);
+            server = new EmbeddedZooKeeper(ensemble, self, disk.getDatabaseDirectory());
         }
     }
 
     /** Reports ELECTING if this member may vote with its disk, and otherwise what it waits for. */
-    private boolean tryBeginElection(Map<MemberAddress, MemberReport> reports) throws IOException {
+    private boolean tryBeginElection(Map<MemberAddress, MemberReport> reports) {
         Position position = report.position();
-        if (position != null) {
-            var diskPosition = new SyncedPosition(disk.readAcceptedEpoch(), position.lastZxid());
-            marker.beginServer(diskPosition);
-            if (DiskProof.isDiskCurrent(
-                    ensemble, self, diskPosition, marker.readPosition().orElse(null), reports.values())) {
-                marker.markCurrent();
-                setReport(State.ELECTING, null, "its disk is current at " + position);
-                return true;
-            }
-        }
         reports.put(self, report);
         Optional<String> blocker = ColdStartPolicy.findBlocker(ensemble, self, reports, lostMembers);
         if (blocker.isPresent()) {
@@ -214,8 +178,6 @@ final class MemberSupervisor implements AutoCloseable {
             if (joining) {
                 disk.deletePreviousDatabase();
             }
-            marker.markCurrent();
-            witness.activate();
             lostMembers = Set.of();
             setReport(runningServer.isLeader() ? State.LEADING : State.FOLLOWING, null, "");
             if (hasElapsed(lastPurgeNanos, PURGE_INTERVAL)) {
@@ -233,7 +195,6 @@ final class MemberSupervisor implements AutoCloseable {
     private void stopServer(EmbeddedZooKeeper runningServer, String reason) throws IOException, InterruptedException {
         runningServer.stop();
         server = null;
-        witness.reset();
         setReport(State.WAITING, disk.recoverDatabase(), reason);
     }
 

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.lattice.coordination.zookeeper.MemberReport.State;
 import dev.lattice.protocol.cluster.MetadataTable;
 import dev.lattice.protocol.cluster.ShardRecord;
-import dev.lattice.testkit.SimulatedCrashMarker;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -63,44 +62,43 @@ class CoordinatorRestartTest {
         }
     }
 
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void restartsEachMemberWhileAnotherIsDown(boolean markerLost) {
+    /** No running peer can vouch for a disk, because it may have been cut off during the writes that the disk has lost. */
+    @Test
+    void restartWhileAnotherMemberIsDownWaitsUntilThatOneAnswersEvenEmpty() throws IOException {
         try (var ensemble = new TestEnsemble(directory, 3, null).createQuorum()) {
             ensemble.stopMembers(0);
-            for (int index : new int[] {1, 2}) {
-                ensemble.writeNode("before-" + index);
-                ensemble.stopMembers(index);
-                if (markerLost) {
-                    ensemble.getCrashMarker(index).delete();
-                }
-                ensemble.startMembers(index);
-                ensemble.waitUntilReady();
-            }
-            assertThat(ensemble.readNodeIds(2)).containsExactly("before-1", "before-2");
+            ensemble.writeNode("saved");
+            ensemble.stopMembers(1);
+            TestEnsemble.waitUntil(() -> !ensemble.fetchReport(2).state().isServing(), "the quorum is lost");
+
+            ensemble.startMembers(1);
+
+            TestEnsemble.waitUntil(
+                    () -> !ensemble.fetchReport(1).detail().equals("starting"), "the member has decided");
+            assertThat(ensemble.fetchReport(1).state()).isEqualTo(State.WAITING);
+            discardDisk(ensemble, 0);
+            ensemble.startMembers(0);
+            assertEveryMemberServes(ensemble, "saved");
         }
     }
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void memberThatWasRolledBackWithItsMarkerWaitsForTheOneThatIsDown(boolean witnessRestarted) throws IOException {
+    void memberThatWasRolledBackWaitsForTheOneThatIsDown(boolean peerRestarted) throws IOException {
         try (var ensemble = new TestEnsemble(directory, 3, null).createQuorum()) {
             ensemble.stopMembers(1);
             Path oldDisk = directory.resolve("old");
             copyDirectory(ensemble.getDataDirectory(1), oldDisk);
-            var oldMarker = new SimulatedCrashMarker();
-            ensemble.getCrashMarker(1).copyTo(oldMarker);
             ensemble.startMembers(1);
             ensemble.waitUntilReady();
-            if (witnessRestarted) {
+            if (peerRestarted) {
                 ensemble.stopMembers(2);
             }
             ensemble.writeNode("saved");
             ensemble.stopMembers(0, 1);
             discardDisk(ensemble, 1);
             Files.move(oldDisk, ensemble.getDataDirectory(1));
-            oldMarker.copyTo(ensemble.getCrashMarker(1));
-            if (witnessRestarted) {
+            if (peerRestarted) {
                 ensemble.startMembers(2);
             }
             TestEnsemble.waitUntil(() -> !ensemble.fetchReport(2).state().isServing(), "the quorum is lost");

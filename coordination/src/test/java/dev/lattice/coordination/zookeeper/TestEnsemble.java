@@ -6,7 +6,6 @@ import dev.lattice.protocol.cluster.NodeRecord;
 import dev.lattice.runtime.netty.ClusterCredentials;
 import dev.lattice.runtime.netty.NettyEventLoop;
 import dev.lattice.runtime.netty.PortRange;
-import dev.lattice.testkit.SimulatedCrashMarker;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -27,7 +26,6 @@ final class TestEnsemble implements AutoCloseable {
     private final Path directory;
     private final NettyEventLoop loop = new NettyEventLoop("test");
     private final Map<Integer, CoordinatorNode> nodes = new TreeMap<>();
-    private final Map<Integer, SimulatedCrashMarker> crashMarkers = new TreeMap<>();
     private final List<ZooKeeperMetadataStore> stores = new ArrayList<>();
     private final List<MemberAddress> members = new ArrayList<>();
     private final @Nullable ClusterCredentials credentials;
@@ -57,10 +55,6 @@ final class TestEnsemble implements AutoCloseable {
         return directory.resolve("coordinator-" + index);
     }
 
-    SimulatedCrashMarker getCrashMarker(int index) {
-        return crashMarkers.computeIfAbsent(index, unused -> new SimulatedCrashMarker());
-    }
-
     /** Changes the member list that later starts and connections use. */
     void assignNewAddress(int index) {
         members.set(index, allocateAddress());
@@ -84,7 +78,7 @@ final class TestEnsemble implements AutoCloseable {
         for (int index : indexes) {
             var settings = new CoordinatorSettings(
                     getEnsemble(), members.get(index).toString(), getDataDirectory(index), PlacementSettings.DEFAULTS);
-            nodes.put(index, CoordinatorNode.start(settings, getCrashMarker(index), loop, new SimpleMeterRegistry()));
+            nodes.put(index, CoordinatorNode.start(settings, loop, new SimpleMeterRegistry()));
         }
     }
 

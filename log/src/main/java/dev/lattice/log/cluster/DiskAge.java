@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 enum DiskAge {
     /** The disk holds every group commit that the node has acknowledged. */
     CURRENT,
-    /** There is no evidence either way, as after a power loss. */
+    /** There is no evidence either way, as after a crash or a power loss. */
     UNKNOWN,
     /** The disk is empty, or lacks a group commit of the node. */
     OLD;
@@ -35,15 +35,16 @@ enum DiskAge {
         if (registration == null) {
             return UNKNOWN;
         }
-        long expectedWriteCounter = registration.shutdownWriteCounter();
-        if (marker != null && marker.incarnation() == registration.incarnation()) {
-            expectedWriteCounter = Math.max(expectedWriteCounter, marker.writeCounter());
+        boolean isLatestIncarnation = identity.confirmedIncarnation() == registration.incarnation();
+        // Nor can the marker prove a disk current, because a snapshot of the machine rolls both back together.
+        if (marker != null
+                && marker.incarnation() == registration.incarnation()
+                && (!isLatestIncarnation || writeCounter < marker.writeCounter())) {
+            return OLD;
         }
-        if (expectedWriteCounter < 0) {
+        if (registration.shutdownWriteCounter() < 0) {
             return identity.requestedIncarnation() < registration.incarnation() ? OLD : UNKNOWN;
         }
-        return identity.confirmedIncarnation() == registration.incarnation() && writeCounter >= expectedWriteCounter
-                ? CURRENT
-                : OLD;
+        return isLatestIncarnation && writeCounter >= registration.shutdownWriteCounter() ? CURRENT : OLD;
     }
 }

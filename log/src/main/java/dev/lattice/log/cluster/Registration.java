@@ -43,7 +43,7 @@ public final class Registration {
     /**
      * A registered node. {@code shardRecords} is indexed by shard, and was read after the registration.
      *
-     * @param trustedPosition the end of the disk at this start, if it was found current
+     * @param trustedPosition the end of the disk at this start, if it matched the shutdown record or the crash marker
      */
     public record Result(
             ClusterConfig config,
@@ -126,7 +126,7 @@ public final class Registration {
                 witnessedReports);
         boolean mayHaveResumed = !witnessedReports.isEmpty()
                 || (marker != null && marker.writeCounter() == RollbackDetector.ROLLED_BACK);
-        if (identity != null && diskAge == DiskAge.CURRENT) {
+        if (identity != null && (diskAge == DiskAge.CURRENT || (diskAge == DiskAge.UNKNOWN && marker != null))) {
             trustedPosition = new CrashMarker.Position(identity.confirmedIncarnation(), contents.writeCounter());
         }
         LOGGER.info("Starting nodeId={} with diskAge={}", environment.nodeId(), diskAge);

@@ -22,7 +22,7 @@ public final class RollbackDetector {
     private final CrashMarker.@Nullable Position trustedPosition;
     private final Map<String, SentReports> sentReportsByWitness = new HashMap<>();
 
-    /** {@code trustedPosition} is the end of the disk at this start, if the start found it current. */
+    /** {@code trustedPosition} is the end of the disk at this start, if it matched the shutdown record or the crash marker. */
     public RollbackDetector(NodeContext context, long incarnation, CrashMarker.@Nullable Position trustedPosition) {
         this.context = context;
         this.incarnation = incarnation;

@@ -30,7 +30,7 @@ class DiskAgeTest {
         assertThat(DiskAge.assessDisk(createIdentity(5, 5), 99, CRASHED, marker, List.of()))
                 .isEqualTo(DiskAge.OLD);
         assertThat(DiskAge.assessDisk(createIdentity(5, 5), 101, CRASHED, marker, List.of()))
-                .isEqualTo(DiskAge.CURRENT);
+                .isEqualTo(DiskAge.UNKNOWN);
     }
 
     @Test
@@ -60,7 +60,7 @@ class DiskAgeTest {
         assertThat(DiskAge.assessDisk(createIdentity(5, 5), 100, CRASHED, marker, reports))
                 .isEqualTo(DiskAge.OLD);
         assertThat(DiskAge.assessDisk(createIdentity(5, 5), 101, CRASHED, marker, reports))
-                .isEqualTo(DiskAge.CURRENT);
+                .isEqualTo(DiskAge.UNKNOWN);
         assertThat(DiskAge.assessDisk(createIdentity(5, 5), 101, CRASHED, null, reports))
                 .isEqualTo(DiskAge.UNKNOWN);
     }

@@ -145,6 +145,12 @@ public final class TestNode {
         }
     }
 
+    /** Completes a graceful shutdown, which proves the disk current at the next start. */
+    public void stopAndWait() {
+        stop();
+        cluster.waitUntil("the shutdown of " + nodeId, () -> !isRunning());
+    }
+
     public void kill() {
         if (running != null) {
             running.process().kill();
