@@ -132,18 +132,6 @@ class FailoverTest {
     }
 
     @Test
-    void followsRestoredClusterWhoseEpochsAreLower() {
-        fixture.first.announceOwner(9, "s1");
-        fixture.runMillis(50);
-        fixture.firstProcess.kill();
-        fixture.runMillis(50);
-        fixture.second.setClusterId(2);
-        fixture.second.announceOwner(1, "s2");
-
-        assertThat(fixture.openEditor("alice").received.getText()).isEqualTo("hello\n");
-    }
-
-    @Test
     void requestWaitsOutFailover() {
         fixture.firstProcess.pause();
         fixture.core.getRequests().send(DOCUMENT, new DocumentRequest.ReadPlacement(), responses::add);

@@ -26,4 +26,7 @@ public interface Network {
 
     /** Returns this event loop's view of the cluster's feature level. Nodes that do not support it get no link. */
     ClusterLevel getClusterLevel();
+
+    /** Returns the cluster of this process. A peer that is bound to another cluster gets no link. */
+    ClusterIdentity getClusterIdentity();
 }

@@ -1,5 +1,6 @@
 package dev.lattice.testkit;
 
+import dev.lattice.runtime.ClusterIdentity;
 import dev.lattice.runtime.ClusterLevel;
 import dev.lattice.runtime.Link;
 import dev.lattice.runtime.LinkListener;
@@ -60,7 +61,13 @@ public final class SimulatedNetwork {
         process.addExitListener(() -> closeLinks(process));
         process.addSnapshotListener(() -> takeSnapshot(process));
         var clusterLevel = new ClusterLevel();
+        var clusterIdentity = new ClusterIdentity();
         return new Network() {
+            @Override
+            public ClusterIdentity getClusterIdentity() {
+                return clusterIdentity;
+            }
+
             @Override
             public ClusterLevel getClusterLevel() {
                 return clusterLevel;

@@ -55,14 +55,15 @@ final class DocumentCommand implements Callable<Integer> {
         }
         Ensemble ensemble = cluster.loadEnsemble();
         try (var admin = new ClusterAdmin(ensemble)) {
-            int shard = ClusterConfig.getShard(documentId, admin.readConfig().shardCount());
+            ClusterConfig config = admin.readConfig();
+            int shard = ClusterConfig.getShard(documentId, config.shardCount());
             ShardRecord record = Objects.requireNonNull(
                             admin.readTable(MetadataTable.SHARDS).get(Integer.toString(shard)))
                     .value();
             System.out.println("Owner: " + (record.owner().isEmpty() ? "none" : record.owner()));
             System.out.println("Shard: " + shard + ", epoch " + record.epoch());
             System.out.println("Replicas: " + String.join(", ", record.replicas()));
-            ByteReader result = inspectDocument(ensemble, record, admin.readTable(MetadataTable.NODES));
+            ByteReader result = inspectDocument(ensemble, config, record, admin.readTable(MetadataTable.NODES));
             printActivity(result.readList(list -> DocumentActivity.readFrom(list.readDelimited())));
             List<String> silentGateways = result.readList(ByteReader::readString);
             if (!silentGateways.isEmpty()) {
@@ -73,13 +74,15 @@ final class DocumentCommand implements Callable<Integer> {
     }
 
     /** Any sequencer can ask the gateways, and the owner may be the cause of the inquiry. */
-    private ByteReader inspectDocument(Ensemble ensemble, ShardRecord shard, Map<String, Versioned<NodeRecord>> nodes)
+    private ByteReader inspectDocument(
+            Ensemble ensemble, ClusterConfig config, ShardRecord shard, Map<String, Versioned<NodeRecord>> nodes)
             throws InterruptedException {
         List<String> nodeIds = shard.replicas().stream()
                 .sorted(Comparator.comparing(nodeId -> nodeId.equals(shard.owner())))
                 .toList();
         try (var loop = new NettyEventLoop("inspection")) {
             var network = new NettyNetwork(loop, ensemble.credentials());
+            network.getClusterIdentity().tryBind(config.clusterId());
             for (String nodeId : nodeIds) {
                 NodeRecord node = Objects.requireNonNull(nodes.get(nodeId)).value();
                 try (var connection = new SequencerConnection(loop, network, node)) {

@@ -30,7 +30,7 @@ public final class BackupCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException, InterruptedException {
         try (var cluster = new ClusterAccess(options)) {
-            ClusterConfig config = cluster.getAdmin().readConfig();
+            ClusterConfig config = cluster.readConfig();
             createEmptyDirectory();
             Instant startedAt = Instant.now();
             List<Long> commitIndexes = cluster.readCommitIndexes(config.shardCount());

@@ -2,6 +2,7 @@ package dev.lattice.cli.backup;
 
 import dev.lattice.coordination.zookeeper.ClusterAdmin;
 import dev.lattice.coordination.zookeeper.Ensemble;
+import dev.lattice.protocol.cluster.ClusterConfig;
 import dev.lattice.protocol.cluster.MetadataTable;
 import dev.lattice.protocol.cluster.NodeRecord;
 import dev.lattice.protocol.cluster.ShardRecord;
@@ -62,6 +63,13 @@ final class ClusterAccess implements AutoCloseable {
 
     ClusterAdmin getAdmin() {
         return admin;
+    }
+
+    /** Also binds the links to this cluster, so that a sequencer of another one refuses them. */
+    ClusterConfig readConfig() {
+        ClusterConfig config = admin.readConfig();
+        network.getClusterIdentity().tryBind(config.clusterId());
+        return config;
     }
 
     SequencerConnection connectToOwner(int shard) {

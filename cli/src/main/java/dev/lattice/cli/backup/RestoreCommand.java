@@ -27,7 +27,7 @@ public final class RestoreCommand implements Callable<Integer> {
     public Integer call() throws IOException, InterruptedException {
         BackupManifest manifest = BackupManifest.readManifest(directory);
         try (var cluster = new ClusterAccess(options)) {
-            ClusterConfig config = cluster.getAdmin().readConfig();
+            ClusterConfig config = cluster.readConfig();
             cluster.processShards("Checking files", manifest.shards().size(), shard -> {
                 new ShardFile(directory, shard).verifyChecksum(manifest.shards().get(shard));
                 return true;

@@ -18,7 +18,7 @@ public final class VerifyCommand implements Callable<Integer> {
     public Integer call() throws IOException, InterruptedException {
         List<ShardVerifier.Result> results;
         try (var cluster = new ClusterAccess(options)) {
-            int shardCount = cluster.getAdmin().readConfig().shardCount();
+            int shardCount = cluster.readConfig().shardCount();
             List<Long> commitIndexes = cluster.readCommitIndexes(shardCount);
             results = cluster.processShards(
                     "Verifying",

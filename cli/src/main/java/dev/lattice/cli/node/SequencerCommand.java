@@ -96,7 +96,7 @@ public final class SequencerCommand implements Callable<Integer> {
                 () -> OutageDetector.createForSequencer(nodeId, SequencerDisk.exists(dataDirectory), ensemble));
         var loop = new NettyEventLoop("sequencer");
         var network = new NettyNetwork(loop, credentials);
-        var metadata = new ZooKeeperMetadataStore(ensemble, loop);
+        var metadata = new ZooKeeperMetadataStore(ensemble, loop, network.getClusterIdentity());
         var disk = SequencerDisk.open(dataDirectory);
         if (zone != null && zone.isBlank()) {
             throw new IllegalArgumentException("--zone must not be empty");

@@ -1,5 +1,9 @@
 package dev.lattice.coordination.zookeeper;
 
+import dev.lattice.protocol.cluster.ClusterConfig;
+import dev.lattice.protocol.cluster.MetadataTable;
+import dev.lattice.runtime.ClusterIdentity;
+import dev.lattice.runtime.MetadataStore.Versioned;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.List;
@@ -18,6 +22,8 @@ import org.slf4j.LoggerFactory;
  * Keeps one working session. After any failure it opens a new session instead of resuming the old one: no record is
  * ephemeral, and ZooKeeper's own reconnection sleeps for up to 2 s (journal/coordinator-client.md). Attempts overlap, so
  * an unresponsive member delays nothing. Every method runs on {@code executor}.
+ *
+ * <p>Once the process knows its cluster, a member that serves another cluster, or none, counts as unreachable.
  */
 final class SessionConnector {
     private static final Logger LOGGER = LoggerFactory.getLogger(SessionConnector.class);
@@ -27,6 +33,7 @@ final class SessionConnector {
     private static final int BACKOFF_DIVISOR = 20;
 
     private final List<MemberAddress> members;
+    private final ClusterIdentity clusterIdentity;
     private final ZKClientConfig config = new ZKClientConfig();
     private final ScheduledExecutorService executor;
     private final Consumer<ZooKeeperSession> sessionListener;
@@ -36,9 +43,15 @@ final class SessionConnector {
     private @Nullable ScheduledFuture<?> attemptTimer;
     private int memberIndex;
     private long outageStartNanos;
+    private boolean hasLoggedOtherCluster;
 
-    SessionConnector(Ensemble ensemble, ScheduledExecutorService executor, Consumer<ZooKeeperSession> sessionListener) {
+    SessionConnector(
+            Ensemble ensemble,
+            ClusterIdentity clusterIdentity,
+            ScheduledExecutorService executor,
+            Consumer<ZooKeeperSession> sessionListener) {
         this.members = ensemble.members();
+        this.clusterIdentity = clusterIdentity;
         this.executor = executor;
         this.sessionListener = sessionListener;
         memberIndex = ThreadLocalRandom.current().nextInt(members.size());
@@ -51,6 +64,7 @@ final class SessionConnector {
 
     void startConnecting() {
         outageStartNanos = System.nanoTime();
+        hasLoggedOtherCluster = false;
         backoffs.clear();
         startAttempt();
     }
@@ -67,6 +81,23 @@ final class SessionConnector {
             session = null;
             failedSession.closeInBackground();
             startConnecting();
+        }
+    }
+
+    /** Binds the process to the cluster of {@code clusterRecords}, or throws if it is already bound to another. */
+    void requireOwnCluster(Map<String, Versioned<byte[]>> clusterRecords) {
+        Versioned<byte[]> record = clusterRecords.get(ClusterConfig.KEY);
+        long clusterId = record == null
+                ? ClusterIdentity.UNKNOWN_ID
+                : Json.decodeValue(record.value(), ClusterConfig.class).clusterId();
+        if (!clusterIdentity.tryBind(clusterId)) {
+            String message = "The coordinators have clusterId=%d, but this process belongs to clusterId=%d"
+                    .formatted(clusterId, clusterIdentity.getClusterId());
+            if (!hasLoggedOtherCluster) {
+                hasLoggedOtherCluster = true;
+                LOGGER.error(message);
+            }
+            throw new IllegalStateException(message);
         }
     }
 
@@ -94,6 +125,8 @@ final class SessionConnector {
             var attempt = new ZooKeeperSession(member, config);
             attempts.put(member, attempt);
             attempt.writeBarrier()
+                    .thenCompose(unused -> attempt.readRecord(MetadataTable.CLUSTER.name(), ClusterConfig.KEY))
+                    .thenAcceptAsync(this::requireOwnCluster, executor)
                     .whenCompleteAsync(
                             (unused, failure) -> finishAttempt(attempt, startNanos, failure == null), executor);
         } catch (IOException exception) {

@@ -1,6 +1,7 @@
 package dev.lattice.coordination.zookeeper;
 
 import dev.lattice.protocol.cluster.MetadataTable;
+import dev.lattice.runtime.ClusterIdentity;
 import dev.lattice.runtime.EventLoop;
 import dev.lattice.runtime.MetadataStore;
 import io.netty.util.concurrent.DefaultThreadFactory;
@@ -39,9 +40,14 @@ public final class ZooKeeperMetadataStore implements MetadataStore, AutoCloseabl
     private final List<Watch<?>> watches = new ArrayList<>();
 
     public ZooKeeperMetadataStore(Ensemble ensemble, EventLoop loop) {
+        this(ensemble, loop, new ClusterIdentity());
+    }
+
+    /** Binds {@code clusterIdentity} to the first cluster whose record it reads, and afterwards uses no other cluster. */
+    public ZooKeeperMetadataStore(Ensemble ensemble, EventLoop loop, ClusterIdentity clusterIdentity) {
         this.loop = loop;
         executor.setRemoveOnCancelPolicy(true);
-        connector = new SessionConnector(ensemble, executor, this::handleNewSession);
+        connector = new SessionConnector(ensemble, clusterIdentity, executor, this::handleNewSession);
         executor.execute(connector::startConnecting);
     }
 
@@ -97,9 +103,25 @@ public final class ZooKeeperMetadataStore implements MetadataStore, AutoCloseabl
             Function<ZooKeeperSession, CompletableFuture<Map<String, Versioned<byte[]>>>> read,
             Consumer<Optional<Map<String, Versioned<T>>>> callback) {
         submitRequest(new Request<Map<String, Versioned<byte[]>>>(
-                session -> session.writeBarrier().thenCompose(unused -> read.apply(session)),
+                session -> session.writeBarrier().thenCompose(unused -> bindCluster(table, read.apply(session))),
                 /* idempotent= */ true,
                 result -> callback.accept(result.map(records -> decodeRecords(table, records)))));
+    }
+
+    /** A session can be older than its cluster, whose ID then arrives with a read or a watch. */
+    private CompletableFuture<Map<String, Versioned<byte[]>>> bindCluster(
+            MetadataTable<?> table, CompletableFuture<Map<String, Versioned<byte[]>>> read) {
+        if (!table.equals(MetadataTable.CLUSTER)) {
+            return read;
+        }
+        return read.thenApplyAsync(
+                records -> {
+                    if (!records.isEmpty()) {
+                        connector.requireOwnCluster(records);
+                    }
+                    return records;
+                },
+                executor);
     }
 
     private void submitRequest(Request<?> request) {
@@ -207,7 +229,7 @@ public final class ZooKeeperMetadataStore implements MetadataStore, AutoCloseabl
         }
 
         private void reportRead(ZooKeeperSession session, CompletableFuture<Map<String, Versioned<byte[]>>> read) {
-            read.whenComplete((records, failure) -> {
+            bindCluster(table, read).whenComplete((records, failure) -> {
                 if (failure == null) {
                     loop.execute(() -> decodeRecords(table, records).forEach(this::reportIfNewer));
                 } else {

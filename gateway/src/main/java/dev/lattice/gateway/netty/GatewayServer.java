@@ -7,6 +7,7 @@ import dev.lattice.gateway.http.ConversionQueues;
 import dev.lattice.gateway.http.HttpApi;
 import dev.lattice.gateway.stream.UploadStore;
 import dev.lattice.runtime.BackgroundExecutor;
+import dev.lattice.runtime.ClusterIdentity;
 import dev.lattice.runtime.budget.MemoryBudget;
 import dev.lattice.runtime.netty.NettyEventLoop;
 import dev.lattice.runtime.netty.NettyNetwork;
@@ -114,6 +115,7 @@ public final class GatewayServer implements AutoCloseable {
                 .description("Memory that users' requests have reserved")
                 .register(registry);
         var uploads = new UploadStore(budget);
+        var clusterIdentity = new ClusterIdentity();
         var conversionPermits = new ConversionQueues.Permits();
         var resources = new PublicResources(
                 config.settings().identity().gatewayId(),
@@ -129,7 +131,7 @@ public final class GatewayServer implements AutoCloseable {
             var core = new GatewayCore(
                     new GatewayEnvironment(
                             loop,
-                            new NettyNetwork(loop, config.clusterCredentials()),
+                            new NettyNetwork(loop, config.clusterCredentials(), clusterIdentity),
                             tokenExecutor,
                             metrics,
                             budget,

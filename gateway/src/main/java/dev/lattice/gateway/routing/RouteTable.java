@@ -16,16 +16,10 @@ final class RouteTable {
         SequencerLink servingLink;
     }
 
-    private final long clusterId;
     private final List<Route> routes;
 
-    RouteTable(long clusterId, int shardCount) {
-        this.clusterId = clusterId;
+    RouteTable(int shardCount) {
         routes = Stream.generate(Route::new).limit(shardCount).toList();
-    }
-
-    long getClusterId() {
-        return clusterId;
     }
 
     int getShardCount() {

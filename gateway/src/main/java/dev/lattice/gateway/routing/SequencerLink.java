@@ -1,14 +1,18 @@
 package dev.lattice.gateway.routing;
 
 import dev.lattice.protocol.codec.ByteReader;
+import dev.lattice.protocol.codec.MalformedDataException;
 import dev.lattice.protocol.link.GatewayIdentity;
 import dev.lattice.protocol.link.GatewayMessage;
 import dev.lattice.protocol.link.HealthReport;
 import dev.lattice.protocol.link.OwnerMessage;
+import dev.lattice.runtime.ClusterIdentity;
 import dev.lattice.runtime.Link;
 import dev.lattice.runtime.LinkListener;
 import dev.lattice.runtime.Network;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -35,6 +39,9 @@ final class SequencerLink implements LinkListener {
 
     /** Receives a link's events. */
     interface Listener {
+        /** The sequencer has named its cluster. The link holds its messages until {@link SequencerLink#admitSequencer}. */
+        void onClusterReported();
+
         void onMessage(SequencerLink link, OwnerMessage message);
 
         void onUnresponsive(SequencerLink link);
@@ -47,7 +54,9 @@ final class SequencerLink implements LinkListener {
     private final String address;
     private final Listener listener;
     private final ArrayDeque<byte[]> queuedFrames = new ArrayDeque<>();
+    private final List<OwnerMessage> heldMessages = new ArrayList<>();
     private long queuedBytes;
+    private long clusterId = ClusterIdentity.UNKNOWN_ID;
     private @Nullable Link link;
     private @Nullable String nodeId;
     private String cell = "";
@@ -72,10 +81,26 @@ final class SequencerLink implements LinkListener {
         return address;
     }
 
-    /** Returns the node that has answered on the current connection, if any. */
+    /** Returns the node that was admitted on the current connection, if any. */
     @Nullable
     String getNodeId() {
         return nodeId;
+    }
+
+    /** Returns the cluster that the sequencer has named on the current connection, or {@link ClusterIdentity#UNKNOWN_ID}. */
+    long getClusterId() {
+        return clusterId;
+    }
+
+    boolean isAwaitingAdmission() {
+        return nodeId == null && clusterId != ClusterIdentity.UNKNOWN_ID;
+    }
+
+    /** Delivers the messages that have arrived on the current connection, and from now on each one as it arrives. */
+    void admitSequencer() {
+        List<OwnerMessage> messages = List.copyOf(heldMessages);
+        heldMessages.clear();
+        messages.forEach(this::deliverMessage);
     }
 
     String getCell() {
@@ -191,6 +216,24 @@ final class SequencerLink implements LinkListener {
         ticksSinceFrame = 0;
         awaitingFrame = false;
         OwnerMessage message = OwnerMessage.readFrom(frame);
+        if (message == null) {
+            return;
+        }
+        if (nodeId != null) {
+            deliverMessage(message);
+            return;
+        }
+        heldMessages.add(message);
+        if (message instanceof OwnerMessage.ShardMap map) {
+            if (map.shardCount() == 0) {
+                throw new MalformedDataException("Shard map from " + address + " has shardCount=0");
+            }
+            clusterId = map.clusterId();
+            listener.onClusterReported();
+        }
+    }
+
+    private void deliverMessage(OwnerMessage message) {
         readingFirstMap = nodeId == null;
         if (readingFirstMap && message instanceof OwnerMessage.ShardMap map) {
             nodeId = map.nodeId();
@@ -198,9 +241,7 @@ final class SequencerLink implements LinkListener {
             failureCount = 0;
             LOGGER.info("Connected to sequencer {} at {}", nodeId, address);
         }
-        if (message != null) {
-            listener.onMessage(this, message);
-        }
+        listener.onMessage(this, message);
     }
 
     @Override
@@ -219,6 +260,8 @@ final class SequencerLink implements LinkListener {
         }
         link = null;
         nodeId = null;
+        clusterId = ClusterIdentity.UNKNOWN_ID;
+        heldMessages.clear();
         awaitingFrame = true;
         ticksInState = 0;
         failureCount++;

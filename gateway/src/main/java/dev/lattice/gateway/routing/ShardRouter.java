@@ -2,18 +2,20 @@ package dev.lattice.gateway.routing;
 
 import dev.lattice.protocol.cluster.ClusterConfig;
 import dev.lattice.protocol.cluster.Revocation;
-import dev.lattice.protocol.codec.MalformedDataException;
 import dev.lattice.protocol.link.GatewayIdentity;
 import dev.lattice.protocol.link.GatewayMessage;
 import dev.lattice.protocol.link.NodeAddress;
 import dev.lattice.protocol.link.OwnerMessage;
 import dev.lattice.protocol.link.ShardRoute;
+import dev.lattice.runtime.ClusterIdentity;
 import dev.lattice.runtime.EventLoop;
 import dev.lattice.runtime.Network;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -22,6 +24,8 @@ import org.slf4j.LoggerFactory;
 /**
  * Keeps a live link to every sequencer, and tracks which one serves each shard. Links to all of them, not only to
  * owners, let the gateway hear of a takeover without connecting first.
+ *
+ * <p>The gateway serves the cluster of most of its seeds until it stops, and takes no message from another cluster.
  */
 public final class ShardRouter {
     /** The shard of every document until the first shard map arrives. */
@@ -33,7 +37,7 @@ public final class ShardRouter {
 
     /** Receives changes of routes. */
     interface Listener {
-        /** Documents may now hash to other shards, and every route is new. */
+        /** The first shard map has arrived, so documents now hash to shards. */
         default void onClusterChanged() {}
 
         /** The shard's serving link or epoch changed. */
@@ -58,6 +62,7 @@ public final class ShardRouter {
     private final List<Listener> listeners = new ArrayList<>();
     private final Map<String, SequencerLink> linksByAddress = new LinkedHashMap<>();
     private final Map<String, String> addressesByNodeId = new LinkedHashMap<>();
+    private final Map<String, Long> clusterIdsBySeed = new LinkedHashMap<>();
     private final LinkEvents linkEvents = new LinkEvents();
     private Consumer<List<Revocation>> revocationListener = revocations -> {};
     private @Nullable RouteTable routes;
@@ -146,7 +151,9 @@ public final class ShardRouter {
         loop.schedule(SequencerLink.TICK_NANOS, this::handleTick);
         linksByAddress.values().removeIf(this::closeIfObsolete);
         linksByAddress.values().forEach(SequencerLink::handleTick);
-        if (routes != null) {
+        if (routes == null) {
+            admitSequencers();
+        } else {
             boolean reachesAllShards = routes.countReachableShards() == routes.getShardCount();
             startupTicksLeft = reachesAllShards ? 0 : Math.max(0, startupTicksLeft - 1);
             // Idle links may have died unnoticed, with a missing owner behind one, or because this gateway is cut off.
@@ -168,19 +175,60 @@ public final class ShardRouter {
         return obsolete;
     }
 
-    private void applyShardMap(SequencerLink source, OwnerMessage.ShardMap map) {
-        RouteTable table = routes;
-        if (table == null || table.getClusterId() != map.clusterId()) {
-            if (table != null && table.countReachableShards() > 0) {
+    private void admitSequencers() {
+        ClusterIdentity cluster = network.getClusterIdentity();
+        if (cluster.getClusterId() == ClusterIdentity.UNKNOWN_ID) {
+            cluster.tryBind(findClusterIdOfSeeds());
+        }
+        long clusterId = cluster.getClusterId();
+        if (clusterId == ClusterIdentity.UNKNOWN_ID) {
+            return;
+        }
+        for (SequencerLink link : linksByAddress.values().stream()
+                .filter(SequencerLink::isAwaitingAdmission)
+                .toList()) {
+            if (link.getClusterId() == clusterId) {
+                link.admitSequencer();
+            } else {
                 LOGGER.error(
                         "Sequencer at {} has clusterId={}, but this gateway serves clusterId={}",
-                        source.getAddress(),
-                        map.clusterId(),
-                        table.getClusterId());
-                source.disconnect();
-                return;
+                        link.getAddress(),
+                        link.getClusterId(),
+                        clusterId);
+                link.disconnect();
             }
-            table = replaceCluster(source, map);
+        }
+    }
+
+    /** Returns the cluster of a majority of the seeds, not counting those whose connection has failed without an answer. */
+    private long findClusterIdOfSeeds() {
+        int pendingCount = 0;
+        boolean hasNewAnswer = false;
+        for (SequencerLink seed : linksByAddress.values()) {
+            if (seed.isAwaitingAdmission()) {
+                hasNewAnswer |= clusterIdsBySeed.put(seed.getAddress(), seed.getClusterId()) == null;
+            } else if (seed.getFailureCount() == 0) {
+                pendingCount++;
+            }
+        }
+        if (hasNewAnswer && Set.copyOf(clusterIdsBySeed.values()).size() > 1) {
+            LOGGER.error(
+                    "--sequencers names several clusters, with clusterIds={}; correct it and restart",
+                    clusterIdsBySeed);
+        }
+        int voterCount = clusterIdsBySeed.size() + pendingCount;
+        return clusterIdsBySeed.values().stream()
+                .filter(clusterId -> 2 * Collections.frequency(clusterIdsBySeed.values(), clusterId) > voterCount)
+                .findFirst()
+                .orElse(ClusterIdentity.UNKNOWN_ID);
+    }
+
+    private void applyShardMap(SequencerLink source, OwnerMessage.ShardMap map) {
+        RouteTable table = routes;
+        if (table == null) {
+            table = new RouteTable(map.shardCount());
+            routes = table;
+            listeners.forEach(Listener::onClusterChanged);
         }
         network.getClusterLevel().raiseTo(map.featureLevel());
         if (source.isReadingFirstMap()) {
@@ -197,24 +245,12 @@ public final class ShardRouter {
         }
     }
 
-    /** Starts from an empty table: the epochs of a restored cluster are unrelated to those of its predecessor. */
-    private RouteTable replaceCluster(SequencerLink source, OwnerMessage.ShardMap map) {
-        if (map.shardCount() == 0) {
-            throw new MalformedDataException("Shard map from " + source.getAddress() + " has shardCount=0");
-        }
-        for (SequencerLink link : linksByAddress.values()) {
-            if (link != source && link.getNodeId() != null) {
-                link.disconnect();
-            }
-        }
-        addressesByNodeId.clear();
-        var table = new RouteTable(map.clusterId(), map.shardCount());
-        routes = table;
-        listeners.forEach(Listener::onClusterChanged);
-        return table;
-    }
-
     private final class LinkEvents implements SequencerLink.Listener {
+        @Override
+        public void onClusterReported() {
+            admitSequencers();
+        }
+
         @Override
         public void onMessage(SequencerLink link, OwnerMessage message) {
             if (message instanceof OwnerMessage.ShardMap map) {

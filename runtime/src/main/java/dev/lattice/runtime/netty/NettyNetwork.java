@@ -4,6 +4,7 @@ import dev.lattice.protocol.FeatureLevel;
 import dev.lattice.protocol.codec.ByteReader;
 import dev.lattice.protocol.codec.MalformedDataException;
 import dev.lattice.runtime.BackgroundExecutor;
+import dev.lattice.runtime.ClusterIdentity;
 import dev.lattice.runtime.ClusterLevel;
 import dev.lattice.runtime.Link;
 import dev.lattice.runtime.LinkListener;
@@ -26,7 +27,7 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Cluster links over TCP, with mutual TLS if there are credentials. The first frame of a link has the sender's feature level, which the receiver must support, then the service, then the highest level that the sender supports. */
+/** Cluster links over TCP, with mutual TLS if there are credentials. The first frame of a link has the sender's feature level, which the receiver must support, then the service, the highest level that the sender supports, and its cluster ID. */
 public final class NettyNetwork implements Network {
     private static final int MAGIC = 0x4C415454;
 
@@ -41,12 +42,19 @@ public final class NettyNetwork implements Network {
     private final @Nullable SslContext serverContext;
     private final Map<String, Function<Link, LinkListener>> acceptors = new HashMap<>();
     private final ClusterLevel clusterLevel = new ClusterLevel();
+    private final ClusterIdentity clusterIdentity;
 
     /** The accepted links of older releases, with the level that each supports. */
     private final Map<NettyLink, Integer> olderLinks = new HashMap<>();
 
     public NettyNetwork(NettyEventLoop loop, @Nullable ClusterCredentials credentials) {
+        this(loop, credentials, new ClusterIdentity());
+    }
+
+    public NettyNetwork(
+            NettyEventLoop loop, @Nullable ClusterCredentials credentials, ClusterIdentity clusterIdentity) {
         this.loop = loop;
+        this.clusterIdentity = clusterIdentity;
         this.resolverExecutor = loop.createExecutor("resolver", 2);
         this.clientContext = credentials == null ? null : credentials.createClientContext();
         this.serverContext = credentials == null ? null : credentials.createServerContext();
@@ -72,7 +80,8 @@ public final class NettyNetwork implements Network {
         link.send(writer -> writer.writeInt32(MAGIC)
                 .writeVarint(clusterLevel.getLevel())
                 .writeString(service.name())
-                .writeVarint(FeatureLevel.HIGHEST));
+                .writeVarint(FeatureLevel.HIGHEST)
+                .writeVarint(clusterIdentity.getClusterId()));
         resolverExecutor.submit(
                 () -> resolveAddress(address), socketAddress -> connectChannel(link, socketAddress), link::failLink);
         return link;
@@ -86,6 +95,11 @@ public final class NettyNetwork implements Network {
     @Override
     public ClusterLevel getClusterLevel() {
         return clusterLevel;
+    }
+
+    @Override
+    public ClusterIdentity getClusterIdentity() {
+        return clusterIdentity;
     }
 
     private static InetSocketAddress resolveAddress(String address) {
@@ -123,6 +137,7 @@ public final class NettyNetwork implements Network {
                 int peerLevel = frame.readVarint32();
                 var acceptor = acceptors.get(frame.readString());
                 admitPeer((NettyLink) link, peerLevel, FeatureLevel.readAppended(frame));
+                requireSameCluster(frame.hasRemaining() ? frame.readVarint() : ClusterIdentity.UNKNOWN_ID);
                 if (acceptor == null) {
                     link.close();
                 } else {
@@ -134,6 +149,16 @@ public final class NettyNetwork implements Network {
             public void onClose(Link link) {}
         };
         return new NettyLink(loop, greetingListener, 64);
+    }
+
+    private void requireSameCluster(long peerClusterId) {
+        long clusterId = clusterIdentity.getClusterId();
+        if (peerClusterId != clusterId
+                && peerClusterId != ClusterIdentity.UNKNOWN_ID
+                && clusterId != ClusterIdentity.UNKNOWN_ID) {
+            throw new MalformedDataException(
+                    "The peer has clusterId=%d, but this node has clusterId=%d".formatted(peerClusterId, clusterId));
+        }
     }
 
     private void admitPeer(NettyLink link, int peerLevel, int peerMaxLevel) {

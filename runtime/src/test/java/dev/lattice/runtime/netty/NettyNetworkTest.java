@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lattice.protocol.codec.ByteReader;
 import dev.lattice.protocol.codec.ByteWriter;
+import dev.lattice.runtime.ClusterIdentity;
 import dev.lattice.runtime.Link;
 import dev.lattice.runtime.LinkListener;
 import dev.lattice.runtime.Network.Service;
@@ -127,6 +128,22 @@ class NettyNetworkTest {
         loop.execute(() -> network.connect(address, Service.REQUEST, recordingListener));
 
         assertThat(events.poll(20, TimeUnit.SECONDS)).isEqualTo("closed");
+    }
+
+    @Test
+    void acceptsPeerUnlessItIsBoundToAnotherCluster() throws InterruptedException {
+        String address = "127.0.0.1:" + network.bind("127.0.0.1", 0);
+        network.getClusterIdentity().tryBind(1);
+        for (long peerClusterId : new long[] {ClusterIdentity.UNKNOWN_ID, 1, 2}) {
+            var peer = new NettyNetwork(loop, null);
+            peer.getClusterIdentity().tryBind(peerClusterId);
+            loop.execute(() -> {
+                network.listen(Service.REQUEST, link -> recordingListener);
+                peer.connect(address, Service.REQUEST, recordingListener).send(writer -> writer.writeByte(7));
+            });
+
+            assertThat(events.poll(20, TimeUnit.SECONDS)).isEqualTo(peerClusterId == 2 ? "closed" : new byte[] {7});
+        }
     }
 
     @Test

@@ -1,0 +1,130 @@
+package dev.lattice.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.lattice.gateway.routing.ShardRouter;
+import dev.lattice.protocol.FeatureLevel;
+import dev.lattice.protocol.cluster.Revocation;
+import dev.lattice.protocol.codec.ByteReader;
+import dev.lattice.protocol.link.DocumentRequest;
+import dev.lattice.protocol.link.GatewayIdentity;
+import dev.lattice.protocol.link.NodeAddress;
+import dev.lattice.protocol.link.OwnerMessage;
+import dev.lattice.runtime.Link;
+import dev.lattice.runtime.LinkListener;
+import dev.lattice.runtime.Network;
+import dev.lattice.testkit.SimulatedProcess;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class ClusterIdentityTest {
+    private final GatewayFixture fixture = new GatewayFixture();
+    private final SimulatedProcess startingProcess = new SimulatedProcess(fixture.simulation, "starting");
+    private final Network startingNetwork = fixture.network.attachProcess(startingProcess);
+
+    @Test
+    void staysWithItsClusterWhileNoShardIsReachable() {
+        FakeSequencer foreign = startSequencer("foreign", 2);
+        announceForeignAddress();
+        fixture.firstProcess.pause();
+        fixture.runMillis(7_000);
+        fixture.core.getRequests().send(GatewayFixture.DOCUMENT, new DocumentRequest.ReadPlacement(), response -> {});
+        fixture.runMillis(1_000);
+
+        assertThat(foreign.requests).isEmpty();
+        assertThat(fixture.core.isReady()).isFalse();
+
+        fixture.firstProcess.resume();
+        fixture.runMillis(4_000);
+        assertThat(fixture.first.requests).containsExactly(new DocumentRequest.ReadPlacement());
+        assertThat(fixture.core.isReady()).isTrue();
+    }
+
+    @Test
+    void ignoresRevocationsThatPrecedeShardMapOfAnotherCluster() {
+        var editor = fixture.openEditor("alice");
+        var revocation = new Revocation("alice", Revocation.ALL_DOCUMENTS, 1L << 50);
+        List<Link> foreignLinks = new ArrayList<>();
+        fixture.network
+                .attachProcess(new SimulatedProcess(fixture.simulation, "foreign"))
+                .listen(Network.Service.LIVE, acceptedLink -> new LinkListener() {
+                    @Override
+                    public void onOpen(Link link) {
+                        foreignLinks.add(link);
+                        link.send(new OwnerMessage.Revocations(List.of(revocation)));
+                        link.send(new OwnerMessage.ShardMap(
+                                "foreign", 2, 1, List.of(), List.of(), FeatureLevel.HIGHEST, ""));
+                    }
+
+                    @Override
+                    public void onFrame(Link link, ByteReader frame) {}
+
+                    @Override
+                    public void onClose(Link link) {}
+                });
+        announceForeignAddress();
+        fixture.runMillis(1_000);
+
+        assertThat(foreignLinks).isNotEmpty();
+        assertThat(editor.closed).isFalse();
+    }
+
+    @Test
+    void startsInClusterOfMostSeedsAlthoughAnotherAnswersFirst() {
+        startSequencer("foreign", 2);
+        fixture.firstProcess.pause();
+        ShardRouter router = startRouter("foreign", "s1", "s2");
+        fixture.runMillis(500);
+        assertThat(router.isReady()).isFalse();
+
+        fixture.firstProcess.resume();
+        fixture.runMillis(500);
+        assertThat(router.isReady()).isTrue();
+        assertThat(startingNetwork.getClusterIdentity().getClusterId()).isEqualTo(1);
+    }
+
+    @Test
+    void servesNoClusterIfSeedsAreEvenlyDivided() {
+        startSequencer("foreign", 2);
+        ShardRouter router = startRouter("foreign", "s1");
+        fixture.runMillis(30_000);
+
+        assertThat(router.isReady()).isFalse();
+    }
+
+    @Test
+    void startsAlthoughMostSeedsAreSilentOrDown() {
+        var silentProcess = new SimulatedProcess(fixture.simulation, "silent");
+        new FakeSequencer(
+                        silentProcess, fixture.network.attachProcess(silentProcess), "silent", List.of(), fixture.store)
+                .announceOwner(1, "s1");
+        silentProcess.pause();
+        ShardRouter router = startRouter("silent", "down", "s1");
+        fixture.runMillis(3_500);
+
+        assertThat(router.isReady()).isTrue();
+    }
+
+    /** The gateway's cluster still announces the address, as it does that of a removed node. */
+    private void announceForeignAddress() {
+        fixture.second.broadcast(new OwnerMessage.ShardMap(
+                "s2", 1, 1, List.of(new NodeAddress("removed", "foreign")), List.of(), FeatureLevel.HIGHEST, "other"));
+    }
+
+    private FakeSequencer startSequencer(String host, long clusterId) {
+        var process = new SimulatedProcess(fixture.simulation, host);
+        var sequencer =
+                new FakeSequencer(process, fixture.network.attachProcess(process), host, List.of(), fixture.store);
+        sequencer.setClusterId(clusterId);
+        sequencer.announceOwner(1, host);
+        return sequencer;
+    }
+
+    private ShardRouter startRouter(String... seedAddresses) {
+        var router = new ShardRouter(
+                startingProcess, startingNetwork, new GatewayIdentity("starting"), List.of(seedAddresses));
+        router.start();
+        return router;
+    }
+}
