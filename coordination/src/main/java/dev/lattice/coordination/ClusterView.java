@@ -2,6 +2,7 @@ package dev.lattice.coordination;
 
 import dev.lattice.protocol.cluster.NodeIntent;
 import dev.lattice.protocol.cluster.NodeStatus;
+import dev.lattice.protocol.cluster.ReplicationStatus;
 import dev.lattice.protocol.cluster.ShardPlan;
 import dev.lattice.protocol.cluster.ShardRecord;
 import dev.lattice.runtime.MetadataStore.Versioned;
@@ -11,6 +12,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -35,11 +37,17 @@ public record ClusterView(SortedMap<String, NodeView> nodes, List<ShardView> sha
         var servedShards = new HashSet<Integer>();
         var loads = new HashMap<Integer, Integer>();
         var unverifiedShardsByNode = new HashMap<String, Set<Integer>>();
+        var laggingShardsByNode = new HashMap<String, Set<Integer>>();
         for (NodeView node : nodeViews) {
             nodes.put(node.getId(), node);
             node.getLiveStatus().ifPresent(status -> {
                 servedShards.addAll(status.servingShards());
                 status.shardEditsPerSecond().forEach((shard, load) -> loads.merge(shard, load, Math::max));
+                Objects.requireNonNullElse(status.replication(), ReplicationStatus.EMPTY)
+                        .laggingShardsByFollower()
+                        .forEach((followerId, laggingShards) -> laggingShardsByNode
+                                .computeIfAbsent(followerId, key -> new HashSet<>())
+                                .addAll(laggingShards));
                 if (node.isWorking()) {
                     unverifiedShardsByNode.put(node.getId(), new HashSet<>(status.unverifiedShards()));
                 }
@@ -57,7 +65,11 @@ public record ClusterView(SortedMap<String, NodeView> nodes, List<ShardView> sha
             List<String> healthyReplicas = record.replicas().stream()
                     .filter(nodeId -> {
                         Set<Integer> unverifiedShards = unverifiedShardsByNode.get(nodeId);
-                        return unverifiedShards != null && !unverifiedShards.contains(record.shard());
+                        return unverifiedShards != null
+                                && !unverifiedShards.contains(record.shard())
+                                && !laggingShardsByNode
+                                        .getOrDefault(nodeId, Set.of())
+                                        .contains(record.shard());
                     })
                     .toList();
 

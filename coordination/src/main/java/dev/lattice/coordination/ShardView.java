@@ -9,7 +9,7 @@ import java.util.Set;
  * A shard as an observer of the coordinators sees it.
  *
  * @param served whether a live node reports that it serves the shard with a quorum
- * @param healthyReplicas the members of {@code record.replicas()} that are working and verified
+ * @param healthyReplicas the members of {@code record.replicas()} that are working and verified, and keep up with the owner
  * @param expectedReplicaCount three, unless the cluster has never had that many sequencers
  * @param editsPerSecond the load in its owner's latest status
  */
@@ -32,6 +32,13 @@ public record ShardView(
     public boolean isMoving() {
         return !record.nextReplicas().isEmpty()
                 || !Set.copyOf(record.replicas()).equals(Set.copyOf(plan.targetReplicas()));
+    }
+
+    /** Returns the planned replicas that the record does not name yet. */
+    public List<String> listNewReplicas() {
+        return plan.targetReplicas().stream()
+                .filter(nodeId -> !record.replicas().contains(nodeId))
+                .toList();
     }
 
     /** Returns whether a takeover of this shard may need {@code nodeId}. */

@@ -11,6 +11,7 @@ public interface ReplicatedLog {
     record Health(
             boolean diskHealthy,
             List<Integer> unverifiedShards,
+            long laggingReplicaCount,
             boolean reachedByPeers,
             ReplicationStatus replication) {}
 

@@ -72,6 +72,10 @@ public final class SequencerNode {
         if (!health.unverifiedShards().isEmpty()) {
             return Optional.of(health.unverifiedShards().size() + " of its replicas have not caught up");
         }
+        if (health.laggingReplicaCount() > 0) {
+            return Optional.of(
+                    health.laggingReplicaCount() + " of its replicas are behind their owners or cut off from them");
+        }
         return health.reachedByPeers() ? Optional.empty() : Optional.of("a running peer has not connected to it");
     }
 

@@ -64,6 +64,17 @@ class AdminDecisionsTest {
     }
 
     @Test
+    void countsFollowerThatItsOwnerCannotReachAsUnavailable() {
+        addShard("a", "b", "c");
+        addLiveNode("a", List.of(0), List.of(), new ReplicationStatus(Map.of(), Map.of("c", List.of(0)), 0));
+        addLiveNode("b", List.of(), List.of());
+        addLiveNode("c", List.of(), List.of());
+
+        assertThat(summarizeCluster().problems())
+                .containsExactly("1 shards are under-replicated (0); replicas on c are unavailable or unverified");
+    }
+
+    @Test
     void namesDegradedNodesThatOnlyTheirPeersReport() {
         addShard("a", "b", "c");
         addLiveNode("a", List.of(0), List.of());
@@ -163,6 +174,10 @@ class AdminDecisionsTest {
     }
 
     private void addLiveNode(String nodeId, List<Integer> servingShards, List<Integer> unverifiedShards) {
+        addLiveNode(nodeId, servingShards, unverifiedShards, ReplicationStatus.EMPTY);
+    }
+
+    private void addLiveNode(String nodeId, List<Integer> servingShards, List<Integer> unverifiedShards, ReplicationStatus replication) {
         var status = new NodeStatus(
                 nodeId,
                 1,
@@ -179,7 +194,7 @@ class AdminDecisionsTest {
                 Map.of(),
                 Map.of(),
                 List.of(),
-                ReplicationStatus.EMPTY);
+                replication);
         nodes.add(new NodeView(new NodeRecord(nodeId, nodeId, nodeId, 1, -1), status, Action.ACTIVE, Liveness.STABLE));
     }
 

@@ -123,7 +123,7 @@ class ShardRecoveryPlannerTest {
                 Map.of(),
                 Map.of(),
                 List.of(),
-                new ReplicationStatus(ownerlessLogs));
+                new ReplicationStatus(ownerlessLogs, Map.of(), 0));
         earlierStatuses.put(nodeId, new Versioned<>(status, 0));
         laterStatuses.put(nodeId, new Versioned<>(status, 1));
     }

@@ -37,7 +37,8 @@ public final class MoveForecast {
         var view = new ClusterView(nodes, cluster.shards());
         var moves = new ArrayList<Move>();
         for (int round = 0; round < MAX_ROUNDS; round++) {
-            Map<Integer, List<String>> targets = ReplicaPlanner.planReplicas(view, UNLIMITED);
+            Map<Integer, List<String>> targets =
+                    ReplicaPlanner.planReplicas(view, UNLIMITED, MoveTracker.Destinations.UNRESTRICTED);
             var shards = new ArrayList<ShardView>();
             for (ShardView shard : view.shards()) {
                 shards.add(applyTarget(shard, Objects.requireNonNull(targets.get(shard.getShard())), moves));

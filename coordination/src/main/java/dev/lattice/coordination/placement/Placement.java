@@ -38,6 +38,7 @@ public final class Placement {
     private final NodeTracker nodeTracker;
     private final ClusterGauges gauges;
     private final Counter planChanges;
+    private final MoveTracker moveTracker = new MoveTracker();
     private final ShardLoads loads = new ShardLoads();
     private final Map<String, Versioned<ShardRecord>> shards = new TreeMap<>();
     private final Map<String, Versioned<ShardPlan>> plans = new TreeMap<>();
@@ -113,7 +114,7 @@ public final class Placement {
         }
         gauges.setView(cluster);
         loads.recordRound(cluster);
-        Map<Integer, List<String>> targets = replicaPlans.getTargets(cluster);
+        Map<Integer, List<String>> targets = replicaPlans.getTargets(cluster, moveTracker.recordRound(cluster));
         Map<Integer, String> owners = OwnerPlanner.planOwners(
                 cluster, targets, loads, nodeTracker::isInSlowStart, settings.maxHandoversPerSecond());
         for (ShardView shard : cluster.shards()) {

@@ -21,10 +21,10 @@ final class ReplicaPlanCache {
     }
 
     /** Returns the target replicas of every shard. */
-    Map<Integer, List<String>> getTargets(ClusterView cluster) {
-        List<Object> input = listInput(cluster);
+    Map<Integer, List<String>> getTargets(ClusterView cluster, MoveTracker.Destinations restrictions) {
+        List<Object> input = List.of(listInput(cluster), restrictions);
         if (!input.equals(lastInput)) {
-            targets = ReplicaPlanner.planReplicas(cluster, settings);
+            targets = ReplicaPlanner.planReplicas(cluster, settings, restrictions);
             lastInput = input;
         }
         return targets;

@@ -28,6 +28,7 @@ final class ReplicaPlanner {
 
     private final ClusterView cluster;
     private final PlacementSettings settings;
+    private final MoveTracker.Destinations restrictions;
     private final ReplicaSelector selector;
     private final List<String> destinations;
     private final Map<Integer, List<String>> targets = new HashMap<>();
@@ -37,15 +38,16 @@ final class ReplicaPlanner {
 
     private int moveCount;
 
-    private ReplicaPlanner(ClusterView cluster, PlacementSettings settings) {
+    private ReplicaPlanner(ClusterView cluster, PlacementSettings settings, MoveTracker.Destinations restrictions) {
         this.cluster = cluster;
         this.settings = settings;
+        this.restrictions = restrictions;
         List<String> homeCells = HomeCells.assignShards(
                 cluster.nodes().values().stream()
                         .filter(node -> !isLostWithoutCell(cluster, node))
                         .map(NodeView::record)
                         .toList(),
-                node -> cluster.getNode(node.nodeId()).action(),
+                node -> getEffectiveAction(cluster, cluster.getNode(node.nodeId())),
                 cluster.shards().size());
         selector = new ReplicaSelector(
                 cluster.nodes().values().stream().map(NodeView::record).toList(), homeCells::get);
@@ -56,8 +58,9 @@ final class ReplicaPlanner {
     }
 
     /** Returns the target replicas of every shard. */
-    static Map<Integer, List<String>> planReplicas(ClusterView cluster, PlacementSettings settings) {
-        var planner = new ReplicaPlanner(cluster, settings);
+    static Map<Integer, List<String>> planReplicas(
+            ClusterView cluster, PlacementSettings settings, MoveTracker.Destinations restrictions) {
+        var planner = new ReplicaPlanner(cluster, settings, restrictions);
         cluster.shards().forEach(planner::reviewExistingPlan);
         planner.visitMovableShards(shard -> planner.replaceReplica(shard, ReplicaPlanner::isLost));
         planner.visitMovableShards(planner::addMissingReplica);
@@ -73,18 +76,28 @@ final class ReplicaPlanner {
                 && cluster.shards().stream().noneMatch(shard -> shard.hasMember(node.getId()));
     }
 
+    /** A lost node counts as drained if its cell is being emptied. The cell would otherwise remain its shards' home. */
+    private static Action getEffectiveAction(ClusterView cluster, NodeView node) {
+        boolean countsAsDrained = node.action() == Action.ACTIVE
+                && node.liveness() == NodeView.Liveness.GONE
+                && cluster.nodes().values().stream()
+                        .anyMatch(peer -> peer.action() != Action.ACTIVE
+                                && peer.record().cell().equals(node.record().cell()));
+        return countsAsDrained ? Action.DRAIN : node.action();
+    }
+
     private static boolean isLost(NodeView node) {
         return node.liveness() == NodeView.Liveness.GONE || (node.action() != Action.ACTIVE && !node.isLive());
     }
 
     /** Keeps a move in progress, unless its destination has become unsuitable. */
     private void reviewExistingPlan(ShardView shard) {
-        List<String> newReplicas = shard.plan().targetReplicas().stream()
-                .filter(nodeId -> !shard.record().replicas().contains(nodeId))
-                .toList();
+        List<String> newReplicas = shard.listNewReplicas();
         boolean cancelled = newReplicas.stream()
                 .map(cluster::getNode)
-                .anyMatch(node -> !node.isWorking() || node.action() != Action.ACTIVE);
+                .anyMatch(node -> !node.isWorking()
+                        || node.action() != Action.ACTIVE
+                        || restrictions.stalled().contains(node.getId()));
         // A plan that is more than one move away was made for another record, such as before a forced recovery.
         boolean outdated = newReplicas.size() > 1
                 || shard.plan().targetReplicas().size()
@@ -136,6 +149,7 @@ final class ReplicaPlanner {
         for (String source : sources) {
             List<String> retained = getOtherReplicas(shard, source);
             Optional<String> destination = selectDestination(shard, retained)
+                    .filter(candidate -> !restrictions.avoided().contains(candidate))
                     .filter(candidate -> isImprovement(shard.getShard(), source, candidate, retained));
             if (destination.isPresent()) {
                 startMove(shard, source, destination.get());
@@ -158,7 +172,11 @@ final class ReplicaPlanner {
     private Optional<String> selectDestination(ShardView shard, List<String> retained) {
         List<String> candidates =
                 destinations.stream().filter(nodeId -> !shard.hasMember(nodeId)).toList();
-        return selector.selectNode(shard.getShard(), retained, candidates)
+        List<String> preferredCandidates = candidates.stream()
+                .filter(nodeId -> !restrictions.avoided().contains(nodeId))
+                .toList();
+        return selector.selectNode(
+                        shard.getShard(), retained, preferredCandidates.isEmpty() ? candidates : preferredCandidates)
                 .filter(nodeId -> incomingMoveCounts.getOrDefault(nodeId, 0) < settings.maxMovesPerNode());
     }
 

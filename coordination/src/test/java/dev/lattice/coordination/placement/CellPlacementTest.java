@@ -144,6 +144,18 @@ class CellPlacementTest {
         assertSteady(cluster);
     }
 
+    @Test
+    void dividesShardsOfDrainedCellWhoseLastActiveNodeIsLost() {
+        var cluster = new ModelCluster(60, List.of("x/a", "x/b", "x/c", "y/a", "y/b", "y/c", "z/a", "z/b", "z/c"));
+
+        cluster.stopNode("n0");
+        cluster.setIntent("n1", Action.DRAIN);
+        cluster.setIntent("n2", Action.DRAIN);
+        cluster.runSeconds(300);
+
+        assertThat(cluster.countShardsByCells()).isEqualTo(Map.of("y", 30L, "z", 30L));
+    }
+
     private static void assertSteady(ModelCluster cluster) {
         double planChangeCount = cluster.getPlanChangeCount();
         cluster.runSeconds(120);

@@ -34,18 +34,20 @@ import java.util.stream.Collectors;
 
 /**
  * The production {@link Placement} over a model of the sequencers. Each second the model fails over, executes plans and
- * reports statuses. A replica copy takes {@link #COPY_SECONDS}.
+ * reports statuses. A replica copy takes {@link #copyDurationSeconds}.
  */
 final class ModelCluster {
     static final Duration REPLACE_AFTER = Duration.ofSeconds(60);
     static final PlacementSettings SETTINGS = PlacementSettings.DEFAULTS.withReplaceAfter(REPLACE_AFTER);
 
-    private static final int COPY_SECONDS = 3;
-
     final SimulatedCoordinator coordinator;
     final Map<Integer, Integer> shardLoads = new TreeMap<>();
     final Set<String> failedDisks = new TreeSet<>();
     final Set<String> degradedNodes = new HashSet<>();
+    /** These report to the coordinators, but receive nothing from their peers. */
+    final Set<String> unreachableNodes = new HashSet<>();
+
+    int copyDurationSeconds = 3;
     int handoverCount;
     int moveCount;
     int maxHandoversInOneSecond;
@@ -58,6 +60,7 @@ final class ModelCluster {
     private final Map<String, NodeRecord> nodes = new TreeMap<>();
     private final Set<String> runningNodes = new TreeSet<>();
     private final Map<Integer, Integer> copySeconds = new HashMap<>();
+    private final Map<String, Integer> receivedPageCounts = new HashMap<>();
     private boolean coordinatorAvailable = true;
 
     /** Creates a cluster with one node in each of {@code zones}, named n0, n1 and so on. */
@@ -187,12 +190,17 @@ final class ModelCluster {
     private List<String> copyReplica(ShardRecord shard, ShardPlan plan, Map<String, Integer> copyCounts) {
         var newReplicas = new ArrayList<>(plan.targetReplicas());
         newReplicas.removeAll(shard.replicas());
-        if (newReplicas.size() != 1 || !isWorking(newReplicas.get(0)) || !hasQuorum(shard)) {
+        if (newReplicas.size() != 1
+                || !isWorking(newReplicas.get(0))
+                || unreachableNodes.contains(newReplicas.get(0))
+                || !hasQuorum(shard)) {
             copySeconds.remove(shard.shard());
             return shard.replicas();
         }
         maxCopiesToOneNode = Math.max(maxCopiesToOneNode, copyCounts.merge(newReplicas.get(0), 1, Integer::sum));
-        if (copySeconds.merge(shard.shard(), 1, Integer::sum) < COPY_SECONDS) {
+        receivedPageCounts.merge(newReplicas.get(0), 1, Integer::sum);
+        if (copySeconds.merge(shard.shard(), 1, Integer::sum) < copyDurationSeconds
+                || degradedNodes.contains(newReplicas.get(0))) {
             return shard.replicas();
         }
         copySeconds.remove(shard.shard());
@@ -244,7 +252,7 @@ final class ModelCluster {
                         Map.of(),
                         Map.of(),
                         List.of(),
-                        ReplicationStatus.EMPTY));
+                        new ReplicationStatus(Map.of(), Map.of(), receivedPageCounts.getOrDefault(nodeId, 0))));
     }
 
     private boolean hasQuorum(ShardRecord shard) {

@@ -22,6 +22,8 @@ final class Claim {
     private final ReplicaAnswers votes = new ReplicaAnswers();
     private long nextAttemptNanos = NOT_SCHEDULED;
     private int attemptCount;
+    private long firstAttemptNanos;
+    private long lastRefusalNanos;
 
     Claim(ShardServices services, Replica replica) {
         this.services = services;
@@ -36,6 +38,13 @@ final class Claim {
         attemptCount = 0;
     }
 
+    /** Returns whether peers keep refusing the claim. They then hear an owner that this node does not. */
+    boolean isPersistentlyRefused() {
+        return attemptCount > 0
+                && lastRefusalNanos - firstAttemptNanos > context.settings().leaseTimeoutNanos()
+                && context.isWithinLeaseTimeout(lastRefusalNanos);
+    }
+
     /** Starts a pre-vote if one is due. Called at every review while the shard is claimable. */
     void pursueLease() {
         if (!canClaim()) {
@@ -46,6 +55,9 @@ final class Claim {
         }
         if (services.getNanos() < nextAttemptNanos || isAwaitingFirstOwner()) {
             return;
+        }
+        if (attemptCount == 0) {
+            firstAttemptNanos = services.getNanos();
         }
         long maxBackoffNanos = Math.min(++attemptCount, MAX_BACKOFF_TICKS) * getTickNanos();
         nextAttemptNanos = services.getNanos() + context.getLoop().getRandom().nextLong(maxBackoffNanos) + 1;
@@ -66,6 +78,7 @@ final class Claim {
             return;
         }
         votes.removeAnswer(voterId);
+        lastRefusalNanos = services.getNanos();
         // The voter would be the better owner, but may be unable to reach the coordinators.
         if (vote.claimantBehind()) {
             services.transfers().startCatchUp(replica, voterId, () -> {});

@@ -14,11 +14,22 @@ final class Follower {
     private final Replica replica;
     private final int shard;
     private @Nullable Runnable refusedPreVote;
+    private boolean catchingUp;
 
     Follower(ShardServices services, Replica replica) {
         this.services = services;
         this.replica = replica;
         this.shard = replica.getShard();
+        this.catchingUp = services.directory().getRecord(shard).epoch() > 0;
+    }
+
+    /** Returns whether the replica has yet to reach its owner's commit index, after a start or an order to catch up. */
+    boolean isCatchingUp() {
+        return catchingUp;
+    }
+
+    void markCaughtUp() {
+        catchingUp = false;
     }
 
     void handlePreVote(InboundLink link, PeerRequest.PreVote preVote) {
@@ -34,6 +45,9 @@ final class Follower {
         }
         boolean behind = preVote.lastIndex() < replica.getTail().getBase().index();
         boolean granted = vacant && !behind && services.health().isDiskHealthy();
+        if (granted && preVote.lastIndex() == replica.getTail().getLastIndex()) {
+            markCaughtUp();
+        }
         link.sendResponse(
                 new PeerResponse.Vote(shard, record.epoch(), granted, vacant && behind, replica.createSummary()));
     }
@@ -71,6 +85,9 @@ final class Follower {
         }
         long matchIndex = append.batch().getLastIndex();
         replica.advanceCommitIndex(Math.min(append.commitIndex(), matchIndex));
+        if (matchIndex >= append.commitIndex()) {
+            markCaughtUp();
+        }
         if (!replica.getState().isVerified()
                 && append.verificationIndex() > 0
                 && matchIndex >= append.verificationIndex()) {
@@ -84,6 +101,7 @@ final class Follower {
         if (!checkEpoch(link, catchUp.epoch())) {
             return;
         }
+        catchingUp = true;
         if (catchUp.diverged()) {
             replica.requireCopy();
         }

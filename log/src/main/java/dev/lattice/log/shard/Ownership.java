@@ -31,6 +31,7 @@ final class Ownership {
     private final List<Voter> members;
     private final EpochConfirmations confirmations;
     private final long epochStartIndex;
+    private final long startNanos;
     private final AppendRate appendRate;
     private long flushedIndex;
     private long reviewedCommitIndex;
@@ -47,7 +48,8 @@ final class Ownership {
         this.localVoter = new LocalVoter(replica);
         this.confirmations = new EpochConfirmations(services.context());
         this.epochStartIndex = replica.appendEntry(record.epoch(), new byte[0]);
-        this.appendRate = new AppendRate(services.getNanos(), epochStartIndex);
+        this.startNanos = services.getNanos();
+        this.appendRate = new AppendRate(startNanos, epochStartIndex);
         setLearners(List.of());
         this.voters = record.replicas().stream().map(this::getVoter).toList();
         this.nextVoters = record.nextReplicas().stream().map(this::getVoter).toList();
@@ -101,6 +103,16 @@ final class Ownership {
         }
         FollowerProgress follower = findFollower(services.network().getPeer(nodeId));
         return follower != null && follower.isCaughtUp() && follower.getPeer().isEligibleOwner();
+    }
+
+    /** Returns the replicas that could not take part in a commit now. In a new epoch, reachable ones get time to answer. */
+    List<String> listLaggingMembers() {
+        boolean isNewEpoch = services.context().isWithinLeaseTimeout(startNanos);
+        return followers.stream()
+                .filter(follower ->
+                        voters.contains(follower) && !(isNewEpoch ? follower.isReachable() : follower.isCaughtUp()))
+                .map(follower -> follower.getPeer().getNodeId())
+                .toList();
     }
 
     /** Sends what was appended since the last flush, and counts it for this replica once it is fsynced. */

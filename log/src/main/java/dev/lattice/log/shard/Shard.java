@@ -59,6 +59,12 @@ final class Shard {
         return Quorum.isMember(getRecord(), services.context().getNodeId()) && !replica.isIntact();
     }
 
+    /** Returns whether the shard has an owner whose commits this replica could not acknowledge now. */
+    boolean isLaggingMember() {
+        return ((follower.isCatchingUp() && services.leases().isHeld(shard)) || claim.isPersistentlyRefused())
+                && Quorum.isMember(getRecord(), services.context().getNodeId());
+    }
+
     /** Returns whether a stopping node should stay for this shard, to hand it over or to supply its successor. */
     boolean isHandoverPending() {
         ShardRecord record = getRecord();
@@ -221,6 +227,7 @@ final class Shard {
         }
         LOGGER.debug("Starting epoch={} of shard={}", record.epoch(), shard);
         services.context().incrementCounter(LogCounter.TAKEOVERS, 1);
+        follower.markCaughtUp();
         var ownership = new Ownership(services, replica);
         owner = new OwnerRole(ownership, new Reconfiguration(services, ownership, record));
         // The epoch-start entry then follows the owner's probes at once, instead of a round trip later.

@@ -25,6 +25,7 @@ import dev.lattice.protocol.cluster.ReplicationStatus;
 import io.micrometer.core.instrument.Gauge;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
@@ -221,7 +222,14 @@ public final class ShardHost {
                         new ReplicaLog(last.epoch(), last.index(), state.promisedEpoch(), state.needsCopy()));
             }
         }
-        return new ReplicationStatus(ownerlessLogs);
+        return new ReplicationStatus(
+                ownerlessLogs,
+                listLaggingShardsByFollower(),
+                services.transfers().getReceivedPageCount());
+    }
+
+    public long countLaggingReplicas() {
+        return countShards(Shard::isLaggingMember);
     }
 
     /** Starts handing over every shard. */
@@ -255,6 +263,21 @@ public final class ShardHost {
             shards.get(shard).resignRole();
             services.transfers().cancelTransfer(shard);
         }
+    }
+
+    private Map<String, List<Integer>> listLaggingShardsByFollower() {
+        var laggingShards = new TreeMap<String, List<Integer>>();
+        for (int shard = 0; shard < shards.size(); shard++) {
+            Ownership ownership = shards.get(shard).findServingOwnership();
+            if (ownership != null && ownership.hasQuorum()) {
+                for (String nodeId : ownership.listLaggingMembers()) {
+                    laggingShards
+                            .computeIfAbsent(nodeId, key -> new ArrayList<>())
+                            .add(shard);
+                }
+            }
+        }
+        return laggingShards;
     }
 
     private ShardServices getServices() {

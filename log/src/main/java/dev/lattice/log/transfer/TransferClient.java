@@ -21,10 +21,15 @@ final class TransferClient {
     private final PeerNetwork network;
     private final Map<String, BulkLink> links = new LinkedHashMap<>();
     private long lastRequestId;
+    private long receivedPageCount;
 
     TransferClient(NodeContext context, PeerNetwork network) {
         this.context = context;
         this.network = network;
+    }
+
+    long getReceivedPageCount() {
+        return receivedPageCount;
     }
 
     boolean isReachable(String nodeId) {
@@ -95,6 +100,9 @@ final class TransferClient {
             long requestId = frame.readVarint();
             TransferResponse response = TransferResponse.readFrom(frame);
             lastProgressNanos = context.clock().getNanos();
+            if (response instanceof TransferResponse.Entries || response instanceof TransferResponse.Chunk) {
+                receivedPageCount++;
+            }
             Consumer<TransferResponse> callback = callbacks.remove(requestId);
             if (callback != null) {
                 callback.accept(response == null ? new TransferResponse.Unavailable() : response);

@@ -82,6 +82,10 @@ public final class Transfers {
         }
     }
 
+    public long getReceivedPageCount() {
+        return client.getReceivedPageCount();
+    }
+
     public void handleLinkReset(Peer peer) {
         client.resetLink(peer);
     }

@@ -1,5 +1,6 @@
 package dev.lattice.protocol.cluster;
 
+import java.util.List;
 import java.util.Map;
 
 /**
@@ -7,7 +8,12 @@ import java.util.Map;
  *
  * @param ownerlessLogs by shard, the node's non-empty replicas whose lease nobody renews, whether or not the shard's
  *     record names the node
+ * @param laggingShardsByFollower the shards that the node serves, for each member that does not keep up with them
+ * @param receivedPageCount the pages of catch-ups and copies that this process has received
  */
-public record ReplicationStatus(Map<Integer, ReplicaLog> ownerlessLogs) {
-    public static final ReplicationStatus EMPTY = new ReplicationStatus(Map.of());
+public record ReplicationStatus(
+        Map<Integer, ReplicaLog> ownerlessLogs,
+        Map<String, List<Integer>> laggingShardsByFollower,
+        long receivedPageCount) {
+    public static final ReplicationStatus EMPTY = new ReplicationStatus(Map.of(), Map.of(), 0);
 }

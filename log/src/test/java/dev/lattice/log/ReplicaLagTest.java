@@ -1,0 +1,75 @@
+package dev.lattice.log;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.lattice.log.harness.LogCluster;
+import dev.lattice.log.harness.TestNode;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/** What the readiness check and the status say about a verified replica that cannot take part in commits. */
+class ReplicaLagTest {
+    private final LogCluster cluster = LogCluster.startCluster(3, 1, LogSettings.DEFAULT);
+    private final TestNode owner = cluster.getNode(0);
+    private final TestNode follower = cluster.getNode(2);
+
+    @Test
+    void restartedReplicaLagsUntilItHoldsWhatWasCommittedMeanwhile() {
+        follower.stopAndWait();
+        for (int count = 0; count < 40; count++) {
+            assertThat(owner.getUser().tryAppend(0, 1 << 20)).isPresent();
+            cluster.runFor(Duration.ofMillis(100));
+        }
+        cluster.getNetwork().setDelayRange(Duration.ofMillis(50), Duration.ofMillis(50));
+
+        follower.start();
+        cluster.waitUntil(
+                "the readiness",
+                () -> follower.isVerified()
+                        && follower.getLog().getHealth().reachedByPeers()
+                        && countLaggingReplicas(follower) == 0);
+
+        assertThat(follower.getLog().getCommitIndex(0)).isEqualTo(owner.getLog().getCommitIndex(0));
+    }
+
+    @Test
+    void bothEndsReportCutLinkOfIdleShardUntilItHeals() {
+        cluster.partitionNodes(owner, follower);
+        cluster.runFor(Duration.ofSeconds(5));
+
+        assertThat(listLaggingShards()).isEqualTo(Map.of("node-2", List.of(0)));
+        assertThat(countLaggingReplicas(follower)).isEqualTo(1);
+
+        cluster.getNetwork().healPartitions();
+        cluster.runFor(Duration.ofSeconds(5));
+
+        assertThat(listLaggingShards()).isEmpty();
+        assertThat(countLaggingReplicas(follower)).isZero();
+    }
+
+    @Test
+    void handoverUnderLoadShowsNoLag() {
+        cluster.startLoad(Duration.ofMillis(5));
+        cluster.setPlan(0, follower, cluster.getNodes());
+
+        for (int millis = 0; millis < 5000; millis++) {
+            cluster.runFor(Duration.ofMillis(1));
+            for (TestNode node : cluster.getNodes()) {
+                assertThat(countLaggingReplicas(node)).isZero();
+                assertThat(node.getLog().getHealth().replication().laggingShardsByFollower())
+                        .isEmpty();
+            }
+        }
+        assertThat(follower.isServing(0)).isTrue();
+    }
+
+    private Map<String, List<Integer>> listLaggingShards() {
+        return owner.getLog().getHealth().replication().laggingShardsByFollower();
+    }
+
+    private static long countLaggingReplicas(TestNode node) {
+        return node.getLog().getHealth().laggingReplicaCount();
+    }
+}
