@@ -55,7 +55,7 @@ class ClusterReleasesTest {
     }
 
     private static MemberReport createReport(NodeRelease release) {
-        return new MemberReport(MEMBERS, MemberReport.State.FOLLOWING, null, "", release);
+        return new MemberReport(MEMBERS, MemberReport.State.FOLLOWING, null, "", release, 1);
     }
 
     private static NodeView createSequencer(

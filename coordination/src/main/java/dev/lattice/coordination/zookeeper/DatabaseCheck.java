@@ -1,5 +1,8 @@
 package dev.lattice.coordination.zookeeper;
 
+import dev.lattice.protocol.cluster.ClusterConfig;
+import dev.lattice.protocol.cluster.MetadataTable;
+import dev.lattice.runtime.ClusterIdentity;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -8,6 +11,7 @@ import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import org.apache.jute.Record;
 import org.apache.zookeeper.common.AtomicFileOutputStream;
+import org.apache.zookeeper.server.DataNode;
 import org.apache.zookeeper.server.DataTree;
 import org.apache.zookeeper.server.persistence.FileSnap;
 import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
@@ -21,6 +25,9 @@ import org.apache.zookeeper.txn.TxnHeader;
  * end of its log file and continues with the next file, and replaces a damaged snapshot by an older one.
  */
 final class DatabaseCheck {
+    /** {@code lastZxid} is -1 if the database is empty. */
+    record Result(long lastZxid, long clusterId) {}
+
     private final FileTxnSnapLog files;
     private final DataTree tree = new DataTree();
     private long replayedZxid;
@@ -29,12 +36,16 @@ final class DatabaseCheck {
         this.files = files;
     }
 
-    /**
-     * Returns the last zxid, or -1 if the database is empty.
-     *
-     * @throws IllegalStateException if transactions are missing
-     */
-    static long readLastZxid(Path databaseDirectory) throws IOException {
+    /** Returns {@link ClusterIdentity#UNKNOWN_ID} if {@code tree} has no cluster record. */
+    static long readClusterId(DataTree tree) {
+        DataNode node = tree.getNode("/" + MetadataTable.CLUSTER.name() + "/" + ClusterConfig.KEY);
+        return node == null
+                ? ClusterIdentity.UNKNOWN_ID
+                : Json.decodeValue(node.getData(), ClusterConfig.class).clusterId();
+    }
+
+    /** Throws {@link IllegalStateException} if transactions are missing. */
+    static Result replayDatabase(Path databaseDirectory) throws IOException {
         var files = new FileTxnSnapLog(databaseDirectory.toFile(), databaseDirectory.toFile());
         try {
             var check = new DatabaseCheck(files);
@@ -42,7 +53,7 @@ final class DatabaseCheck {
             if (lastZxid >= 0) {
                 check.requireNewestSnapshot();
             }
-            return lastZxid;
+            return new Result(lastZxid, readClusterId(check.tree));
         } finally {
             files.close();
         }

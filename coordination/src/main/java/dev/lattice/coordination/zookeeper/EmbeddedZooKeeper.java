@@ -24,6 +24,7 @@ final class EmbeddedZooKeeper {
     private static final int MAX_CONNECTIONS_PER_HOST = 2_000;
 
     private final QuorumPeer peer;
+    private final ZKDatabase database;
 
     EmbeddedZooKeeper(Ensemble ensemble, MemberAddress self, Path databaseDirectory) throws IOException {
         configureProcess();
@@ -67,7 +68,8 @@ final class EmbeddedZooKeeper {
                 };
         peer.getTxnFactory().close();
         peer.setTxnFactory(files);
-        peer.setZKDatabase(new ZKDatabase(peer.getTxnFactory()));
+        database = new ZKDatabase(peer.getTxnFactory());
+        peer.setZKDatabase(database);
         peer.setSslQuorum(secure);
         peer.setMultiAddressEnabled(false);
         peer.setMultiAddressReachabilityCheckEnabled(false);
@@ -112,6 +114,10 @@ final class EmbeddedZooKeeper {
 
     boolean isSearchingForLeader() {
         return peer.getPeerState() == QuorumPeer.ServerState.LOOKING;
+    }
+
+    long readClusterId() {
+        return DatabaseCheck.readClusterId(database.getDataTree());
     }
 
     boolean isLeader() {

@@ -44,6 +44,10 @@ public final class EnsembleAdmin implements AutoCloseable {
         List<MemberAddress> lostMembers =
                 lostAddresses.stream().map(ensemble::getMember).toList();
         Map<MemberAddress, MemberReport> reports = fetchReports();
+        Map<Long, List<MemberAddress>> membersByCluster = ColdStartPolicy.groupMembersByCluster(ensemble, reports);
+        if (membersByCluster.size() > 1) {
+            throw new AdminException("Cannot recover: " + ColdStartPolicy.describeClusters(membersByCluster));
+        }
         var sources = new ArrayList<MemberAddress>();
         var emptyMembers = new ArrayList<MemberAddress>();
         for (MemberAddress member : ensemble.members()) {

@@ -1,6 +1,7 @@
 package dev.lattice.coordination.zookeeper;
 
 import dev.lattice.coordination.zookeeper.MemberReport.Position;
+import dev.lattice.runtime.ClusterIdentity;
 import dev.lattice.runtime.disk.FileOperations;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -31,6 +32,7 @@ final class MemberDisk implements AutoCloseable {
     private final Path currentDirectory;
     private final Path previousDirectory;
     private final FileChannel lockFile;
+    private long clusterId = ClusterIdentity.UNKNOWN_ID;
 
     MemberDisk(Path directory) throws IOException {
         this.directory = Files.createDirectories(directory);
@@ -42,6 +44,11 @@ final class MemberDisk implements AutoCloseable {
             lockFile.close();
             throw new IOException("Another process is using dataDirectory=" + directory);
         }
+    }
+
+    /** Returns the cluster of the database as {@link #recoverDatabase} last found it. */
+    long getClusterId() {
+        return clusterId;
     }
 
     Path getDatabaseDirectory() {
@@ -119,13 +126,15 @@ final class MemberDisk implements AutoCloseable {
     }
 
     private @Nullable Position readPosition() throws IOException {
+        clusterId = ClusterIdentity.UNKNOWN_ID;
         long currentEpoch = readCurrentEpoch();
         if (currentEpoch < 0) {
             return null;
         }
         EmbeddedZooKeeper.configureProcess();
-        long lastZxid = DatabaseCheck.readLastZxid(currentDirectory);
-        return lastZxid < 0 ? null : new Position(currentEpoch, lastZxid);
+        DatabaseCheck.Result database = DatabaseCheck.replayDatabase(currentDirectory);
+        clusterId = database.clusterId();
+        return database.lastZxid() < 0 ? null : new Position(currentEpoch, database.lastZxid());
     }
 
     /** Returns -1, as ZooKeeper writes for an empty database, until a copy or initialization has completed. */

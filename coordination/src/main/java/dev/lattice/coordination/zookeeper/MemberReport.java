@@ -1,6 +1,7 @@
 package dev.lattice.coordination.zookeeper;
 
 import dev.lattice.protocol.cluster.NodeRelease;
+import dev.lattice.runtime.ClusterIdentity;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -11,17 +12,23 @@ import org.jspecify.annotations.Nullable;
  * @param members its list of coordinators
  * @param position the end of the data on its disk; null if it has none, and while its ZooKeeper server runs
  * @param detail what it is waiting for, if anything
+ * @param clusterId of its database; {@link ClusterIdentity#UNKNOWN_ID} if that has no cluster, or its release predates the field
  */
 public record MemberReport(
-        List<MemberAddress> members, State state, @Nullable Position position, String detail, NodeRelease release) {
+        List<MemberAddress> members,
+        State state,
+        @Nullable Position position,
+        String detail,
+        NodeRelease release,
+        long clusterId) {
     /** A coordinator of feature level 1 reports no release. */
     public MemberReport {
         release = Objects.requireNonNullElse(release, NodeRelease.INITIAL);
     }
 
-    /** The report of this process. */
+    /** The report of this process, for a database without a cluster. */
     public MemberReport(List<MemberAddress> members, State state, @Nullable Position position, String detail) {
-        this(members, state, position, detail, NodeRelease.CURRENT);
+        this(members, state, position, detail, NodeRelease.CURRENT, ClusterIdentity.UNKNOWN_ID);
     }
 
     /** The member's part in the ensemble. */

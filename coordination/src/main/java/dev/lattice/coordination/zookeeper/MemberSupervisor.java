@@ -3,6 +3,8 @@ package dev.lattice.coordination.zookeeper;
 import dev.lattice.coordination.zookeeper.MemberReport.Position;
 import dev.lattice.coordination.zookeeper.MemberReport.State;
 import dev.lattice.protocol.cluster.MetadataTable;
+import dev.lattice.protocol.cluster.NodeRelease;
+import dev.lattice.runtime.ClusterIdentity;
 import dev.lattice.runtime.EventLoop;
 import java.io.IOException;
 import java.time.Duration;
@@ -54,7 +56,7 @@ final class MemberSupervisor implements AutoCloseable {
         this.disk = disk;
         this.loop = loop;
         controlClient = new ControlClient(ensemble);
-        report = new MemberReport(ensemble.members(), State.WAITING, disk.recoverDatabase(), "starting");
+        report = createReport(State.WAITING, disk.recoverDatabase(), "starting");
     }
 
     void start() {
@@ -133,10 +135,20 @@ final class MemberSupervisor implements AutoCloseable {
         Map<MemberAddress, MemberReport> reports = controlClient.fetchReports(ensemble.members().stream()
                 .filter(member -> !member.equals(self))
                 .toList());
-        boolean quorumConfirmed =
-                reports.values().stream().anyMatch(peer -> peer.state().isServing()) && writeThroughPeers();
+        Optional<Long> quorumClusterId =
+                reports.values().stream().anyMatch(peer -> peer.state().isServing())
+                        ? writeThroughPeers()
+                        : Optional.empty();
         synchronized (this) {
-            if (quorumConfirmed) {
+            if (quorumClusterId.isPresent()) {
+                if (report.clusterId() != ClusterIdentity.UNKNOWN_ID && report.clusterId() != quorumClusterId.get()) {
+                    setReport(
+                            State.WAITING,
+                            report.position(),
+                            "its data directory belongs to clusterId=%d, not to clusterId=%d; give it an empty one"
+                                    .formatted(report.clusterId(), quorumClusterId.get()));
+                    return;
+                }
                 setReport(State.JOINING, null, "copying the leader's database");
                 disk.moveDatabaseAside();
             } else if (!tryBeginElection(reports)) {
@@ -159,12 +171,13 @@ final class MemberSupervisor implements AutoCloseable {
         return true;
     }
 
-    /** This member's server is stopped, so the write that precedes a read needs a majority of the others. */
-    private boolean writeThroughPeers() {
-        try (var store = new ZooKeeperMetadataStore(ensemble, loop)) {
+    /** Returns the quorum's cluster ID. This member's server is stopped, so the write that precedes a read needs a majority of the others. */
+    private Optional<Long> writeThroughPeers() {
+        var quorumIdentity = new ClusterIdentity();
+        try (var store = new ZooKeeperMetadataStore(ensemble, loop, quorumIdentity)) {
             return new BlockingMetadataStore(store, loop)
                     .readTable(MetadataTable.CLUSTER)
-                    .isPresent();
+                    .map(unused -> quorumIdentity.getClusterId());
         }
     }
 
@@ -205,7 +218,12 @@ final class MemberSupervisor implements AutoCloseable {
         if (state != report.state()) {
             stateStartNanos = System.nanoTime();
         }
-        report = new MemberReport(ensemble.members(), state, position, detail);
+        report = createReport(state, position, detail);
+    }
+
+    private MemberReport createReport(State state, @Nullable Position position, String detail) {
+        long clusterId = server == null ? disk.getClusterId() : server.readClusterId();
+        return new MemberReport(ensemble.members(), state, position, detail, NodeRelease.CURRENT, clusterId);
     }
 
     private static boolean hasElapsed(long startNanos, Duration duration) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lattice.coordination.zookeeper.MemberReport.Position;
 import dev.lattice.coordination.zookeeper.MemberReport.State;
+import dev.lattice.protocol.cluster.NodeRelease;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -79,6 +80,35 @@ class ColdStartPolicyTest {
         assertThat(ColdStartPolicy.findBlocker(ENSEMBLE, ENSEMBLE.getMember("a:1"), reports, Set.of())
                         .orElseThrow())
                 .contains("different member list");
+    }
+
+    @Test
+    void selectsOnlyMembersOfClusterWithMajority() {
+        assertThat(listStartingHosts(State.WAITING, 1, 1, 1, 2, 2)).containsExactly("a", "b", "c");
+        assertThat(listStartingHosts(State.WAITING, 1, 1, 0, 2, 2)).isEmpty();
+        assertThat(listStartingHosts(State.ELECTING, 1, 1, 1, 1, 2)).isEmpty();
+    }
+
+    @Test
+    void ranksMembersWithoutClusterIdByPosition() {
+        assertThat(listStartingHosts(State.WAITING, 1, 1, 0, 0, 0)).containsExactly("c", "d", "e");
+    }
+
+    /** Positions rise with the member's index. All members but the last are waiting. */
+    private static List<String> listStartingHosts(State lastState, long... clusterIds) {
+        var reports = new HashMap<MemberAddress, MemberReport>();
+        for (int index = 0; index < clusterIds.length; index++) {
+            State state = index == clusterIds.length - 1 ? lastState : State.WAITING;
+            Position position = state == State.WAITING ? new Position(1, index) : null;
+            reports.put(
+                    ENSEMBLE.members().get(index),
+                    new MemberReport(ENSEMBLE.members(), state, position, "", NodeRelease.CURRENT, clusterIds[index]));
+        }
+        return ENSEMBLE.members().stream()
+                .filter(member -> ColdStartPolicy.findBlocker(ENSEMBLE, member, reports, Set.of())
+                        .isEmpty())
+                .map(MemberAddress::host)
+                .toList();
     }
 
     private static MemberReport createReport(int disk) {
