@@ -230,9 +230,14 @@ export class WordWatcher {
   }
 
   /** Returns the index after the entry at which `hunk` meets this user's change of `word`, or -1. */
-  #findJunctionIndex({ own, hasOwnDeletion }: WatchedWord, { from, to, text, resultIndex }: Hunk): number {
-    if (to !== own.start && from !== own.end) return -1;
+  #findJunctionIndex(word: WatchedWord, hunk: Hunk): number {
+    const [{ own, hasOwnDeletion }, { from, to, text, resultIndex }] = [word, hunk];
     const resultEnd = resultIndex + text.length;
+    if (to !== own.start && from !== own.end) {
+      // Two inserts in one word, such as a prefix and a suffix, are fused as long as the first one is fused to the rest.
+      if (own.start === own.end || hasOwnDeletion || !word.joinsText(hunk)) return -1;
+      return to < own.start ? resultEnd : from > own.end ? resultIndex - (from - own.end) : -1;
+    }
     if (own.start < own.end) return hasOwnDeletion ? -1 : to === own.start ? resultEnd : resultIndex;
     if (!hasOwnDeletion || text === "") return -1;
     return [resultEnd, resultIndex].find((index) => this.#hasPendingDeletionAt(index)) ?? -1;

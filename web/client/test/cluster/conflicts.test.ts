@@ -96,6 +96,7 @@ describe.concurrent("an offline change", () => {
     ["seller[|s]", "[seller|]"],
     ["Pay 250[|0]", "Pay 250[|0]"],
     ["It is [|not ]", "It is [|not ]"],
+    ["months[| unless waived]", "months[| SAVE FOR FRAUD]"],
     ["each\n[|Net.]", "each\n[\n|]"],
     ["[|New.\n]The seller", "months.[\n|]"],
     ["Pay [2|]50", "Pay 25[0|]"],
@@ -146,7 +147,7 @@ describe.concurrent("an offline change", () => {
   it.for([
     { first: "Pay [250|500]", second: "[24|12]" },
     { first: "Pay [250|]", second: "Pay [250|]" },
-    { first: "months[| unless waived]", second: "months[| SAVE FOR FRAUD]" },
+    { first: "months.[| Pay in 30 days.]", second: "months.[| Interest is 5%.]" },
     { first: "[seller |]", second: `[${CLAUSE}|]` },
     { first: MOVE, second: "[Fees|Costs]" },
     { first: "[|New clause.\n]The seller", second: `[${CLAUSE}|]` },

@@ -37,6 +37,8 @@ describe("two changes at once", () => {
     { first: "[2|]50", second: "25[0|] ", expected: "5" },
     { first: "250[|0]", second: "250[|0]", expected: "25000" },
     { first: "[|1]250", second: "250[|0]", expected: "12500" },
+    { first: "[|re]seller", second: "seller[|s]", expected: "resellers" },
+    { first: "seller[|s]", second: "[|re]seller", expected: "resellers" },
     { first: "[|un]liable", second: "[liable|bound]", expected: "unbound" },
     { first: "[liable|bound]", second: "[|un]liable", expected: "boundun" },
     { first: "is [|never]", second: "is [|solely ]", expected: "neversolely" },

@@ -160,7 +160,7 @@ public final class Attributes {
     }
 
     /** Returns what one run with these attributes counts toward {@link Schema#MAX_FORMAT_BYTES}. */
-    int getFormatBytes() {
+    public int getFormatBytes() {
         return formatBytes;
     }
 

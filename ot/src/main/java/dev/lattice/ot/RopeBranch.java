@@ -73,6 +73,15 @@ final class RopeBranch extends RopeNode {
     }
 
     @Override
+    long sumLeafFormatBytes(int start, int end) {
+        if (start <= 0 && end >= length) {
+            return formatBytes;
+        }
+        return (start < left.length ? left.sumLeafFormatBytes(start, end) : 0)
+                + (end > left.length ? right.sumLeafFormatBytes(start - left.length, end - left.length) : 0);
+    }
+
+    @Override
     char getCharAt(int index) {
         return index < left.length ? left.getCharAt(index) : right.getCharAt(index - left.length);
     }

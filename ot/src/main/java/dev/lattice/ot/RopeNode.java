@@ -40,6 +40,11 @@ abstract sealed class RopeNode permits RopeLeaf, PackedLeaf, RopeBranch {
         checksum = knownChecksum;
     }
 
+    /** Returns the {@link #formatBytes} of the leaves that have a part of the non-empty range. */
+    long sumLeafFormatBytes(int start, int end) {
+        return formatBytes;
+    }
+
     abstract int computeChecksum();
 
     abstract char getCharAt(int index);

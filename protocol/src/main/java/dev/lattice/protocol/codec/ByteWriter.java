@@ -13,6 +13,9 @@ import org.jspecify.annotations.Nullable;
 public final class ByteWriter {
     private static final int MAX_VARINT_BYTES = 10;
 
+    /** The longest array that every JVM allocates. */
+    private static final int MAX_CAPACITY = Integer.MAX_VALUE - 8;
+
     private static final int MIN_REFERENCED_BYTES = 64 << 10;
 
     /** A value that belongs before {@code offset} of the buffer. */
@@ -213,9 +216,17 @@ public final class ByteWriter {
 
     private void reserveBytes(int byteCount) {
         if (buffer.length - size < byteCount) {
-            // Without the padding, the few bytes that follow a large value would double the buffer.
-            int paddedSize = Math.addExact(Math.addExact(size, byteCount), byteCount / 64);
-            buffer = Arrays.copyOf(buffer, Math.max(paddedSize, buffer.length * 2));
+            buffer = Arrays.copyOf(buffer, computeCapacity(buffer.length, size, byteCount));
         }
+    }
+
+    /** Returns the capacity to which a buffer grows that has {@code size} bytes and no room for {@code byteCount} more. */
+    static int computeCapacity(int capacity, int size, int byteCount) {
+        long requiredBytes = (long) size + byteCount;
+        if (requiredBytes > MAX_CAPACITY) {
+            throw new IllegalStateException("requiredBytes=" + requiredBytes + " exceeds the limit of " + MAX_CAPACITY);
+        }
+        // Without the padding, the few bytes that follow a large value would double the buffer.
+        return (int) Math.min(MAX_CAPACITY, Math.max(requiredBytes + byteCount / 64, 2L * capacity));
     }
 }

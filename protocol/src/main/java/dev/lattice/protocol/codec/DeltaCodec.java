@@ -6,6 +6,7 @@ import dev.lattice.ot.Delta;
 import dev.lattice.ot.InvalidDeltaException;
 import dev.lattice.ot.InvalidDeltaException.Reason;
 import dev.lattice.ot.Schema;
+import dev.lattice.protocol.Limits;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
@@ -61,6 +62,7 @@ public final class DeltaCodec {
 
     /** The text of {@code delta} must be well-formed UTF-16, as that of every validated delta is. */
     public static void writeDelta(ByteWriter writer, Delta delta) {
+        requireEncodableSize(delta);
         writer.writeVarint(delta.getComponentCount());
         for (int index = 0; index < delta.getComponentCount(); index++) {
             Component component = delta.getComponent(index);
@@ -77,6 +79,16 @@ public final class DeltaCodec {
                 writeRetainOrDeleteHeader(writer, component);
             }
             writeAttributes(writer, component.attributes());
+        }
+    }
+
+    /** In memory, the parts of a transformed range share one link. An encoding repeats it for each, which can take gigabytes. */
+    static void requireEncodableSize(Delta delta) {
+        long formatBytes = delta.getFormatBytes();
+        if (formatBytes > Limits.MAX_CONTENT_BYTES) {
+            throw new InvalidDeltaException(
+                    Reason.EDIT_TOO_LARGE,
+                    "formatBytes=" + formatBytes + " exceeds the limit of " + Schema.MAX_FORMAT_BYTES);
         }
     }
 

@@ -14,6 +14,7 @@ public final class OutlineCodec {
 
     /** Joins adjacent inserts, so deltas that differ only in their inserts' text or attributes get equal bytes. */
     public static byte[] encode(Delta delta) {
+        DeltaCodec.requireEncodableSize(delta);
         var components = new ByteWriter();
         int count = 0;
         int length = 0;

@@ -58,7 +58,7 @@ public final class CostMeter {
         addCost(1 + length / SCANNED_LENGTH_PER_COST);
     }
 
-    /** Charges memory to the job, which holds it until {@link #releaseBytes} or until it is closed. */
+    /** Charges memory to the job, which holds it until {@link #releaseBytes} or until it is closed. The amount may be negative. */
     public void addBytes(long addedBytes) {
         if (byteCount + addedBytes > job.getMaxBytes()) {
             throw new TooCostlyException("byteCount", byteCount + addedBytes, job.getMaxBytes());

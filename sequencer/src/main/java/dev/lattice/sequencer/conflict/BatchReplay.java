@@ -13,7 +13,6 @@ import dev.lattice.sequencer.store.ClientKey;
 import dev.lattice.sequencer.store.DocumentReader;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 
@@ -25,8 +24,20 @@ final class BatchReplay {
      * @param lastSeq the entry of its last edit
      * @param mine its edits, which apply to version {@code baseSeq}
      * @param theirs the other clients' entries through {@code lastSeq}, which apply to that version too
+     * @param myIndexes from the base with {@code mine} to version {@code lastSeq}
+     * @param theirIndexes from the base with {@code theirs} to that version
      */
-    record Batch(ClientKey client, long baseSeq, long lastSeq, Delta mine, Delta theirs) {}
+    record Batch(
+            ClientKey client,
+            long baseSeq,
+            long lastSeq,
+            Delta mine,
+            Delta theirs,
+            IndexMap myIndexes,
+            IndexMap theirIndexes) {}
+
+    /** Finding and decoding the stored chunk of an entry. */
+    private static final int SEEK_COST = 10_000;
 
     private final ClientKey client;
     private final Original original;
@@ -35,6 +46,9 @@ final class BatchReplay {
     private final List<Delta> transformedOutlines;
     private final Composition mine = new Composition();
     private final Composition theirs = new Composition();
+
+    /** The remote entries as the client applied them, after all edits of the batch. */
+    private final Composition receivedChanges = new Composition();
 
     /** Reverts the logged edits of the batch, so that a later remote entry can be expressed without them. */
     private Delta reversal = Delta.EMPTY;
@@ -49,9 +63,13 @@ final class BatchReplay {
         this.meter = meter;
         int remainingLength = Schema.MAX_DOCUMENT_LENGTH;
         for (Original.Edit edit : original.edits()) {
+            meter.addCost(1L + edit.outline().length);
+            // A component can have one byte.
+            meter.addBytes((long) DeltaCosts.BYTES_PER_COMPONENT * (1 + edit.outline().length));
             Delta outline = OutlineCodec.decode(edit.outline(), remainingLength);
             remainingLength -= outline.getInsertedLength();
             meter.addCost(outline.getInsertedLength());
+            meter.addBytes(outline.getInsertedLength());
             outlines.add(outline);
         }
         transformedOutlines = new ArrayList<>(outlines);
@@ -62,10 +80,18 @@ final class BatchReplay {
         if (outlines.isEmpty() || original.baseSeq() < 1 || original.baseSeq() >= maxSeq) {
             return Optional.empty();
         }
+        meter.addCost(SEEK_COST);
         reader.visitEntries(original.baseSeq(), maxSeq, this::addEntry);
         return loggedCount < outlines.size()
                 ? Optional.empty()
-                : Optional.of(new Batch(client, original.baseSeq(), lastSeq, mine.finish(), theirs.finish()));
+                : Optional.of(new Batch(
+                        client,
+                        original.baseSeq(),
+                        lastSeq,
+                        mine.finish(),
+                        theirs.finish(),
+                        IndexMap.fromDelta(receivedChanges.finish()),
+                        IndexMap.fromDelta(reversal).createInverse()));
     }
 
     private boolean addEntry(long seq, Entry entry) {
@@ -76,13 +102,14 @@ final class BatchReplay {
             return true;
         }
         if (entry.clientSeq() != original.firstClientSeq() + loggedCount
-                || !Arrays.equals(
-                        OutlineCodec.encode(logged), OutlineCodec.encode(transformedOutlines.get(loggedCount)))) {
+                || !toOutline(logged).equals(transformedOutlines.get(loggedCount))) {
             return false;
         }
-        meter.addCost(reversal.getComponentCount());
         mine.addDelta(fillOutline(outlines.get(loggedCount), logged));
-        reversal = invertOutline(logged).compose(reversal);
+        int deletedLength = logged.getInsertedLength() - logged.getLengthChange();
+        meter.addScanCost(deletedLength);
+        meter.addBytes(deletedLength);
+        reversal = chargeGrowth(reversal, DeltaCosts.composeDeltas(invertOutline(logged), reversal, meter));
         lastSeq = seq;
         return ++loggedCount < outlines.size();
     }
@@ -93,12 +120,30 @@ final class BatchReplay {
             Delta edit = transformedOutlines.get(index);
             boolean continuation = original.edits().get(index).continuation();
             meter.addCost(1L + edit.getComponentCount() + change.getComponentCount());
-            transformedOutlines.set(index, change.transformSubmitted(edit, continuation));
+            transformedOutlines.set(index, chargeGrowth(edit, change.transformSubmitted(edit, continuation)));
             change = edit.transformLogged(change, continuation);
         }
         meter.addCost(reversal.getComponentCount());
         theirs.addDelta(reversal.transform(logged, false));
-        reversal = logged.transform(reversal, true);
+        receivedChanges.addDelta(change);
+        reversal = chargeGrowth(reversal, logged.transform(reversal, true));
+    }
+
+    /** Returns {@code after}, which replaces {@code before}. One entry adds at most twice its own components. */
+    private Delta chargeGrowth(Delta before, Delta after) {
+        int addedCount = after.getComponentCount() - before.getComponentCount();
+        if (addedCount != 0) {
+            meter.addBytes((long) DeltaCosts.BYTES_PER_COMPONENT * addedCount);
+        }
+        return after;
+    }
+
+    private static Delta toOutline(Delta delta) {
+        DeltaBuilder outline = Delta.builder();
+        for (Component component : delta.getComponents()) {
+            outline.append(component.isInsert() ? OutlineCodec.createPlaceholder(component.length()) : component);
+        }
+        return outline.build();
     }
 
     /** A transformation keeps every inserted character and their order, so {@code logged} has those of {@code outline}. */
@@ -140,20 +185,29 @@ final class BatchReplay {
     }
 
     /** Composes deltas in pairs of equal count. Composing each into one result would take quadratic time. */
-    private static final class Composition {
+    private final class Composition {
         private final ArrayDeque<Delta> stack = new ArrayDeque<>();
         private long count;
 
         void addDelta(Delta delta) {
+            meter.addBytes(DeltaCosts.estimateHeapBytes(delta));
             Delta composed = delta;
             for (int mergeCount = Long.numberOfTrailingZeros(++count); mergeCount > 0; mergeCount--) {
-                composed = stack.pop().compose(composed);
+                composed = composeDeltas(stack.pop(), composed);
             }
             stack.push(composed);
         }
 
         Delta finish() {
-            return stack.stream().reduce(Delta.EMPTY, (later, earlier) -> earlier.compose(later));
+            return stack.stream().reduce(Delta.EMPTY, (later, earlier) -> composeDeltas(earlier, later));
+        }
+
+        private Delta composeDeltas(Delta earlier, Delta later) {
+            Delta composed = DeltaCosts.composeDeltas(earlier, later, meter);
+            meter.addBytes(DeltaCosts.estimateHeapBytes(composed)
+                    - DeltaCosts.estimateHeapBytes(earlier)
+                    - DeltaCosts.estimateHeapBytes(later));
+            return composed;
         }
     }
 }

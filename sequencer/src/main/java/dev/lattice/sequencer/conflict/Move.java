@@ -1,136 +1,156 @@
 package dev.lattice.sequencer.conflict;
 
+import dev.lattice.ot.Delta;
 import dev.lattice.runtime.budget.CostMeter;
 import dev.lattice.sequencer.conflict.Side.WordChange;
+import dev.lattice.sequencer.conflict.WordAlignment.Copy;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /**
- * A change to text that the other side has moved, which a delta shows as a delete and an unrelated insert.
+ * A change to text that the other side, the mover, has deleted and inserted again, in another passage or in the same one. That
+ * copy lacks the change.
  *
- * @param change in {@code source}, by the side that did not make this move
- * @param target the passage in which the mover inserted {@code context}
- * @param context base text that has the changed words at {@code [offset, offset + length)}
+ * @param copy the changed text in the mover's version
  */
-record Move(Passage source, WordChange change, Passage target, Side mover, String context, int offset, int length) {
-    private static final int CONTEXT_WORD_COUNT = 3;
+record Move(Overlap overlap, Copy copy) {
+    Side getMover() {
+        return overlap.removal().side();
+    }
 
-    /** Shorter text recurs by chance. */
-    private static final int MIN_CONTEXT_LENGTH = 12;
-
-    /** Finds the moves out of passages that both sides changed. */
+    /** Finds the moves out of passages that both sides changed, and the wordings that they make unsafe. */
     static final class Finder {
-        private record Insertion(Passage passage, Side side, String text) {}
+        /** {@code copies} are all of the side's, by {@link Copy#sideStart}. */
+        private record SideCopies(WordAlignment alignment, NavigableMap<Integer, Copy> copies) {}
 
         private final DocumentText base;
         private final CostMeter meter;
-        private final List<Insertion> insertions = new ArrayList<>();
+        private final Map<Side, SideCopies> copiesBySide = new HashMap<>();
 
-        Finder(DocumentText base, List<Passage> passages, CostMeter meter) {
+        Finder(DocumentText base, CostMeter meter) {
             this.base = base;
             this.meter = meter;
-            for (Passage passage : passages) {
-                passage.changes().stream()
-                        .filter(change -> change.sideEnd() - change.sideStart() >= MIN_CONTEXT_LENGTH)
-                        .forEach(change -> insertions.add(new Insertion(passage, change.side(), change.getText())));
-            }
         }
 
-        List<Move> findMoves(Passage source) {
+        /** Call it for both sides before any other method. */
+        void alignSide(Side side, List<Passage> passages) {
+            var alignment = new WordAlignment(base, side, passages, meter);
+            NavigableMap<Integer, Copy> copies = new TreeMap<>();
+            alignment.listCopies(0, base.length()).forEach(copy -> copies.put(copy.sideStart(), copy));
+            copiesBySide.put(side, new SideCopies(alignment, copies));
+        }
+
+        List<Move> findMoves(Overlap overlap) {
+            Side mover = overlap.removal().side();
+            int start = base.skipSpaces(overlap.start(), overlap.end());
+            if (start == overlap.end()) {
+                return findGap(overlap).map(gap -> new Move(overlap, gap)).stream()
+                        .toList();
+            }
             List<Move> moves = new ArrayList<>();
-            for (WordChange removal : source.changes()) {
-                if (removal.end() - removal.start() >= MIN_CONTEXT_LENGTH) {
-                    meter.addCost(source.changes().size());
-                    source.changes().stream()
-                            .filter(change -> change.side() != removal.side())
-                            .forEach(change -> findMove(source, removal, change).ifPresent(moves::add));
-                }
+            for (Copy copy : listCopies(mover, start, overlap.end())) {
+                moves.add(new Move(overlap, includeSpaces(copy, overlap)));
             }
             return moves;
         }
 
-        private Optional<Move> findMove(Passage source, WordChange removal, WordChange change) {
-            int start = Math.max(removal.start(), change.start());
-            int end = Math.min(removal.end(), change.end());
-            boolean isInside = start == change.start() && end == change.end();
-            // Of a change that reaches beyond the moved text, only a deletion has a wording for that text.
-            if (!isInside && (start >= end || change.sideEnd() > change.sideStart())) {
-                return Optional.empty();
+        /** Returns what the side that made the change has for the copy of {@code move}, if a choice can safely restore that. */
+        Optional<Delta> findChangedContent(Move move) {
+            Overlap overlap = move.overlap();
+            WordChange change = overlap.change();
+            if (overlap.coversRemoval() || change.isDeletion()) {
+                return Optional.of(Delta.EMPTY);
             }
-            int left = skipWords(start, removal.start());
-            int right = skipWords(end, removal.end());
-            // The mover may have changed the words on one side.
-            for (int[] range : new int[][] {{left, right}, {left, end}, {start, right}}) {
-                String padded = base.subSequence(range[0], range[1]);
-                // A cut and its paste often differ in the spaces and newlines at their ends.
-                String context = padded.strip();
-                int contextStart = range[1] - padded.stripLeading().length();
-                int offset = Math.min(Math.max(0, start - contextStart), context.length());
-                int length = Math.min(Math.max(offset, end - contextStart), context.length()) - offset;
-                Optional<Move> move = findTarget(source, removal.side(), context)
-                        .map(target -> new Move(source, change, target, removal.side(), context, offset, length));
-                if (move.isPresent()) {
-                    return move;
+            return overlap.coversChange()
+                            && !change.shortensWord()
+                            && streamInsertedCopies(change)
+                                    .allMatch(copy -> change.start() <= copy.start() && copy.end() <= change.end())
+                    ? Optional.of(change.getContent())
+                    : Optional.empty();
+        }
+
+        /** Returns whether the wording of {@code side} lacks text that {@code mover} moved in, or has text that it moved out. */
+        boolean revertsHalfOfMove(Passage passage, Side side, Side mover) {
+            if (passage.listChanges(mover).stream()
+                    .flatMap(this::streamInsertedCopies)
+                    .anyMatch(copy -> copy.isMoved() && !side.changesRange(copy.start(), copy.end()))) {
+                return true;
+            }
+            return listCopies(mover, passage.start(), passage.end()).stream()
+                    .filter(Copy::isMoved)
+                    .anyMatch(copy -> !side.changesRange(copy.start(), copy.end()));
+        }
+
+        /** Returns whether {@code side} has the text of the other side's {@code copy} in its passage too. */
+        boolean keepsText(Side side, Copy copy) {
+            return listCopies(side, copy.start(), copy.end()).stream().anyMatch(own -> !own.isMoved());
+        }
+
+        private List<Copy> listCopies(Side side, int start, int end) {
+            return getCopies(side).alignment().listCopies(start, end);
+        }
+
+        private Stream<Copy> streamInsertedCopies(WordChange change) {
+            return getCopies(change.side()).copies().subMap(change.sideStart(), change.sideEnd()).values().stream();
+        }
+
+        private SideCopies getCopies(Side side) {
+            return Objects.requireNonNull(copiesBySide.get(side));
+        }
+
+        /** Extends {@code copy} by the spaces of {@code overlap} that the mover has too. A cut and its paste often differ in them. */
+        private Copy includeSpaces(Copy copy, Overlap overlap) {
+            DocumentText text = overlap.removal().side().text;
+            int spaceStart = base.skipSpaces(copy.start(), overlap.start());
+            int spaceEnd = base.skipSpaces(copy.end(), overlap.end());
+            int before = countEqualCharacters(copy.start(), spaceStart, text, copy.sideStart());
+            int after = countEqualCharacters(copy.end(), spaceEnd, text, copy.sideEnd());
+            return copy.moveEnds(-before, after, spaceStart == overlap.start() && spaceEnd == overlap.end());
+        }
+
+        /** Finds an overlap without a token by the token before or after it. */
+        private Optional<Copy> findGap(Overlap overlap) {
+            WordChange removal = overlap.removal();
+            Optional<Copy> afterToken = findGapBeside(overlap, overlap.end(), removal.start());
+            Optional<Copy> beforeToken = findGapBeside(overlap, overlap.start(), removal.end());
+            return afterToken
+                    .or(() -> beforeToken)
+                    .filter(gap ->
+                            gap.isMoved() || (gap.start() < gap.end() && Objects.equals(afterToken, beforeToken)));
+        }
+
+        /** Uses the first token from {@code index}, which is the far end of {@code overlap}, toward {@code limit}. */
+        private Optional<Copy> findGapBeside(Overlap overlap, int index, int limit) {
+            Side mover = overlap.removal().side();
+            int near = base.skipSpaces(index, limit);
+            int far = base.findBoundary(near + Integer.signum(limit - near), limit);
+            for (Copy token : listCopies(mover, Math.min(near, far), Math.max(near, far))) {
+                int sideIndex = near + token.sideStart() - token.start();
+                if (countEqualCharacters(near, index, mover.text, sideIndex) == Math.abs(index - near)) {
+                    return Optional.of(
+                            token.moveEnds(overlap.start() - token.start(), overlap.end() - token.end(), true));
                 }
             }
             return Optional.empty();
         }
 
-        /**
-         * Returns the changes of {@code side} in {@code source} with the words around them, if the other side has removed
-         * all of that. A paste of that text would revert them.
-         */
-        Optional<Passage> findCutContext(Passage source, Side side) {
-            List<WordChange> changes = source.listChanges(side);
-            int start = changes.get(0).start();
-            int end = changes.get(changes.size() - 1).end();
-            return source.changes().stream()
-                    .filter(removal -> removal.side() != side && removal.start() <= start && end <= removal.end())
-                    .findFirst()
-                    .map(removal ->
-                            new Passage(skipWords(start, removal.start()), skipWords(end, removal.end()), changes))
-                    .map(context -> stripContext(context, start, end))
-                    .filter(context ->
-                            context.end() - context.start() >= Math.max(MIN_CONTEXT_LENGTH, end - start + 1));
-        }
-
-        private Passage stripContext(Passage context, int changeStart, int changeEnd) {
-            return new Passage(
-                    changeStart
-                            - base.subSequence(context.start(), changeStart)
-                                    .stripLeading()
-                                    .length(),
-                    changeEnd
-                            + base.subSequence(changeEnd, context.end())
-                                    .stripTrailing()
-                                    .length(),
-                    context.changes());
-        }
-
-        /** Returns a passage other than {@code source} in which {@code side} inserted {@code text}. */
-        Optional<Passage> findTarget(Passage source, Side side, String text) {
-            for (Insertion insertion : text.length() < MIN_CONTEXT_LENGTH ? List.<Insertion>of() : insertions) {
-                meter.addCost(1 + insertion.text().length() / Long.SIZE);
-                if (insertion.side() == side
-                        && insertion.passage().start() != source.start()
-                        && insertion.text().contains(text)) {
-                    return Optional.of(insertion.passage());
+        /** Compares the base from {@code index} toward {@code limit} with {@code text}, apart from its final newline. */
+        private int countEqualCharacters(int index, int limit, DocumentText text, int textIndex) {
+            int maxCount = Math.min(Math.abs(limit - index), limit < index ? textIndex : text.length() - 1 - textIndex);
+            for (int count = 0; count < maxCount; count++) {
+                int offset = limit < index ? -1 - count : count;
+                if (base.charAt(index + offset) != text.charAt(textIndex + offset)) {
+                    return count;
                 }
             }
-            return Optional.empty();
-        }
-
-        private int skipWords(int index, int limit) {
-            int step = Integer.signum(limit - index);
-            int position = index;
-            for (int wordCount = 0; wordCount < CONTEXT_WORD_COUNT && position != limit; ) {
-                int next = base.findBoundary(position + step, limit);
-                meter.addCost(Math.abs(next - position));
-                wordCount += Character.isLetterOrDigit(base.charAt(Math.min(position, next))) ? 1 : 0;
-                position = next;
-            }
-            return position;
+            return maxCount;
         }
     }
 }

@@ -23,7 +23,12 @@ import org.jspecify.annotations.Nullable;
 
 /** Checks the originals of one document, one at a time, on any thread. Its methods block. */
 public final class OriginalChecker {
-    private static final int MAX_WORDING_LENGTH = 16_384;
+    /** A document stores no more, so neither does one check. */
+    static final int MAX_WORDING_BYTES = 1 << 20;
+
+    /** An edit of an original can have two bytes, and is two objects. */
+    private static final int HEAP_BYTES_PER_ORIGINAL_BYTE = 24;
+
     private static final long MAX_CONFLICT_ID = 1_000_000_000_000_000_000L;
 
     /** The marks are each in the version after their batch. An original that fails verification is ignored. */
@@ -48,16 +53,26 @@ public final class OriginalChecker {
         List<StoredMark> marks = new ArrayList<>();
         int ignoredCount = 0;
         try {
-            for (var originals = new ByteReader(check.originals().encoded()); originals.hasRemaining(); ) {
+            byte[] encoded = check.originals().encoded();
+            meter.addBytes((long) HEAP_BYTES_PER_ORIGINAL_BYTE * encoded.length);
+            long heldBytes = meter.getByteCount();
+            for (var originals = new ByteReader(encoded); originals.hasRemaining(); ) {
+                if (marks.size() > MarkTable.MAX_OPEN_COUNT) {
+                    marks.add(createUncheckedMark(check, random.nextLong()));
+                    break;
+                }
                 Batch batch = readBatch(reader, check, originals, meter).orElse(null);
                 if (batch == null) {
                     ignoredCount++;
                 } else if (WordComparison.hasNearChanges(batch)) {
                     boolean isRestricted = batch.baseSeq() < check.originals().firstReadableSeq();
-                    var comparison = new WordComparison(batch, loadBase(reader, batch.baseSeq()), meter);
-                    limitFindings(comparison.findConflicts(reader))
-                            .forEach(finding -> marks.add(createMark(createId(random), batch, finding, isRestricted)));
+                    var comparison =
+                            new WordComparison(batch, loadBase(reader, batch.baseSeq(), meter), isRestricted, meter);
+                    for (Finding finding : limitFindings(comparison.findConflicts(reader))) {
+                        marks.add(createMark(createId(random), batch, finding, isRestricted, countWordingBytes(marks)));
+                    }
                 }
+                meter.releaseBytes(meter.getByteCount() - heldBytes);
             }
         } catch (CostMeter.TooCostlyException exception) {
             marks.add(createUncheckedMark(check, random.nextLong()));
@@ -77,8 +92,11 @@ public final class OriginalChecker {
         return replay.replayEntries(reader, check.seq());
     }
 
-    private Document loadBase(DocumentReader reader, long seq) {
+    private Document loadBase(DocumentReader reader, long seq, CostMeter meter) {
         DocumentVersion earlier = lastBase;
+        if (earlier == null || earlier.seq() != seq) {
+            meter.addCost(reader.estimateLoadBytes());
+        }
         Document content = earlier == null || earlier.seq() > seq
                 ? reader.readContent(seq)
                 : reader.readLaterContent(seq, earlier);
@@ -102,14 +120,15 @@ public final class OriginalChecker {
                 null,
                 rest.get(0).users(),
                 List.of(),
-                true));
+                true,
+                0));
         return kept;
     }
 
-    private static StoredMark createMark(long id, Batch batch, Finding finding, boolean isRestricted) {
+    private static StoredMark createMark(
+            long id, Batch batch, Finding finding, boolean isRestricted, long usedWordingBytes) {
         String text = finding.text();
-        boolean hasWordings = finding.wordings().stream()
-                .allMatch(wording -> wording.content().getInsertedLength() <= MAX_WORDING_LENGTH);
+        boolean hasWordings = usedWordingBytes <= MAX_WORDING_BYTES;
         var conflict = new Conflict(
                 id,
                 batch.lastSeq(),
@@ -121,6 +140,12 @@ public final class OriginalChecker {
                         .map(wording -> new Conflict.Wording(wording.user(), DeltaCodec.encode(wording.content())))
                         .toList());
         return new StoredMark(conflict, isRestricted, finding.isOpen(), finding.isOpen() ? text : null, text);
+    }
+
+    private static long countWordingBytes(List<StoredMark> marks) {
+        return marks.stream()
+                .mapToLong(mark -> mark.conflict().countWordingBytes())
+                .sum();
     }
 
     private static long createId(SplittableRandom random) {

@@ -5,6 +5,7 @@ import dev.lattice.sequencer.conflict.Side.WordChange;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.BiFunction;
 import java.util.stream.Stream;
 
 /**
@@ -58,6 +59,21 @@ record Passage(int start, int end, List<WordChange> changes) {
         return changes.stream().flatMap(change -> change.parts().stream()).allMatch(TextChange::isInsert);
     }
 
+    /** Returns whether {@code side} has a character of the base that {@code other} deleted. */
+    boolean keepsDeletedText(Side side, Side other) {
+        List<TextChange> parts = listParts(side);
+        int index = 0;
+        for (TextChange part : listParts(other)) {
+            while (index < parts.size() && parts.get(index).end() < part.end()) {
+                index++;
+            }
+            if (!part.isInsert() && (index == parts.size() || parts.get(index).start() > part.start())) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     /** Returns whether the two sides changed different lines, which {@code mergedText} has in their order. */
     boolean hasSeparateLines(DocumentText base, String mergedText) {
         var expected = new StringBuilder(changes.get(0).getText());
@@ -74,18 +90,24 @@ record Passage(int start, int end, List<WordChange> changes) {
         return mergedText.contentEquals(expected);
     }
 
-    private static boolean meetAtNewline(DocumentText base, WordChange earlier, WordChange later) {
+    static boolean meetAtNewline(DocumentText base, WordChange earlier, WordChange later) {
         return (base.isLineStart(earlier.end()) && earlier.side().text.isLineStart(earlier.sideEnd()))
                 || (base.charAt(later.start()) == '\n' && later.side().text.charAt(later.sideStart()) == '\n');
     }
 
     /** Returns this passage as {@code side} has it, which must have changed it. */
     Delta getContent(Side side) {
+        return readSide(side, side.unmaskedText::getSlice);
+    }
+
+    String getText(Side side) {
+        return readSide(side, side.text::subSequence);
+    }
+
+    private <T> T readSide(Side side, BiFunction<Integer, Integer, T> readRange) {
         List<WordChange> own = listChanges(side);
         WordChange first = own.get(0);
         WordChange last = own.get(own.size() - 1);
-        return side.text
-                .content()
-                .getSlice(first.sideStart() - (first.start() - start), last.sideEnd() + end - last.end());
+        return readRange.apply(first.sideStart() - (first.start() - start), last.sideEnd() + end - last.end());
     }
 }

@@ -38,6 +38,9 @@ final class PassageHistory {
 
     boolean isChangedByBatch;
 
+    /** How many of {@link #users} had changed the passage by the first entry that deleted in it. */
+    int earlyUserCount = Integer.MAX_VALUE;
+
     PassageHistory(Passage passage, String user) {
         start = passage.start();
         end = passage.end();
@@ -47,6 +50,8 @@ final class PassageHistory {
     /** Follows {@code histories}, which are in document order, and returns the version after the batch's last entry. */
     static Document replayEntries(
             DocumentReader reader, Batch batch, Document base, List<PassageHistory> histories, CostMeter meter) {
+        meter.addBytes(DeltaCosts.estimateVersionBytes(base, batch.mine())
+                + DeltaCosts.estimateVersionBytes(base, batch.theirs()));
         Document content = base.createSnapshot();
         reader.visitEntries(batch.baseSeq(), batch.lastSeq(), (seq, entry) -> {
             Delta delta = DeltaCodec.decode(entry.delta());
@@ -64,7 +69,13 @@ final class PassageHistory {
                 for (; index < changes.size() && changes.get(index).start() <= history.end; index++) {
                     TextChange change = changes.get(index);
                     history.recordChange(
-                            content, change, entry.user(), batch.client().isAuthorOf(entry));
+                            new DocumentText(content, meter),
+                            change,
+                            entry.user(),
+                            batch.client().isAuthorOf(entry));
+                    if (!change.isInsert()) {
+                        history.earlyUserCount = Math.min(history.earlyUserCount, history.users.size());
+                    }
                     start = Math.min(start, change.start());
                     end = Math.max(end, change.end());
                     offset += change.getLengthChange();
@@ -72,13 +83,13 @@ final class PassageHistory {
                 history.start = start + startOffset;
                 history.end = end + offset;
             }
-            content.applyAccepted(delta);
+            DeltaCosts.applyDelta(content, delta, meter);
             return true;
         });
         return content;
     }
 
-    private void recordChange(Document contentBefore, TextChange change, String user, boolean isOfBatch) {
+    private void recordChange(DocumentText contentBefore, TextChange change, String user, boolean isOfBatch) {
         if (isOfBatch) {
             isChangedByBatch = true;
             if (theirUser != null && theirContent == null) {

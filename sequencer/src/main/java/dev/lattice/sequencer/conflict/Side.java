@@ -1,8 +1,10 @@
 package dev.lattice.sequencer.conflict;
 
 import dev.lattice.ot.Delta;
-import dev.lattice.ot.Document;
+import dev.lattice.runtime.budget.CostMeter;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 
 /** The base with the changes of one side: the batch, or the entries that its author had not seen. */
@@ -11,31 +13,67 @@ final class Side {
      * Changes that are widened to whole words: {@code [start, end)} of the base became {@code [sideStart, sideEnd)}.
      *
      * @param parts the changes as they were made
+     * @param deletedLength what those delete in all
      */
-    record WordChange(Side side, int start, int end, int sideStart, int sideEnd, List<TextChange> parts) {
+    record WordChange(
+            Side side, int start, int end, int sideStart, int sideEnd, List<TextChange> parts, int deletedLength) {
+        WordChange(Side side, int start, int end, int sideStart, int sideEnd, List<TextChange> parts) {
+            this(
+                    side,
+                    start,
+                    end,
+                    sideStart,
+                    sideEnd,
+                    parts,
+                    parts.stream().mapToInt(part -> part.end() - part.start()).sum());
+        }
+
+        boolean hasOnlyInserts() {
+            return deletedLength == 0;
+        }
+
+        boolean hasInsert() {
+            return sideEnd - sideStart > end - start - deletedLength;
+        }
+
         String getText() {
             return side.text.subSequence(sideStart, sideEnd);
         }
 
         /** In text that the other side has removed, that may be the first of several Backspaces. */
         boolean shortensWord() {
-            return parts.stream().allMatch(part -> part.text().isEmpty())
-                    && !DocumentText.listWords(getText()).isEmpty();
+            return !hasInsert() && getText().codePoints().anyMatch(Character::isLetterOrDigit);
+        }
+
+        boolean isDeletion() {
+            return sideStart == sideEnd;
         }
 
         Delta getContent() {
-            return side.text.content().getSlice(sideStart, sideEnd);
+            return side.unmaskedText.getSlice(sideStart, sideEnd);
         }
     }
 
+    /** A change, its part and its passage. */
+    private static final int BYTES_PER_COMPONENT = 128;
+
+    /** Decides the findings. */
     final DocumentText text;
+
+    /** Supplies their wordings. It differs from {@link #text} only by {@link HiddenText}. */
+    final DocumentText unmaskedText;
+
+    /** From this side's version to the merged one. */
+    final IndexMap mergedIndexes;
+
     final List<WordChange> changes = new ArrayList<>();
 
-    Side(DocumentText base, Delta delta) {
+    Side(DocumentText base, DocumentText unmaskedBase, Delta delta, IndexMap mergedIndexes, CostMeter meter) {
+        this.mergedIndexes = mergedIndexes;
+        meter.addBytes((long) BYTES_PER_COMPONENT * delta.getComponentCount() + 2L * delta.getInsertedLength());
         List<TextChange> parts = TextChange.listChanges(delta);
-        Document content = base.content().createSnapshot();
-        content.applyAccepted(delta);
-        text = new DocumentText(content);
+        text = base.createVersion(delta);
+        unmaskedText = unmaskedBase == base ? text : unmaskedBase.createVersion(delta);
         int offset = 0;
         for (int index = 0; index < parts.size(); ) {
             int firstIndex = index;
@@ -58,6 +96,14 @@ final class Side {
             } while (end == nextStart && index < parts.size());
             changes.add(new WordChange(this, start, end, sideStart, end + offset, parts.subList(firstIndex, index)));
         }
+    }
+
+    /** Returns whether one change covers {@code [start, end)} of the base. */
+    boolean changesRange(int start, int end) {
+        var range = new WordChange(this, start, end, 0, 0, List.of());
+        int match = Collections.binarySearch(changes, range, Comparator.comparingInt(WordChange::start));
+        int index = match >= 0 ? match : -match - 2;
+        return index >= 0 && end <= changes.get(index).end();
     }
 
     private boolean isCommonBoundary(DocumentText base, int index, int offset) {

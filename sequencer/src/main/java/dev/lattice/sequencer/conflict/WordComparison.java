@@ -5,10 +5,11 @@ import dev.lattice.ot.Document;
 import dev.lattice.runtime.budget.CostMeter;
 import dev.lattice.sequencer.conflict.BatchReplay.Batch;
 import dev.lattice.sequencer.conflict.Side.WordChange;
+import dev.lattice.sequencer.conflict.WordAlignment.Copy;
 import dev.lattice.sequencer.store.DocumentReader;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -16,7 +17,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Compares the base, mine and theirs by word, and finds the passages that merged to what neither side wrote. */
@@ -28,33 +28,77 @@ final class WordComparison {
      * A conflict in {@code [start, end)} of the version after the batch, which reads {@code text}.
      *
      * @param isOpen false if {@code text} was removed there, and is a conflict only if it is pasted
+     * @param readerCount how many of {@code users}, from the first, had access before any text of its wordings was deleted
      */
     record Finding(
-            int start, int end, @Nullable String text, List<String> users, List<Wording> wordings, boolean isOpen) {}
+            int start,
+            int end,
+            @Nullable String text,
+            List<String> users,
+            List<Wording> wordings,
+            boolean isOpen,
+            int readerCount) {
+        Finding withoutWordings() {
+            return new Finding(start, end, text, users, List.of(), isOpen, readerCount);
+        }
+
+        Finding limitReaders(int maxCount) {
+            return new Finding(start, end, text, users, wordings, isOpen, Math.min(readerCount, maxCount));
+        }
+
+        long estimateHeapBytes() {
+            return BYTES_PER_RECORD
+                    + (text == null ? 0 : 2L * text.length())
+                    + wordings.stream()
+                            .mapToLong(wording -> DeltaCosts.estimateHeapBytes(wording.content()))
+                            .sum();
+        }
+    }
 
     /** Changes that are further apart have an unchanged word between them, unless a word is longer than this. */
     private static final int MAX_WORD_LENGTH = 256;
 
+    /** A mark stores no longer wording, and no text of more than four times this length. */
+    private static final int MAX_WORDING_LENGTH = 16_384;
+
+    /** A finding or a {@link PassageHistory}, without its texts. */
+    private static final int BYTES_PER_RECORD = 512;
+
     private final Batch batch;
     private final DocumentText base;
+    private final DocumentText unmaskedBase;
     private final Side mine;
     private final Side theirs;
     private final CostMeter meter;
+    private final boolean isRestricted;
+    private final List<Passage> passages;
+    private final Move.Finder finder;
 
     /** By the start of their passages in the base. */
     private final Map<Integer, PassageHistory> histories = new TreeMap<>();
 
+    /** For each side, a passage from which it may have moved {@link HiddenText}. */
+    private final Map<Side, Passage> hiddenSources = new LinkedHashMap<>();
+
+    /** The starts of the passages that are a conflict as a whole. */
+    private final Set<Integer> markedStarts = new HashSet<>();
+
     private final List<Finding> findings = new ArrayList<>();
-    private Document merged;
+    private DocumentText merged;
     private @Nullable BaseCarets carets;
 
-    WordComparison(Batch batch, Document baseContent, CostMeter meter) {
+    /** {@code isRestricted} tells that the batch's user may not be permitted to read {@code baseContent}. */
+    WordComparison(Batch batch, Document baseContent, boolean isRestricted, CostMeter meter) {
         this.batch = batch;
         this.meter = meter;
-        base = new DocumentText(baseContent);
-        merged = baseContent;
-        mine = new Side(base, batch.mine());
-        theirs = new Side(base, batch.theirs());
+        this.isRestricted = isRestricted;
+        unmaskedBase = new DocumentText(baseContent, meter);
+        base = isRestricted ? HiddenText.maskBase(unmaskedBase, batch.theirs()) : unmaskedBase;
+        merged = base;
+        mine = new Side(base, unmaskedBase, batch.mine(), batch.myIndexes(), meter);
+        theirs = new Side(base, base, batch.theirs(), batch.theirIndexes(), meter);
+        passages = Passage.listPassages(base, mine, theirs);
+        finder = new Move.Finder(base, meter);
     }
 
     /** Returns whether the two sides may have changed the same or adjacent words. It needs no content. */
@@ -73,36 +117,75 @@ final class WordComparison {
     }
 
     List<Finding> findConflicts(DocumentReader reader) {
-        List<Passage> passages = Passage.listPassages(base, mine, theirs);
         List<Passage> shared =
                 passages.stream().filter(Passage::isChangedByBoth).toList();
         if (shared.isEmpty()) {
             return List.of();
         }
-        var finder = new Move.Finder(base, passages, meter);
-        List<List<Move>> moves = shared.stream().map(finder::findMoves).toList();
+        meter.addBytes((long) BYTES_PER_RECORD * shared.size());
         shared.forEach(this::getHistory);
-        moves.stream().flatMap(List::stream).forEach(move -> getHistory(move.target()));
-        merged = PassageHistory.replayEntries(reader, batch, base.content(), List.copyOf(histories.values()), meter);
-        for (int index = 0; index < shared.size(); index++) {
-            Passage passage = shared.get(index);
+        merged = new DocumentText(
+                PassageHistory.replayEntries(reader, batch, base.getContent(), List.copyOf(histories.values()), meter),
+                meter);
+        finder.alignSide(mine, passages);
+        finder.alignSide(theirs, passages);
+        for (Passage passage : shared) {
+            long heldBytes = meter.getByteCount();
             int firstIndex = findings.size();
-            // Without the batch's earlier entries, their side of an interleaved passage is no real version.
-            boolean isMoved = !moves.get(index).isEmpty() && !getHistory(passage).isInterleaved;
-            if (isMoved) {
-                compareMoves(passage, moves.get(index), finder);
-            } else {
-                comparePassage(passage);
-            }
-            if (!isMoved && findings.size() == firstIndex) {
-                compareCut(passage, finder);
-            } else if (findings.size() > firstIndex && hasUnfinishedBase(reader, passage, isMoved)) {
-                findings.subList(firstIndex, findings.size())
-                        .replaceAll(finding -> new Finding(
-                                finding.start(), finding.end(), finding.text(), finding.users(), List.of(), true));
+            comparePassage(reader, passage);
+            // Of the texts that were read for a passage, only its findings remain.
+            meter.releaseBytes(meter.getByteCount() - heldBytes);
+            findings.subList(firstIndex, findings.size())
+                    .forEach(finding -> meter.addBytes(finding.estimateHeapBytes()));
+        }
+        hiddenSources.forEach(this::markPossiblePastes);
+        return findings;
+    }
+
+    private void comparePassage(DocumentReader reader, Passage passage) {
+        PassageHistory history = getHistory(passage);
+        if (history.theirContent == null && history.isChangedByBatch) {
+            // All of their changes followed the batch's.
+            return;
+        }
+        List<Move> moves = new ArrayList<>();
+        List<Overlap> deletions = new ArrayList<>();
+        boolean hasHiddenText = false;
+        for (Side side : List.of(mine, theirs)) {
+            for (Overlap overlap : Overlap.listOverlaps(base, passage, side)) {
+                boolean deletesText = !overlap.change().hasOnlyInserts();
+                // Without the batch's earlier entries, their inserts in an interleaved passage have no real position.
+                List<Move> found = deletesText || !history.isInterleaved ? finder.findMoves(overlap) : List.of();
+                found.stream().filter(this::isPresent).forEach(moves::add);
+                if (found.isEmpty() && deletesText && !overlap.removal().hasOnlyInserts()) {
+                    deletions.add(overlap);
+                }
+                if (isRestricted && HiddenText.mayReturn(base, overlap)) {
+                    hasHiddenText = true;
+                    if (HiddenText.mayBeCut(overlap.removal())) {
+                        hiddenSources.putIfAbsent(side, passage);
+                    }
+                }
             }
         }
-        return findings;
+        boolean isConflict = hasHiddenText || isRewritten(passage, moves) || hasUnwrittenText(passage);
+        int firstIndex = findings.size();
+        moves.stream().filter(move -> move.copy().isMoved() || !isConflict).forEach(move -> markCopy(passage, move));
+        if (isConflict) {
+            markPassage(passage);
+        }
+        boolean isMoved = moves.stream().anyMatch(move -> move.copy().isMoved());
+        if (findings.size() > firstIndex && hasUnfinishedBase(reader, passage, isMoved)) {
+            findings.subList(firstIndex, findings.size()).replaceAll(Finding::withoutWordings);
+        }
+        // The passage's own conflict shows a replacement. A later paste would confirm a guess at hidden text.
+        deletions.removeIf(
+                overlap -> isRestricted || (isConflict && !overlap.change().isDeletion()));
+        awaitPastes(history, deletions);
+        boolean hasDeletedText = passage.keepsDeletedText(mine, theirs);
+        findings.subList(firstIndex, findings.size())
+                .replaceAll(finding ->
+                        hasDeletedText || !finding.isOpen() ? finding.limitReaders(history.earlyUserCount) : finding);
     }
 
     /** Returns whether one side has kept a part of a word that the other was still typing in the base. */
@@ -127,15 +210,28 @@ final class WordComparison {
     }
 
     /** A deletion in text that the other side removed is a conflict if that text is pasted later. */
-    private void compareCut(Passage passage, Move.Finder finder) {
-        PassageHistory history = getHistory(passage);
+    private void awaitPastes(PassageHistory history, List<Overlap> deletions) {
+        Set<String> texts = new HashSet<>();
         for (Side side : List.of(mine, theirs)) {
-            finder.findCutContext(passage, side).ifPresent(context -> {
+            List<Overlap> own = deletions.stream()
+                    .filter(overlap -> overlap.change().side() == side)
+                    .toList();
+            for (Passage context : CutContext.listContexts(base, own)) {
                 String cut = base.subSequence(context.start(), context.end());
-                var wording = createWording(history, side, context.getContent(side))
-                        .filter(known -> context.changes().stream().noneMatch(WordChange::shortensWord));
-                findings.add(createFinding(history, history.start, history.start, cut, List.of(wording), false));
-            });
+                boolean hasWording = !context.changes().isEmpty()
+                        && context.changes().stream().noneMatch(WordChange::shortensWord);
+                if (texts.add(cut)) {
+                    findings.add(createFinding(
+                            history,
+                            history.start,
+                            history.start,
+                            cut,
+                            hasWording
+                                    ? List.of(createWording(history, side, CutContext.applyChanges(base, context)))
+                                    : List.of(),
+                            false));
+                }
+            }
         }
     }
 
@@ -145,73 +241,74 @@ final class WordComparison {
                 start -> new PassageHistory(passage, batch.client().user()));
     }
 
-    private String getMergedText(Passage passage) {
-        PassageHistory history = getHistory(passage);
-        return merged.getText(history.start, history.end);
+    /** Returns whether the merged text has the words of the copy. A change that only retyped a part of a word has kept the other side's. */
+    private boolean isPresent(Move move) {
+        Copy copy = move.copy();
+        Side mover = move.getMover();
+        int start = mover.mergedIndexes.mapStart(copy.sideStart());
+        int end = mover.mergedIndexes.mapEnd(copy.sideEnd());
+        if (copy.isMoved() || mover.text.findBoundary(copy.sideStart() + 1, copy.sideEnd()) < copy.sideEnd()) {
+            return start < end || copy.sideStart() == copy.sideEnd();
+        }
+        return end - start == copy.sideEnd() - copy.sideStart()
+                && merged.isBoundary(start)
+                && merged.isBoundary(end)
+                && merged.subSequence(start, end).equals(mover.text.subSequence(copy.sideStart(), copy.sideEnd()))
+                && !finder.keepsText(move.overlap().change().side(), copy);
     }
 
-    private void comparePassage(Passage passage) {
+    /** Returns whether deleted words are back in place, but in other sentences, so that only the whole passage has wordings. */
+    private static boolean isRewritten(Passage passage, List<Move> moves) {
+        return passage.end() - passage.start() <= MAX_WORDING_LENGTH
+                && moves.stream()
+                        .anyMatch(move -> !move.copy().isMoved() && !move.copy().isCertain());
+    }
+
+    private boolean hasUnwrittenText(Passage passage) {
         PassageHistory history = getHistory(passage);
-        if (history.theirContent == null && history.isChangedByBatch) {
-            // All of their changes followed the batch's.
+        String text = merged.subSequence(history.start, history.end);
+        String myText = passage.getText(mine);
+        String theirText = history.theirContent == null ? text : history.theirContent.getInsertedText();
+        if (text.equals(myText) || text.equals(theirText)) {
+            // Text that one side deleted and restored is not its wording, and has undone the other's deletion.
+            return text.length() == passage.end() - passage.start()
+                    && text.length() <= MAX_WORDING_LENGTH
+                    && text.equals(base.subSequence(passage.start(), passage.end()))
+                    && !myText.equals(theirText)
+                    && !passage.hasSeparateLines(base, text);
+        }
+        return passage.hasOnlyInserts()
+                ? !new InsertComparison(base, passage, mine, theirs, meter)
+                        .areCompatible(text, List.of(myText, theirText, passage.getText(theirs)))
+                : !passage.hasSeparateLines(base, text);
+    }
+
+    private void markPassage(Passage passage) {
+        PassageHistory history = getHistory(passage);
+        markedStarts.add(passage.start());
+        if (history.isInterleaved) {
+            // Either side may have been in the middle of a word.
+            addFinding(history, history.start, history.end, List.of());
             return;
         }
         Delta theirContent =
                 Objects.requireNonNullElseGet(history.theirContent, () -> merged.getSlice(history.start, history.end));
         Delta myContent = passage.getContent(mine);
-        String text = getMergedText(passage);
-        String myText = myContent.getInsertedText();
-        String theirText = theirContent.getInsertedText();
-        // Text that one side deleted and restored is not its wording, and has undone the other's deletion.
-        boolean isReverted = text.equals(base.subSequence(passage.start(), passage.end())) && !myText.equals(theirText);
-        if ((!isReverted && (text.equals(myText) || text.equals(theirText)))
-                || (passage.hasOnlyInserts()
-                        ? areSeparateWords(passage, text, myText + " " + theirText)
-                        : passage.hasSeparateLines(base, text))) {
-            return;
-        }
         addFinding(
                 history,
                 history.start,
                 history.end,
-                // Either side may have been in the middle of a word.
-                history.isInterleaved
-                        ? List.of()
-                        : List.of(
-                                createWording(
+                List.of(
+                        createWording(
                                         history,
                                         theirs,
-                                        myText.isEmpty() ? keepChangedLines(passage, theirContent) : theirContent),
-                                createWording(
+                                        myContent.isEmpty() ? keepChangedLines(passage, theirContent) : theirContent)
+                                .filter(wording -> !finder.revertsHalfOfMove(passage, theirs, mine)),
+                        createWording(
                                         history,
                                         mine,
-                                        theirText.isEmpty() ? keepChangedLines(passage, myContent) : myContent)));
-    }
-
-    /** Returns whether the inserts neither join to a new word, nor compete, as two numbers or {@code not} and {@code un} do. */
-    private boolean areSeparateWords(Passage passage, String mergedText, String writtenText) {
-        Set<String> writtenWords = new HashSet<>(DocumentText.listWords(writtenText));
-        List<String> myWords = listInsertedWords(passage, mine);
-        List<String> theirWords = listInsertedWords(passage, theirs);
-        meter.addCost(mergedText.length() + (long) myWords.size() * theirWords.size() / Long.SIZE);
-        boolean isRepeated = !myWords.isEmpty()
-                && !theirWords.isEmpty()
-                && (Collections.indexOfSubList(myWords, theirWords) >= 0
-                        || Collections.indexOfSubList(theirWords, myWords) >= 0);
-        boolean areBothNumbers = Stream.of(myWords, theirWords)
-                .allMatch(words -> words.stream().anyMatch(word -> Character.isDigit(word.charAt(0))));
-        boolean hasPrefix = passage.changes().stream()
-                .anyMatch(change ->
-                        change.start() < change.end() && change.parts().get(0).start() == change.start());
-        return !isRepeated
-                && !areBothNumbers
-                && !hasPrefix
-                && writtenWords.containsAll(DocumentText.listWords(mergedText));
-    }
-
-    private static List<String> listInsertedWords(Passage passage, Side side) {
-        return DocumentText.listWords(
-                passage.listParts(side).stream().map(TextChange::text).collect(Collectors.joining(" ")));
+                                        theirContent.isEmpty() ? keepChangedLines(passage, myContent) : myContent)
+                                .filter(wording -> !finder.revertsHalfOfMove(passage, mine, theirs))));
     }
 
     /** Of whole lines that the other side deleted, keeps only those from the first to the last change. */
@@ -219,7 +316,7 @@ final class WordComparison {
         if (!base.isLineStart(passage.start())) {
             return content;
         }
-        String before = base.subSequence(passage.start(), passage.end());
+        String before = unmaskedBase.subSequence(passage.start(), passage.end());
         String after = content.getInsertedText();
         int start = 0;
         for (int next = after.indexOf('\n') + 1;
@@ -242,48 +339,41 @@ final class WordComparison {
     }
 
     /** Marks the changed words where they are now. At the old position, their wording would repeat the moved text. */
-    private void compareMoves(Passage source, List<Move> moves, Move.Finder finder) {
+    private void markCopy(Passage source, Move move) {
         PassageHistory history = getHistory(source);
-        for (Move move : moves) {
-            PassageHistory target = getHistory(move.target());
-            Side other = move.change().side();
-            int contextIndex = getMergedText(move.target()).indexOf(move.context());
-            if (contextIndex < 0) {
-                addFinding(history, target.start, target.end, List.of());
-                continue;
+        Copy copy = move.copy();
+        Side mover = move.getMover();
+        int start = mover.mergedIndexes.mapStart(copy.sideStart());
+        int end = mover.mergedIndexes.mapEnd(copy.sideEnd());
+        boolean hasWordings = copy.isCertain()
+                && !history.isInterleaved
+                && start <= end
+                && merged.subSequence(start, end).equals(mover.text.subSequence(copy.sideStart(), copy.sideEnd()));
+        addFinding(
+                history,
+                Math.min(start, end),
+                Math.max(start, end),
+                hasWordings
+                        ? List.of(
+                                createWording(history, mover, merged.getSlice(start, end)),
+                                finder.findChangedContent(move)
+                                        .flatMap(content -> createWording(
+                                                history, move.overlap().change().side(), content)))
+                        : List.of());
+    }
+
+    /** Marks each insert of {@code side} that may be the hidden text of {@code source}. */
+    private void markPossiblePastes(Side side, Passage source) {
+        for (Passage passage : passages) {
+            for (WordChange change :
+                    markedStarts.contains(passage.start()) ? List.<WordChange>of() : passage.listChanges(side)) {
+                int start = side.mergedIndexes.mapStart(change.sideStart());
+                int end = side.mergedIndexes.mapEnd(change.sideEnd());
+                if (HiddenText.mayBePaste(change) && start < end) {
+                    meter.addBytes(BYTES_PER_RECORD);
+                    addFinding(getHistory(source), start, end, List.of());
+                }
             }
-            int start = target.start + contextIndex + move.offset();
-            int end = start + move.length();
-            Optional<Passage> otherTarget = finder.findTarget(source, other, merged.getText(start, end));
-            if (otherTarget.isPresent() && move.target().listChanges(other).isEmpty()) {
-                // Both moved the text, so each copy is a conflict with what the other side has there.
-                Passage copy = move.target();
-                Delta unchanged = base.content().getSlice(copy.start(), copy.end());
-                addFinding(
-                        history,
-                        target.start,
-                        target.end,
-                        List.of(
-                                createWording(history, move.mover(), merged.getSlice(target.start, target.end)),
-                                createWording(history, other, unchanged)));
-            } else if (otherTarget.isEmpty() && !move.change().getText().equals(merged.getText(start, end))) {
-                addFinding(
-                        history,
-                        start,
-                        end,
-                        List.of(
-                                createWording(history, move.mover(), merged.getSlice(start, end)),
-                                createWording(history, other, move.change().getContent())
-                                        .filter(known -> !move.change().shortensWord())));
-            }
-        }
-        // What the other side typed in the moved text stays behind.
-        Side mover = moves.get(0).mover();
-        Delta remainder = source.getContent(mover);
-        String text = getMergedText(source);
-        if (!text.equals(remainder.getInsertedText())
-                && !text.equals(source.getContent(moves.get(0).change().side()).getInsertedText())) {
-            addFinding(history, history.start, history.end, List.of(createWording(history, mover, remainder)));
         }
     }
 
@@ -297,12 +387,23 @@ final class WordComparison {
     }
 
     private void addFinding(PassageHistory history, int start, int end, List<Optional<Wording>> wordings) {
-        findings.add(createFinding(history, start, end, merged.getText(start, end), wordings, true));
+        findings.add(createFinding(history, start, end, merged.subSequence(start, end), wordings, true));
     }
 
     private static Finding createFinding(
             PassageHistory history, int start, int end, String text, List<Optional<Wording>> wordings, boolean isOpen) {
         List<Wording> known = wordings.stream().flatMap(Optional::stream).toList();
-        return new Finding(start, end, text, List.copyOf(history.users), known, isOpen);
+        boolean areStorable = known.stream()
+                .map(Wording::content)
+                .allMatch(content -> content.getInsertedLength() <= MAX_WORDING_LENGTH
+                        && content.getFormatBytes() <= OriginalChecker.MAX_WORDING_BYTES);
+        return new Finding(
+                start,
+                end,
+                text.length() > 4 * MAX_WORDING_LENGTH ? null : text,
+                List.copyOf(history.users),
+                areStorable ? known : List.of(),
+                isOpen,
+                history.users.size());
     }
 }

@@ -35,7 +35,8 @@ public final class Edits {
 
     /**
      * Transforms an encoded edit past the entries in {@code (baseSeq, lastSeq]}, one by one. An invalid edit is returned
-     * unchanged, for its sequencer to reject. The result is empty if the transformation would take too long.
+     * unchanged, for its sequencer to reject. Of one that the transformation takes past a limit, only enough is returned to
+     * exceed that limit. The result is empty if the transformation would take too long.
      */
     public static Optional<byte[]> rebaseEdit(
             DocumentReader reader, byte[] encodedEdit, boolean continuation, long baseSeq, long lastSeq) {
@@ -71,9 +72,24 @@ public final class Edits {
                 batch.removeThrough(seq);
                 state.batchBytes = 0;
             }
-            return state.cost <= maxCost;
+            return state.cost <= maxCost && state.edit.getComponentCount() <= Schema.MAX_COMPONENT_COUNT;
         });
-        return state.cost > maxCost ? Optional.empty() : Optional.of(DeltaCodec.encode(state.edit));
+        return state.cost > maxCost ? Optional.empty() : Optional.of(DeltaCodec.encode(truncatePastLimits(state.edit)));
+    }
+
+    /** Returns {@code edit} if it is within the limits, or else its shortest prefix that is not. */
+    private static Delta truncatePastLimits(Delta edit) {
+        long formatBytes = 0;
+        for (int index = 0; index < edit.getComponentCount(); index++) {
+            Component component = edit.getComponent(index);
+            formatBytes += component.attributes().getFormatBytes();
+            boolean isPastLimit = index >= Schema.MAX_EDIT_COMPONENT_COUNT || formatBytes > Schema.MAX_FORMAT_BYTES;
+            // A canonical delta does not end in a plain retain.
+            if (isPastLimit && !(component.isRetain() && component.attributes().isEmpty())) {
+                return Delta.fromCanonical(edit.getComponents().subList(0, index + 1));
+            }
+        }
+        return edit;
     }
 
     /** Applies the checks that do not depend on content, before a transformation could hide a violation. */

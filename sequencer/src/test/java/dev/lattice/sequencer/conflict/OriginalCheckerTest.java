@@ -47,7 +47,28 @@ class OriginalCheckerTest {
             A/Old/[>New/]B           | A/[Old/>]B               | ""
             A[/Old>]/B               | A[> more]/Old/B          | ""
             A/[One/>]Two/B           | A/One/[Two/>]B           | ""
-            Pay [>promptly ]now      | Pay [>fully ]now         | ""
+            Pay [>promptly ]now      | Pay [>fully ]now         | promptly fully {them:promptly , me:fully }
+            is[> not] liable         | is [>never ]liable       | " not never {them: not , me: never }"
+            is 5[>%] net             | is 5[>%] net             | %%{them:%, me:%}
+            is [>$]5 net             | is [>€]5 net             | $€{them:$, me:€}
+            is [>non-]valid          | is [>not ]valid          | non-not {them:non-, me:not }
+            价[>五百]元               | 价[>三百]元               | 五百三百{them:五百, me:三百}
+            A/[>五百]/B               | A/[>三百]/B               | 五百三百{them:五百, me:三百}
+            Acme[> Inc.] pays        | Acme[> Ltd.] pays        | " Inc. Ltd.{them: Inc., me: Ltd.}"
+            Fees[>/New]/B            | Fees[> due]/B            | /New due{them:/New, me: due}
+            Fees[> due]/B            | Fees[>/New]/B            | ""
+            A/[>Pay in 30 days./]B   | A/[>See Annex 2./]B      | ""
+            Is 250.[>/Pay in 30.]/B  | Is 250.[>/Add 5%.]/B     | ""
+            Is 250.[> Pay in 30.] B  | Is 250.[> Add 5%.] B     | ""
+            甲。[>付30元。]/B          | 甲。[>见附件2。]/B         | ""
+            Is due.[> The Sel]/B     | Is due.[> Notice is]/B   | ""
+            goods[> and work], paid  | goods, [>fully ]paid     | ""
+            Pay [2>2]50 now          | Pay 25[0>] now           | ""
+            It is [not >]due in ten days | [It is not due in ten days>It is not due in six days] | not {me:not , them:}
+            [It is not due in ten days>It is not due in six days] | It is [not >]due in ten days | not {them:not , me:}
+            It is [not >]due in ten days | [It is not due in ten days>It is due in six days]     | ""
+            Add [->]5 to the net price   | [Add -5 to the net price>Add -5 to the full price]    | -{me:-, them:}
+            It is [not >]due         | [It is not due>We need not pay] | We need not pay{them:It is due, me:We need not pay}
             A/[Pay it all/>]B        | A/Pay [it >]all/B        | ""
             Pay [it >]now            | Pay [it >]now            | ""
             Pay [1>2] or 3           | Pay 1 or [3>4]           | ""
@@ -65,6 +86,12 @@ class OriginalCheckerTest {
             A/Pay within [10>15] days net/B/C    | A/[Pay within 10 days net/>]B/[>Pay within 10 days net/]C   | 10{me:10, them:15} 15{me:}
             A/Pay within 10 [>work ]days net/B/C | A/[Pay within 10 days net/>]B/[>Pay within 10 days net/]C   | {me:, them:work } work {me:}
             [>Pay within 10 days/]A/[Pay within 10 days/>]B/C | A/[Pay within 10 days/>]B/[>Pay within 10 days/]C | Pay within 10 days/{me:Pay within 10 days/, them:} Pay within 10 days/{them:Pay within 10 days/, me:}
+            [>Pay within 15 days/]A/[Pay within 10 days/>]B/C | A/[Pay within 10 days/>]B/[>Pay within 20 days/]C | Pay within 20 days/{me:Pay within 20 days/, them:} Pay within 15 days/{them:Pay within 15 days/, me:}
+            A/[Pay within 10 days/>]B/C          | A/[Pay within 10 days/>]B/[>Pay within 20 days/]C           | Pay within 20 days/{me:Pay within 20 days/, them:}
+            A/Is [not >]due/B/C                  | A/[Is not due/>]B/[>Is not due/]C                           | not {me:not , them:}
+            A/Pay within 10 days/[>Insure it/]B/C | A/[Pay within 10 days/>]B/[>Pay within 10 days/]C          | ""
+            A/[>Insure it/]Pay within 10 days/B/C | A/[Pay within 10 days/>]B/[>Pay within 10 days/]C          | ""
+            A/Pay within 10 days/B/[Either>Neither] | A/[Pay within 10 days/>]B/[>Pay within 10 days/]Either   | NeitherPay within 10 days/{me:Pay within 10 days/Either}
             """)
     void offersNoWordingThatRepeatsMovedText(String theirs, String mine, String expected) {
         assertThat(describeMarks(mergeLines(theirs, mine))).isEqualTo(expected);

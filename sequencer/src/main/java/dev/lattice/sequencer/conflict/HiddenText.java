@@ -1,0 +1,46 @@
+package dev.lattice.sequencer.conflict;
+
+import dev.lattice.ot.Component;
+import dev.lattice.ot.Delta;
+import dev.lattice.ot.DeltaBuilder;
+import dev.lattice.sequencer.conflict.Side.WordChange;
+
+/**
+ * Text that others have deleted from a base which the late author has not proven to have read. Whether a mark exists would
+ * confirm a guess at it, so the check sees placeholders instead, and marks whatever may be a conflict for any such text.
+ */
+final class HiddenText {
+    /** An ideograph is a word by itself, so it widens no change. */
+    private static final String PLACEHOLDER = "\uFAD9";
+
+    private HiddenText() {}
+
+    /** Returns {@code base} with a placeholder for each character that {@code theirs} deletes. */
+    static DocumentText maskBase(DocumentText base, Delta theirs) {
+        DeltaBuilder mask = Delta.builder();
+        for (Component component : theirs.getComponents()) {
+            if (component.isDelete()) {
+                mask.insert(PLACEHOLDER.repeat(component.length())).delete(component.length());
+            } else if (component.isRetain()) {
+                mask.retain(component.length());
+            }
+        }
+        Delta delta = mask.build();
+        return delta.isEmpty() ? base : base.createVersion(delta);
+    }
+
+    /** Returns whether both sides deleted hidden text in {@code overlap}, which its removal may have inserted again or cut. */
+    static boolean mayReturn(DocumentText maskedBase, Overlap overlap) {
+        WordChange removal = overlap.removal();
+        return (mayBeCut(removal) || removal.hasInsert())
+                && maskedBase.subSequence(overlap.start(), overlap.end()).contains(PLACEHOLDER);
+    }
+
+    static boolean mayBeCut(WordChange change) {
+        return change.end() - change.start() >= WordAlignment.MIN_MOVED_LENGTH;
+    }
+
+    static boolean mayBePaste(WordChange change) {
+        return change.sideEnd() - change.sideStart() >= WordAlignment.MIN_MOVED_LENGTH;
+    }
+}

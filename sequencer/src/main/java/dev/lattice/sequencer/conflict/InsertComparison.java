@@ -1,0 +1,171 @@
+package dev.lattice.sequencer.conflict;
+
+import dev.lattice.runtime.budget.CostMeter;
+import dev.lattice.runtime.budget.TextSearch;
+import dev.lattice.sequencer.conflict.Side.WordChange;
+import dev.lattice.sequencer.history.WordBoundaries;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+
+/** Decides whether the inserts of both sides in one passage, in which neither deleted, can stand together. */
+record InsertComparison(DocumentText base, Passage passage, Side mine, Side theirs, CostMeter meter) {
+    /** Divides a text into words or sentences. */
+    private interface Splitter {
+        void visitParts(String text, Consumer<String> visitor);
+    }
+
+    private static final int BYTES_PER_SET_ENTRY = 96;
+
+    /** Shows whether the passage starts and ends between sentences. */
+    private static final int CONTEXT_LENGTH = 8;
+
+    private static final String CLOSING_PUNCTUATION = "\"'”’»)]」";
+
+    /** {@code writtenTexts} are the passage as each side had it. */
+    boolean areCompatible(String mergedText, List<String> writtenTexts) {
+        String myInserts = joinInserts(mine);
+        String theirInserts = joinInserts(theirs);
+        String myWords = joinWords(myInserts);
+        String theirWords = joinWords(theirInserts);
+        if ((myWords.isBlank() && theirWords.isBlank())
+                ? isRepeated(myInserts.strip(), theirInserts.strip())
+                : isRepeated(myWords, theirWords)) {
+            return false;
+        }
+        return hasOnlyWrittenParts(
+                        addContext(mergedText),
+                        writtenTexts.stream().map(this::addContext).toList(),
+                        this::visitSentences)
+                || (!meetWithinSentence()
+                        && !(hasNumber(myWords) && hasNumber(theirWords))
+                        && !hasPrefix()
+                        && hasOnlyWrittenParts(mergedText, writtenTexts, this::visitWords));
+    }
+
+    private String joinInserts(Side side) {
+        return passage.listParts(side).stream().map(TextChange::text).collect(Collectors.joining(" "));
+    }
+
+    /** Returns the words of {@code text}, each between spaces. */
+    private String joinWords(String text) {
+        meter.addBytes(4L * text.length());
+        var words = new StringBuilder(" ");
+        visitWords(text, word -> words.append(word).append(' '));
+        return words.toString();
+    }
+
+    private boolean isRepeated(String first, String second) {
+        return !first.isBlank()
+                && !second.isBlank()
+                && (TextSearch.containsText(first, second, meter) || TextSearch.containsText(second, first, meter));
+    }
+
+    private static boolean hasNumber(String words) {
+        for (int index = 1; index < words.length(); index++) {
+            if (words.charAt(index - 1) == ' ' && Character.isDigit(words.codePointAt(index))) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private boolean hasPrefix() {
+        return passage.changes().stream()
+                .anyMatch(change ->
+                        change.start() < change.end() && change.parts().get(0).start() == change.start());
+    }
+
+    /** Returns whether both sides inserted more than spaces between the same two tokens, other than to start a sentence each. */
+    private boolean meetWithinSentence() {
+        WordChange earlier = null;
+        for (WordChange later : passage.changes()) {
+            if (later.parts().stream().allMatch(part -> part.text().chars().allMatch(DocumentText::isSpace))) {
+                continue;
+            }
+            if (earlier != null
+                    && earlier.side() != later.side()
+                    && (earlier.end() > later.start() || base.skipSpaces(earlier.end(), later.start()) == later.start())
+                    && !areUnfinishedSentences(earlier, later)) {
+                return true;
+            }
+            earlier = later;
+        }
+        return false;
+    }
+
+    /** Two typists after the last sentence of a line may each be in the middle of their own. */
+    private boolean areUnfinishedSentences(WordChange earlier, WordChange later) {
+        String before = base.subSequence(Math.max(0, earlier.start() - CONTEXT_LENGTH), earlier.start());
+        String after = base.subSequence(later.end(), base.skipSpaces(later.end(), base.length()));
+        boolean hasSpace = (earlier.getText() + later.getText()).chars().anyMatch(DocumentText::isSpace);
+        return hasSpace && after.indexOf('\n') >= 0 && endsWithSentence(before);
+    }
+
+    private static boolean endsWithSentence(String text) {
+        int end = text.length();
+        while (end > 0 && text.charAt(end - 1) != '\n' && DocumentText.isSpace(text.charAt(end - 1))) {
+            end--;
+        }
+        return end == 0 || followsSentenceEnd(text, end);
+    }
+
+    private static boolean followsSentenceEnd(String text, int index) {
+        int last = index > 1 && CLOSING_PUNCTUATION.indexOf(text.charAt(index - 1)) >= 0 ? index - 2 : index - 1;
+        return DocumentText.isSentenceEnd(text.charAt(last));
+    }
+
+    private String addContext(String text) {
+        meter.addBytes(2L * text.length());
+        int start = Math.max(0, base.skipSpaces(passage.start(), 0) - CONTEXT_LENGTH);
+        int end = Math.min(base.length(), base.skipSpaces(passage.end(), base.length()) + CONTEXT_LENGTH);
+        return base.subSequence(start, passage.start()) + text + base.subSequence(passage.end(), end);
+    }
+
+    private boolean hasOnlyWrittenParts(String mergedText, List<String> writtenTexts, Splitter splitter) {
+        Set<String> unwrittenParts = new HashSet<>();
+        splitter.visitParts(mergedText, part -> {
+            if (!unwrittenParts.contains(part)) {
+                meter.addBytes(BYTES_PER_SET_ENTRY + 2L * part.length());
+                unwrittenParts.add(part);
+            }
+        });
+        writtenTexts.forEach(text -> splitter.visitParts(text, unwrittenParts::remove));
+        return unwrittenParts.isEmpty();
+    }
+
+    /** Visits the words and numbers of {@code text}, without spaces and punctuation. */
+    private void visitWords(String text, Consumer<String> visitor) {
+        meter.addCost(text.length());
+        int start = 0;
+        for (int end = 1; end <= text.length(); end++) {
+            if (WordBoundaries.isBoundary(text, end)) {
+                if (Character.isLetterOrDigit(text.codePointAt(start))) {
+                    visitor.accept(text.substring(start, end));
+                }
+                start = end;
+            }
+        }
+    }
+
+    /** A line ends a sentence too. ASCII punctuation does so only before a space, unlike that of ideographic scripts. */
+    private void visitSentences(String text, Consumer<String> visitor) {
+        meter.addCost(text.length());
+        int start = 0;
+        for (int end = 1; end <= text.length(); end++) {
+            char last = text.charAt(end - 1);
+            if (end == text.length()
+                    || last == '\n'
+                    || (followsSentenceEnd(text, end) && (last > 0x7F || DocumentText.isSpace(text.charAt(end))))) {
+                String sentence =
+                        text.substring(start, end).replace('\u00A0', ' ').strip();
+                if (!sentence.isEmpty()) {
+                    visitor.accept(sentence);
+                }
+                start = end;
+            }
+        }
+    }
+}

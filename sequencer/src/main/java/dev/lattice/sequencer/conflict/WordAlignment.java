@@ -1,0 +1,296 @@
+package dev.lattice.sequencer.conflict;
+
+import dev.lattice.runtime.budget.CostMeter;
+import dev.lattice.sequencer.conflict.Side.WordChange;
+import dev.lattice.sequencer.conflict.TokenList.Sentence;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.function.LongPredicate;
+
+/**
+ * Finds the words of the base that one side deleted and inserted again: by a move, by an undo, or by a paste of a revision. A
+ * delta shows each as a delete and an unrelated insert.
+ *
+ * <p>It matches equal blocks of tokens greedily, long ones first. In the end, no passage has a word that is both deleted and
+ * inserted without a match.
+ */
+final class WordAlignment {
+    /**
+     * {@code [start, end)} of the base is {@code [sideStart, sideEnd)} of the side, which may have revised its inner words.
+     *
+     * @param isMoved whether {@code target} is another passage than the one that lost the text
+     * @param isCertain whether both of its ends are known, so that a wording can replace it
+     */
+    record Copy(int start, int end, int sideStart, int sideEnd, Passage target, boolean isMoved, boolean isCertain) {
+        /** Includes the {@link Move} that holds it. */
+        private static final int HEAP_BYTES = 128;
+
+        Copy moveEnds(int startOffset, int endOffset, boolean areEndsKnown) {
+            return new Copy(
+                    start + startOffset,
+                    end + endOffset,
+                    sideStart + startOffset,
+                    sideEnd + endOffset,
+                    target,
+                    isMoved,
+                    isCertain && areEndsKnown);
+        }
+    }
+
+    private record Block(int removedToken, int insertedToken, int tokenCount) {}
+
+    /** Shorter text recurs by chance. */
+    static final int MIN_MOVED_LENGTH = 12;
+
+    private static final int MIN_MOVED_WORD_COUNT = 4;
+    private static final int[] SEED_TOKEN_COUNTS = {32, 8, 4, 2, 1};
+    private static final int MAX_CANDIDATE_COUNT = 16;
+    private static final int SEED_COST = 3;
+
+    private final TokenList removed;
+    private final TokenList inserted;
+    private final CostMeter meter;
+
+    /** For each removed token, the inserted one, or -1. */
+    private final int[] matches;
+
+    private final BitSet matchedInserts = new BitSet();
+
+    /** The removed tokens that were matched only because their passage has an equal inserted one. */
+    private final BitSet weakMatches = new BitSet();
+
+    WordAlignment(DocumentText base, Side side, List<Passage> passages, CostMeter meter) {
+        this.meter = meter;
+        removed = new TokenList(base, meter);
+        inserted = new TokenList(side.text, meter);
+        // The shorter text filters the longer one, so an unrelated paste or deletion takes no memory.
+        if (side.text.length() >= base.length()) {
+            addRemovedTokens(side, passages, hash -> true);
+            addInsertedTokens(side, passages, removed.createHashFilter());
+        } else {
+            addInsertedTokens(side, passages, hash -> true);
+            addRemovedTokens(side, passages, inserted.createHashFilter());
+        }
+        matches = new int[removed.size()];
+        Arrays.fill(matches, -1);
+        for (int seedTokenCount : SEED_TOKEN_COUNTS) {
+            matchBlocks(seedTokenCount);
+        }
+        for (int token = 0; token < inserted.size(); ) {
+            token = matchWithinPassage(token);
+        }
+    }
+
+    /** Returns the copies of {@code [start, end)} of the base, in that order. Punctuation alone is no copy of words. */
+    List<Copy> listCopies(int start, int end) {
+        int firstToken = removed.findToken(start);
+        int endToken = removed.findToken(end);
+        boolean hasWords = removed.countWords(firstToken, endToken) > 0;
+        List<Copy> copies = new ArrayList<>();
+        for (int token = findMatchedToken(firstToken, endToken); token < endToken; ) {
+            int first = token;
+            int last;
+            do {
+                last = token;
+                token = findMatchedToken(last + 1, endToken);
+            } while (token < endToken
+                    && removed.sharesRange(last, token)
+                    && isNextMatch(matches[last], matches[token]));
+            if (!hasWords || removed.countWords(first, last + 1) > 0) {
+                copies.add(createCopy(first, last));
+            }
+        }
+        return copies;
+    }
+
+    private Copy createCopy(int first, int last) {
+        meter.addBytes(Copy.HEAP_BYTES);
+        Passage target = inserted.getSentence(matches[first]).passage();
+        return new Copy(
+                removed.getStart(first),
+                removed.getEnd(last),
+                inserted.getStart(matches[first]),
+                inserted.getEnd(matches[last]),
+                target,
+                target.start() != removed.getSentence(first).passage().start(),
+                !weakMatches.get(first) && !weakMatches.get(last));
+    }
+
+    private int findMatchedToken(int firstToken, int endToken) {
+        int token = firstToken;
+        while (token < endToken && matches[token] < 0) {
+            token++;
+        }
+        return token;
+    }
+
+    private boolean isNextMatch(int insertedToken, int laterToken) {
+        return inserted.sharesRange(insertedToken, laterToken)
+                && matchedInserts.nextSetBit(insertedToken + 1) == laterToken;
+    }
+
+    private void addRemovedTokens(Side side, List<Passage> passages, LongPredicate isRelevant) {
+        for (Passage passage : passages) {
+            for (WordChange change : passage.listChanges(side)) {
+                removed.addRange(change.start(), change.end(), passage, isRelevant);
+            }
+        }
+    }
+
+    private void addInsertedTokens(Side side, List<Passage> passages, LongPredicate isRelevant) {
+        for (Passage passage : passages) {
+            for (WordChange change : passage.listChanges(side)) {
+                inserted.addRange(change.sideStart(), change.sideEnd(), passage, isRelevant);
+            }
+        }
+    }
+
+    /** Matches blocks of at least {@code seedTokenCount} tokens. Among equal ones it prefers the one after the last match. */
+    private void matchBlocks(int seedTokenCount) {
+        long[] seeds = indexSeeds(0, removed.size(), seedTokenCount);
+        int expectedToken = 0;
+        int unmatchedCount = 0;
+        for (int last = 0; last < inserted.size() && seeds.length > 0; last++) {
+            if (!inserted.sharesRange(last, last - 1)) {
+                unmatchedCount = 0;
+                expectedToken =
+                        removed.findToken(inserted.getSentence(last).passage().start());
+            }
+            unmatchedCount = matchedInserts.get(last) ? 0 : unmatchedCount + 1;
+            if (unmatchedCount >= seedTokenCount) {
+                expectedToken = matchBlock(seeds, last + 1 - seedTokenCount, seedTokenCount, expectedToken);
+            }
+        }
+    }
+
+    /** Returns the removed token after the block that it has matched, or {@code expectedToken}. */
+    private int matchBlock(long[] seeds, int insertedToken, int seedTokenCount, int expectedToken) {
+        long key = computeSeedKey(inserted, insertedToken, seedTokenCount);
+        int nearestIndex = findSeedIndex(seeds, key | expectedToken);
+        for (int attempt = 0; attempt < MAX_CANDIDATE_COUNT; attempt++) {
+            int index = nearestIndex + (attempt % 2 == 0 ? attempt / 2 : -1 - attempt / 2);
+            if (hasKey(seeds, index, key)) {
+                Block block = extendBlock((int) seeds[index], insertedToken);
+                if (block.tokenCount() >= seedTokenCount && isSignificant(block)) {
+                    for (int offset = 0; offset < block.tokenCount(); offset++) {
+                        addMatch(block.removedToken() + offset, block.insertedToken() + offset);
+                    }
+                    return block.removedToken() + block.tokenCount();
+                }
+            }
+        }
+        return expectedToken;
+    }
+
+    /** Matches the remaining equal tokens of the passage of {@code firstToken} in order, and returns the token after it. */
+    private int matchWithinPassage(int firstToken) {
+        Passage passage = inserted.getSentence(firstToken).passage();
+        long[] seeds = indexSeeds(removed.findToken(passage.start()), removed.findToken(passage.end()), 1);
+        // At the first seed of each key.
+        var usedCounts = new int[seeds.length + 1];
+        int token = firstToken;
+        for (; token < inserted.size() && inserted.getSentence(token).passage().start() == passage.start(); token++) {
+            if (!matchedInserts.get(token)) {
+                long key = computeSeedKey(inserted, token, 1);
+                int firstIndex = findSeedIndex(seeds, key);
+                int index = firstIndex + usedCounts[firstIndex];
+                if (hasKey(seeds, index, key) && canMatch((int) seeds[index], token)) {
+                    usedCounts[firstIndex]++;
+                    addMatch((int) seeds[index], token);
+                    weakMatches.set((int) seeds[index]);
+                }
+            }
+        }
+        return token;
+    }
+
+    /** Returns each window of unmatched removed tokens as its key and, in the low half, its first token, in ascending order. */
+    private long[] indexSeeds(int firstToken, int endToken, int seedTokenCount) {
+        meter.addScanCost(endToken - firstToken);
+        var seeds = new long[endToken - firstToken];
+        int seedCount = 0;
+        int unmatchedCount = 0;
+        for (int last = firstToken; last < endToken; last++) {
+            unmatchedCount = matches[last] >= 0 ? 0 : removed.sharesRange(last, last - 1) ? unmatchedCount + 1 : 1;
+            if (unmatchedCount >= seedTokenCount) {
+                int token = last + 1 - seedTokenCount;
+                seeds[seedCount++] = computeSeedKey(removed, token, seedTokenCount) | token;
+            }
+        }
+        Arrays.sort(seeds, 0, seedCount);
+        return Arrays.copyOf(seeds, seedCount);
+    }
+
+    /** Returns a hash in the high half. */
+    private long computeSeedKey(TokenList tokens, int firstToken, int tokenCount) {
+        meter.addCost(SEED_COST);
+        long hash = 0;
+        for (int token = firstToken; token < firstToken + tokenCount; token++) {
+            hash = (hash + tokens.getHash(token)) * 0x9E3779B97F4A7C15L;
+        }
+        return hash >> Integer.SIZE << Integer.SIZE;
+    }
+
+    private static int findSeedIndex(long[] seeds, long seed) {
+        int match = Arrays.binarySearch(seeds, seed);
+        return match >= 0 ? match : -match - 1;
+    }
+
+    private static boolean hasKey(long[] seeds, int index, long key) {
+        return index >= 0 && index < seeds.length && seeds[index] >> Integer.SIZE == key >> Integer.SIZE;
+    }
+
+    private Block extendBlock(int removedToken, int insertedToken) {
+        int laterCount = countEqualTokens(removedToken, insertedToken, 1);
+        int earlierCount = Math.max(0, countEqualTokens(removedToken, insertedToken, -1) - 1);
+        meter.addCost(1L + earlierCount + laterCount);
+        return new Block(removedToken - earlierCount, insertedToken - earlierCount, earlierCount + laterCount);
+    }
+
+    private int countEqualTokens(int removedToken, int insertedToken, int step) {
+        int offset = 0;
+        while (removed.sharesRange(removedToken, removedToken + offset)
+                && inserted.sharesRange(insertedToken, insertedToken + offset)
+                && canMatch(removedToken + offset, insertedToken + offset)) {
+            offset += step;
+        }
+        return Math.abs(offset);
+    }
+
+    private boolean canMatch(int removedToken, int insertedToken) {
+        return matches[removedToken] < 0
+                && !matchedInserts.get(insertedToken)
+                && removed.getHash(removedToken) == inserted.getHash(insertedToken);
+    }
+
+    private void addMatch(int removedToken, int insertedToken) {
+        matches[removedToken] = insertedToken;
+        matchedInserts.set(insertedToken);
+    }
+
+    /** Returns whether {@code block} is unlikely to be equal by chance. */
+    private boolean isSignificant(Block block) {
+        int first = block.removedToken();
+        int endToken = first + block.tokenCount();
+        Sentence source = removed.getSentence(first + block.tokenCount() / 2);
+        Sentence target = inserted.getSentence(block.insertedToken() + block.tokenCount() / 2);
+        return (removed.getEnd(endToken - 1) - removed.getStart(first) >= MIN_MOVED_LENGTH
+                        && (removed.countWords(first, endToken) >= MIN_MOVED_WORD_COUNT
+                                || block.tokenCount() >= Math.min(source.getTokenCount(), target.getTokenCount())))
+                || areSimilar(removed.listSortedWordHashes(source), inserted.listSortedWordHashes(target));
+    }
+
+    /** Returns whether two sentences share at least two words, and at least half of their words. */
+    private static boolean areSimilar(long[] words, long[] otherWords) {
+        int sharedCount = 0;
+        for (int index = 0, otherIndex = 0; index < words.length && otherIndex < otherWords.length; ) {
+            int order = Long.compare(words[index], otherWords[otherIndex]);
+            sharedCount += order == 0 ? 1 : 0;
+            index += order <= 0 ? 1 : 0;
+            otherIndex += order >= 0 ? 1 : 0;
+        }
+        return sharedCount >= 2 && 4 * sharedCount >= words.length + otherWords.length;
+    }
+}
