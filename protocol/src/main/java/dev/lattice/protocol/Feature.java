@@ -29,7 +29,11 @@ public enum Feature {
     /** The owner logs the outcome of a write under its {@link RequestKey}. */
     REQUEST_KEYS(4),
     /** EDITS leaves the heartbeat interval as it is. */
-    STABLE_HEARTBEAT_INTERVAL(3);
+    STABLE_HEARTBEAT_INTERVAL(3),
+    /** A stored mark has the context of its deleted passage, and the readers of its wordings. */
+    MARK_DETAILS(4),
+    /** An edit may carry provisional originals. */
+    PROVISIONAL_ORIGINALS(4);
 
     private final int level;
 

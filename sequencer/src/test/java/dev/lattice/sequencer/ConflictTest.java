@@ -21,6 +21,7 @@ import java.util.Objects;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class ConflictTest {
@@ -87,6 +88,58 @@ class ConflictTest {
         assertThat(gateway.call(DOCUMENT_ID, new DocumentRequest.Freeze("admin", 5, false)))
                 .isInstanceOf(DocumentResponse.Frozen.class);
         assertThat(getErrorCode(storeMark(7))).isEqualTo(ErrorCode.FORBIDDEN);
+    }
+
+    /** The mark waits for the first round, or for the interval after a round. */
+    @ParameterizedTest
+    @CsvSource({"false, 0", "true, 0", "true, 30"})
+    void refusesAFreezeThatFollowsAQueuedMark(boolean followsRound, int delayMillis) {
+        if (followsRound) {
+            gateway.call(DOCUMENT_ID, new DocumentRequest.ResolveConflict(1));
+        }
+        long markId = gateway.sendRequest(DOCUMENT_ID, createMarkRequest(7));
+        fixture.runForMillis(delayMillis);
+
+        DocumentResponse freeze = gateway.call(DOCUMENT_ID, new DocumentRequest.Freeze("admin", 1));
+
+        assertThat(gateway.awaitResponse(markId)).isInstanceOf(DocumentResponse.Committed.class);
+        assertThat(getErrorCode(freeze)).isEqualTo(ErrorCode.OPEN_CONFLICTS);
+    }
+
+    @Test
+    void refusesAFreezeDuringWhoseRoundAMarkArrives() {
+        storeMark(1);
+        gateway.call(DOCUMENT_ID, new DocumentRequest.ResolveConflict(1));
+        fixture.runForMillis(1000);
+        fixture.disk.setMaxDelay(Duration.ofMillis(50));
+
+        long freezeId = gateway.sendRequest(DOCUMENT_ID, new DocumentRequest.Freeze("admin", 1));
+
+        assertThat(storeMark(7)).isInstanceOf(DocumentResponse.Committed.class);
+        assertThat(getErrorCode(gateway.awaitResponse(freezeId))).isEqualTo(ErrorCode.OPEN_CONFLICTS);
+    }
+
+    @Test
+    void refusesAFreezeOfTheLatestVersionThatFollowsAnUncommittedUndo() {
+        mergePrices(1);
+        assertThat(listConflicts("")).hasSize(1);
+        replaceText("carol", 3, 6, "500", 1);
+        fixture.runForMillis(1000);
+        fixture.log.commitsEntries = false;
+        gateway.sendRequest(
+                DOCUMENT_ID,
+                FakeGateway.createEdit(
+                        "c",
+                        1,
+                        4,
+                        Delta.builder().retain(4).insert("300500").delete(3).build()));
+        fixture.runForMillis(50);
+        long freezeId = gateway.sendRequest(DOCUMENT_ID, new DocumentRequest.Freeze("admin", 0));
+        fixture.runForMillis(50);
+
+        fixture.log.commitsEntries = true;
+
+        assertThat(getErrorCode(gateway.awaitResponse(freezeId))).isEqualTo(ErrorCode.OPEN_CONFLICTS);
     }
 
     @Test
@@ -194,10 +247,11 @@ class ConflictTest {
     }
 
     private DocumentResponse storeMark(long conflictId) {
-        return gateway.call(
-                DOCUMENT_ID,
-                new DocumentRequest.StoreConflict(
-                        new Conflict(conflictId, 1, 5, 6, List.of("alice", "bob"), List.of())));
+        return gateway.call(DOCUMENT_ID, createMarkRequest(conflictId));
+    }
+
+    private static DocumentRequest createMarkRequest(long conflictId) {
+        return new DocumentRequest.StoreConflict(new Conflict(conflictId, 1, 5, 6, List.of("alice", "bob"), List.of()));
     }
 
     private MarkChanges takeChanges() {

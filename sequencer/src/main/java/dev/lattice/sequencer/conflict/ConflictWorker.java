@@ -85,6 +85,13 @@ public final class ConflictWorker implements DocumentLog.Listener {
         onCommitted();
     }
 
+    /** Returns, during a query, whether no appended entry, pending check or queued mark can open a further conflict. */
+    public boolean isCurrent() {
+        return !document.hasPendingCheck()
+                && inbox.additions.isEmpty()
+                && (table.isEmpty() || table.getSeq() == document.getAssignedSeq());
+    }
+
     public boolean isOverloaded() {
         return inbox.queries.size() >= MAX_QUERY_COUNT;
     }
@@ -123,7 +130,15 @@ public final class ConflictWorker implements DocumentLog.Listener {
         inbox = new Inbox();
         runningQueries = round.queries;
         isBusy = true;
-        roundCount++;
+        if (roundCount++ == 0) {
+            // A failed worker's last marks may be uncommitted.
+            document.awaitCommit(() -> runRound(round), this::handleFailure);
+        } else {
+            runRound(round);
+        }
+    }
+
+    private void runRound(Inbox round) {
         long seq = document.getCommittedSeq();
         document.getTasks()
                 .readCommitted(
@@ -139,7 +154,10 @@ public final class ConflictWorker implements DocumentLog.Listener {
         // Below that level, a successor derives the same state from the entries. A gateway may learn of the level
         // first.
         if (!round.additions.isEmpty() || clusterLevel.isEnabled(Feature.CONFLICT_CHECKS)) {
-            update.storedMarks().forEach(mark -> records.add(new LogRecord.ConflictReport(documentId, mark)));
+            boolean storesDetails = clusterLevel.isEnabled(Feature.MARK_DETAILS);
+            for (StoredMark mark : update.storedMarks()) {
+                records.add(new LogRecord.ConflictReport(documentId, storesDetails ? mark : mark.withoutDetails()));
+            }
         }
         update.deletedIds().forEach(id -> records.add(new LogRecord.ConflictResolution(documentId, id)));
         // These come last, so that a failover repeats a check unless all of its marks are logged.

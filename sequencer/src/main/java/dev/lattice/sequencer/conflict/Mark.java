@@ -2,12 +2,24 @@ package dev.lattice.sequencer.conflict;
 
 import dev.lattice.protocol.Conflict;
 import dev.lattice.protocol.codec.DeltaCodec;
+import dev.lattice.runtime.budget.CostMeter;
+import dev.lattice.runtime.budget.Job;
+import dev.lattice.runtime.budget.TextSearch;
+import dev.lattice.sequencer.conflict.PassageSearch.Match;
+import dev.lattice.sequencer.history.WordBoundaries;
+import dev.lattice.sequencer.store.CutPassage;
 import dev.lattice.sequencer.store.DocumentReader;
 import dev.lattice.sequencer.store.StoredMark;
+import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
+import java.util.function.Predicate;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -17,8 +29,12 @@ final class Mark {
     /** A mark keeps a text of this length beyond that of its wordings, so the quota of wordings bounds its memory. */
     private static final int SPARE_TEXT_LENGTH = 256;
 
+    /** Past this many copied characters for one entry, the text is read from the version after it instead. */
+    private static final int MAX_COPIED_LENGTH = 1 << 20;
+
+    private static final Pattern WORD = Pattern.compile("\\p{IsIdeographic}|[\\p{L}\\p{M}\\p{N}&&\\P{IsIdeographic}]+");
+
     final long id;
-    final boolean isRestricted;
     int start;
     int end;
     boolean isOpen;
@@ -29,6 +45,13 @@ final class Mark {
     /** Whether it has changed since then, other than by following the text. */
     boolean isChanged;
 
+    /** The entry that last ended the conflict. */
+    long endedSeq;
+
+    private final boolean isRestricted;
+    private final int readerCount;
+    private final boolean isProvisional;
+    private boolean isExtended;
     private long seq;
     private List<String> users;
     private List<Conflict.Wording> wordings = List.of();
@@ -36,6 +59,7 @@ final class Mark {
     private long wordingBytes;
     private @Nullable String text;
     private @Nullable String markedText;
+    private @Nullable CutPassage cut;
     private boolean needsText;
 
     Mark(StoredMark stored) {
@@ -52,47 +76,94 @@ final class Mark {
         markedText = stored.markedText();
         setWordings(conflict.wordings());
         needsText = isOpen && stored.markedText() == null;
+        StoredMark.Details details = stored.getDetails();
+        readerCount = details.readerCount();
+        isProvisional = details.isProvisional();
+        isExtended = details.isExtended();
+        endedSeq = details.endedSeq();
+        cut = details.cut() == null && isDeleted() && markedText != null
+                ? PassageSearch.describeText(markedText)
+                : details.cut();
     }
 
-    /** Applies the entries through {@code lastSeq} that each of {@code marks} lacks. */
-    static void advanceMarks(DocumentReader reader, Collection<Mark> marks, long lastSeq) {
+    /** Applies the entries through {@code lastSeq} that each of {@code marks} lacks. Blocks. */
+    static void advanceMarks(DocumentReader reader, VersionCursor versions, Collection<Mark> marks, long lastSeq) {
         long firstSeq = marks.stream().mapToLong(mark -> mark.seq).min().orElse(lastSeq);
+        readTexts(reader, versions, marks, firstSeq);
         reader.visitEntries(firstSeq, lastSeq, (seq, entry) -> {
-            applyEntry(marks, seq, entry.user(), TextChange.listChanges(DeltaCodec.decode(entry.delta())));
+            applyEntry(marks, seq, new EntryChanges(entry, () -> versions.readVersion(reader, seq - 1)));
+            readTexts(reader, versions, marks, seq);
             return true;
         });
     }
 
-    private static void applyEntry(Collection<Mark> marks, long seq, String user, List<TextChange> changes) {
+    /** Reads each missing text in its own version, so that no result depends on where a round ends. */
+    private static void readTexts(DocumentReader reader, VersionCursor versions, Collection<Mark> marks, long seq) {
+        for (Mark mark : marks) {
+            if (mark.needsText && mark.isOpen && mark.seq == seq) {
+                mark.readText(versions.readVersion(reader, seq));
+            }
+        }
+    }
+
+    private static void applyEntry(Collection<Mark> marks, long seq, EntryChanges entry) {
         Set<TextChange> choices = new HashSet<>();
         Set<Mark> decided = new HashSet<>();
         for (Mark mark : marks) {
-            for (int index = 0; mark.seq < seq && index < changes.size(); index++) {
-                if (mark.isChoice(changes.get(index))) {
-                    choices.add(changes.get(index));
-                    decided.add(mark);
-                    marks.stream().filter(mark::subsumes).forEach(decided::add);
+            List<TextChange> changes = entry.listChangesAt(mark.start, mark.end);
+            if (mark.seq < seq && changes.size() == 1 && mark.isChoice(entry.user, changes.get(0))) {
+                choices.add(changes.get(0));
+                decided.add(mark);
+                marks.stream().filter(mark::subsumes).forEach(decided::add);
+            }
+        }
+        List<Mark> cutMarks = new ArrayList<>();
+        for (Mark mark : marks) {
+            if (mark.seq < seq) {
+                CutPassage earlierCut = mark.cut;
+                mark.seq = seq;
+                String earlierText = mark.text;
+                boolean offeredWordings = mark.offersWordings();
+                boolean isUndecided = !choices.isEmpty() && mark.isOpen && !decided.contains(mark);
+                if (mark.applyChanges(entry, isUndecided ? choices : Set.of()) && earlierText != null) {
+                    marks.forEach(other -> other.removeUnfinishedWordings(mark.users, entry.user, earlierText));
+                }
+                if (offeredWordings && !mark.isOpen && mark.start == mark.end && mark.isMovedCopy()) {
+                    marks.forEach(other -> other.keepLastCopy(mark));
+                }
+                mark.isChanged |= mark.isOpen && mark.offersWordings() != offeredWordings;
+                if (entry.hasPaste() && earlierCut != null && earlierCut.equals(mark.cut)) {
+                    cutMarks.add(mark);
                 }
             }
         }
-        for (Mark mark : marks) {
-            if (mark.seq < seq) {
-                mark.seq = seq;
-                String earlierText = mark.text;
-                boolean isUndecided = !choices.isEmpty() && mark.isOpen && !decided.contains(mark);
-                if (mark.applyChanges(user, changes, isUndecided ? choices : Set.of()) && earlierText != null) {
-                    marks.forEach(other -> other.removeUnfinishedWordings(mark.users, user, earlierText));
-                }
-            }
+        // Of equal passages that were cut one after another, an insert has only the latest.
+        cutMarks.sort(Comparator.comparingLong(mark -> -mark.endedSeq));
+        for (Mark mark : cutMarks) {
+            mark.followPassage(
+                    new PassageSearch(Objects.requireNonNull(mark.cut), entry),
+                    null,
+                    match -> marks.stream()
+                            .noneMatch(other -> other.isOpen
+                                    && other.endedSeq != mark.endedSeq
+                                    && other.start == match.start()
+                                    && other.end == match.end()));
         }
     }
 
+    /** Returns the conflict with the wordings that it offers. */
     Conflict toConflict() {
-        return new Conflict(id, seq, start, end, users, wordings);
+        return new Conflict(id, seq, start, end, users, offersWordings() ? wordings : List.of());
     }
 
     StoredMark toStoredMark() {
-        return new StoredMark(toConflict(), isRestricted, isOpen, text, markedText);
+        return new StoredMark(
+                new Conflict(id, seq, start, end, users, wordings),
+                isRestricted,
+                isOpen,
+                text,
+                markedText,
+                new StoredMark.Details(readerCount, isProvisional, isExtended, endedSeq, cut));
     }
 
     long getWordingBytes() {
@@ -100,16 +171,18 @@ final class Mark {
     }
 
     boolean hasWordings() {
-        return !wordings.isEmpty();
+        return !wordings.isEmpty() && !isProvisional;
     }
 
-    /** Returns whether the passage was deleted with the text around it, which a paste or an undo may insert again. */
+    /** Returns whether {@code user} gets the wordings without the history permission. */
+    boolean isReader(String user) {
+        int index = users.indexOf(user);
+        return !isRestricted && index >= 0 && index < readerCount;
+    }
+
+    /** Returns whether the conflict ended only because its passage was deleted with the text around it. */
     boolean awaitsPaste() {
-        return !isOpen && start == end && text == null && markedText != null;
-    }
-
-    boolean needsText() {
-        return needsText;
+        return !isOpen && cut != null && cut.wasOpen() && (cut.hasContext() || isDeleted());
     }
 
     boolean overlaps(Mark other) {
@@ -122,20 +195,7 @@ final class Mark {
 
     /** Returns whether both mark one passage for the same users, as two originals of one edit do. */
     boolean repeats(Mark other) {
-        return contains(other) && other.contains(this) && users.equals(other.users);
-    }
-
-    /** Reads the passage from {@code content}, which must be this mark's version. */
-    void readText(DocumentText content) {
-        end = Math.min(end, content.length() - 1);
-        start = Math.min(start, end);
-        if (!hasWordings()) {
-            start = content.findBoundary(start, Math.max(0, start - SPARE_TEXT_LENGTH));
-            end = content.findBoundary(end, Math.min(content.length(), end + SPARE_TEXT_LENGTH));
-        }
-        text = end - start > getMaxTextLength() ? null : content.subSequence(start, end);
-        markedText = text;
-        needsText = false;
+        return contains(other) && other.contains(this) && users.equals(other.users) && Objects.equals(cut, other.cut);
     }
 
     void removeWordings() {
@@ -145,6 +205,14 @@ final class Mark {
     /** Returns whether a choice in this conflict decides {@code other} too. */
     boolean subsumes(Mark other) {
         return hasWordings() && !other.hasWordings() && contains(other) && users.containsAll(other.users);
+    }
+
+    /** Offers the wordings again if {@code other} marks the text next to the passage, because a choice leaves that open. */
+    void resumeWordings(Mark other) {
+        if (isExtended && other.contains(this) && !contains(other) && !users.containsAll(other.users)) {
+            isExtended = false;
+            isChanged = true;
+        }
     }
 
     void keepReporterWording() {
@@ -161,11 +229,39 @@ final class Mark {
                 .distinct()
                 .limit(Conflict.MAX_USER_COUNT)
                 .toList();
-        needsText |= !contains(other);
-        isChanged |= !contains(other) || !allUsers.equals(users);
+        if (!contains(other) || !allUsers.equals(users)) {
+            // Provisional wordings would end the other conflict too.
+            withdrawWordings();
+        }
         users = allUsers;
         start = Math.min(start, other.start);
         end = Math.max(end, other.end);
+    }
+
+    /** A choice replaces the whole passage, so it would revert a deletion there. */
+    private boolean offersWordings() {
+        return hasWordings() && !isExtended && Objects.equals(text, markedText);
+    }
+
+    /** Returns whether the passage has no position, because it was deleted with more than a space. */
+    private boolean isDeleted() {
+        return !isOpen && start == end && text == null;
+    }
+
+    /** Reads the passage from {@code content}, which must be this mark's version. */
+    private void readText(DocumentText content) {
+        int earlierLength = end - start;
+        end = Math.min(end, content.length() - 1);
+        start = Math.min(start, end);
+        if (wordings.isEmpty()) {
+            start = content.findBoundary(start, Math.max(0, start - SPARE_TEXT_LENGTH));
+            end = content.findBoundary(end, Math.min(content.length(), end + SPARE_TEXT_LENGTH));
+        }
+        text = end - start > getMaxTextLength() ? null : content.subSequence(start, end);
+        // Clients follow the range, but do not widen it.
+        isChanged |= end - start > earlierLength || !Objects.equals(text, markedText);
+        markedText = text;
+        needsText = false;
     }
 
     private void setWordings(List<Conflict.Wording> newWordings) {
@@ -173,78 +269,137 @@ final class Mark {
         wordingTexts = wordings.stream()
                 .map(wording -> DeltaCodec.decode(wording.content()).getInsertedText())
                 .toList();
-        wordingBytes = toConflict().countWordingBytes();
+        wordingBytes = toStoredMark().conflict().countWordingBytes();
         text = limitText(text);
         markedText = limitText(markedText);
     }
 
-    /** Returns whether {@code change} replaces exactly this passage by a wording, or undoes a resolution. */
-    private boolean isChoice(TextChange change) {
-        return change.start() == start
-                && change.end() == end
+    /** Returns whether {@code change} may replace exactly this passage by a wording, or undoes a resolution. */
+    private boolean isChoice(String user, TextChange change) {
+        return isReplacedBy(change)
                 && (isOpen
-                        ? wordingTexts.contains(change.text())
+                        ? hasWordings() && (!isReader(user) || wordingTexts.contains(change.text()))
                         : change.text().equals(markedText));
+    }
+
+    private boolean isReplacedBy(TextChange change) {
+        return change.start() == start && change.end() == end;
+    }
+
+    /**
+     * Returns whether {@code newText} is a wording that {@code user} can know. Any reaction to another would confirm a guess
+     * at deleted text.
+     */
+    private boolean isKnownWording(String user, String newText) {
+        int index = wordingTexts.indexOf(newText);
+        if (index < 0 || isReader(user)) {
+            return index >= 0;
+        }
+        boolean hasUnprovenBase = isRestricted && wordings.get(index).user().equals(users.get(0));
+        return !hasUnprovenBase && markedText != null && isSubsequence(newText, markedText);
+    }
+
+    private static List<String> listWords(String passage) {
+        return WORD.matcher(passage).results().map(MatchResult::group).toList();
+    }
+
+    private static boolean isSubsequence(String part, String whole) {
+        int length = 0;
+        for (int index = 0; index < whole.length() && length < part.length(); index++) {
+            length += whole.charAt(index) == part.charAt(length) ? 1 : 0;
+        }
+        return length == part.length();
+    }
+
+    /** Both texts must be of a mark, whose quota bounds the work. */
+    private static boolean containsText(String whole, String part) {
+        return TextSearch.containsText(whole, part, new CostMeter(Job.createUnmetered(Job.NO_USER)));
     }
 
     /** Follows the choice of another conflict's wording, whose user has not decided this conflict. */
     private void applyOtherChoice(int changeStart, int changeEnd, String wordingText) {
-        boolean isContained = start <= changeStart && changeEnd <= end;
+        boolean keepsWordings = offersWordings() && start <= changeStart && changeEnd <= end;
         if (applyChange(changeStart, changeEnd, wordingText)) {
             isOpen = true;
             isChanged = true;
             needsText = true;
-            if (!isContained) {
-                // The range has grown beyond the text that the wordings replace.
+            if (!keepsWordings) {
+                // The range may have grown beyond the text that the wordings replace.
                 removeWordings();
             }
         }
     }
 
-    /** Returns whether the entry has removed the wordings. {@code otherChoices} are changes that resolve other marks. */
-    private boolean applyChanges(String user, List<TextChange> changes, Set<TextChange> otherChoices) {
-        boolean hasNewText = false;
-        int offset = 0;
-        boolean isTouched = false;
+    /** Returns whether new text has removed the wordings. {@code otherChoices} are changes that resolve other marks. */
+    private boolean applyChanges(EntryChanges entry, Set<TextChange> otherChoices) {
+        if (!wordings.isEmpty() && entry.hasFormatIn(start, end)) {
+            // A choice would revert the format.
+            withdrawWordings();
+        }
+        List<TextChange> changes = entry.listChangesAt(start, end);
+        CutPassage newCut = changes.size() == 1 && !otherChoices.contains(changes.get(0))
+                ? describeCut(entry, changes.get(0))
+                : null;
         String openText = isOpen ? text : null;
         boolean wasOpen = isOpen;
+        if (text != null && (long) changes.size() * text.length() > MAX_COPIED_LENGTH) {
+            text = null;
+            needsText = true;
+        }
+        boolean hasNewText = false;
+        boolean hasInsert = false;
+        boolean isTouched = false;
+        int offset = entry.getOffset(start);
+        shiftRange(offset);
         for (TextChange change : changes) {
             int changeStart = change.start() + offset;
             int changeEnd = change.end() + offset;
-            if (changeStart > end) {
-                break;
-            }
-            if (changeEnd < start) {
-                shiftRange(change.getLengthChange());
-            } else if (awaitsPaste()) {
+            if (isDeleted()) {
                 shiftRange(changeStart - start);
             } else if (otherChoices.contains(change)) {
                 applyOtherChoice(changeStart, changeEnd, change.text());
+            } else if (change.isInsert() && restoreMarkedText(changeStart, change.text())) {
+                isTouched = true;
             } else {
-                hasNewText |=
-                        change.isInsert() && users.contains(user) && continuesWording(user, changeStart, change.text());
+                boolean isAdjacent = changeStart == end || changeEnd == start;
+                hasNewText |= isAdjacent && continuesWording(entry.user, changeStart == end, change.text());
                 boolean isInPassage = applyChange(changeStart, changeEnd, change.text());
-                hasNewText |= isInPassage && !change.text().isEmpty();
+                hasInsert |= isInPassage && !change.text().isEmpty();
                 isTouched |= isInPassage;
             }
             offset += change.getLengthChange();
         }
+        boolean isRestored = isTouched && text != null && text.equals(markedText);
         if (isTouched) {
-            updateState(
-                    openText, changes.stream().anyMatch(change -> !change.text().isEmpty()));
+            updateState(entry.user, openText, hasInsert);
         }
+        isExtended |= hasNewText && !isRestored;
         // A choice would discard the new text. If an author typed it, a wording may also be half a word.
         boolean areWordingsStale = wasOpen
                 && isOpen
-                && hasNewText
-                && hasWordings()
-                && !(isTouched && text != null && text.equals(openText));
+                && !wordings.isEmpty()
+                && !isRestored
+                && ((hasNewText && users.contains(entry.user)) || hasInsert || (isTouched && text == null));
         if (areWordingsStale) {
             withdrawWordings();
-        } else if (!isOpen && (isTouched || awaitsPaste())) {
-            followMovedText(changes);
+        } else if (!isOpen && newCut != null) {
+            if (isTouched && (newCut.hasContext() || start == end)) {
+                cut = newCut;
+                isChanged = true;
+            }
+            followPassage(new PassageSearch(newCut, entry), changes.get(0), match -> true);
         }
         return areWordingsStale;
+    }
+
+    /** Returns the passage if {@code change} deletes all of it without choosing a wording, or else null. */
+    private @Nullable CutPassage describeCut(EntryChanges entry, TextChange change) {
+        boolean deletesPassage = !change.isInsert() && change.start() <= start && end <= change.end();
+        // The range of a passage that is already cut is only the text that has replaced it.
+        boolean isCut = isDeleted() || (cut != null && cut.hasContext()) || (!isOpen && text == null);
+        return !deletesPassage || isCut || (isReplacedBy(change) && isKnownWording(entry.user, change.text()))
+                ? null
+                : PassageSearch.describePassage(entry, change, this, text, markedText);
     }
 
     /** What {@code user} typed in moved text stays behind, so it continues {@code typedText} in another mark than this. */
@@ -252,9 +407,28 @@ final class Mark {
         for (int index = 0; index < wordings.size() && isOpen && users.equals(conflictUsers); index++) {
             if (wordings.get(index).user().equals(user)
                     && !typedText.isBlank()
-                    && wordingTexts.get(index).contains(typedText)) {
+                    && (!isReader(user) || containsText(wordingTexts.get(index), typedText))) {
                 withdrawWordings();
             }
+        }
+    }
+
+    /** Returns whether the conflict is between the passage and its absence, as where both sides moved it. */
+    private boolean isMovedCopy() {
+        return markedText != null && wordingTexts.contains(markedText) && wordingTexts.contains("");
+    }
+
+    /** Stops offering the absence of this passage if it may be the other copy of {@code deleted}. */
+    private void keepLastCopy(Mark deleted) {
+        if (!isOpen || !isMovedCopy() || !users.equals(deleted.users)) {
+            return;
+        }
+        List<String> words = listWords(Objects.requireNonNull(markedText));
+        Set<String> deletedWords = new HashSet<>(listWords(Objects.requireNonNull(deleted.markedText)));
+        if (words.size() > 1
+                && 2 * words.stream().filter(deletedWords::contains).count() > words.size()) {
+            setWordings(List.of(wordings.get(wordingTexts.indexOf(markedText))));
+            isChanged = true;
         }
     }
 
@@ -269,38 +443,117 @@ final class Mark {
         end += offset;
     }
 
-    /** Returns whether {@code insertedText}, at {@code index} in or next to the passage, may belong in a wording. */
-    private boolean continuesWording(String user, int index, String insertedText) {
-        if (index == end && start < end && Character.isWhitespace(insertedText.charAt(0))) {
-            // The other side may have deleted what follows the author's caret, which the wording then has without a
-            // space.
-            return IntStream.range(0, wordings.size())
-                    .filter(wordingIndex -> wordings.get(wordingIndex).user().equals(user))
-                    .noneMatch(wordingIndex -> text != null && text.endsWith(wordingTexts.get(wordingIndex)));
+    /** Returns whether {@code insertedText}, at the end or else at the start of the passage, may belong in a wording. */
+    private boolean continuesWording(String user, boolean isAtEnd, String insertedText) {
+        String passage = text;
+        if (insertedText.isEmpty() || wordings.isEmpty() || !isOpen) {
+            return false;
+        } else if (passage == null || passage.isEmpty()) {
+            return true;
         }
-        return index > start || !Character.isWhitespace(insertedText.charAt(insertedText.length() - 1));
+        boolean isSeparated = Character.isWhitespace(insertedText.charAt(isAtEnd ? 0 : insertedText.length() - 1));
+        if (!isSeparated && (users.contains(user) || !isAtEnd || !passage.endsWith("\n"))) {
+            return true;
+        }
+        // The other side may have deleted what follows an author's caret, which the wording then has without a space.
+        boolean mayLackSpace = isAtEnd
+                && users.contains(user)
+                && IntStream.range(0, wordings.size())
+                        .noneMatch(index ->
+                                wordings.get(index).user().equals(user) && passage.endsWith(wordingTexts.get(index)));
+        return mayLackSpace || restoresWords(passage);
     }
 
-    /** Opens the conflict again if the text around it was deleted, and is inserted again: by a paste, a drag or an undo. */
-    private void followMovedText(List<TextChange> changes) {
+    /** Returns whether a wording has deleted words, which new text around {@code passage} may have brought back too. */
+    private boolean restoresWords(String passage) {
+        int wordCount = listWords(passage).size();
+        return wordingTexts.stream().anyMatch(wording -> listWords(wording).size() > wordCount);
+    }
+
+    /**
+     * Moves this ended mark to where the entry inserts its passage: by a paste, a drag, a revision or an undo.
+     *
+     * @param deletion the change that has deleted the passage, or null if that is in an earlier entry
+     */
+    private void followPassage(PassageSearch search, @Nullable TextChange deletion, Predicate<Match> isUnmarked) {
+        CutPassage passage = search.cut();
         String marked = markedText;
-        if (marked == null || marked.isBlank()) {
+        if (isRestricted
+                && passage.occurrenceCount() == 0
+                && !passage.hasContext()
+                && search.entry().user.equals(users.get(0))) {
+            // The text is from a base that this user may not read, so only its length may decide.
+            if (search.entry().inserts.stream().anyMatch(insert -> insert.text().length() > passage.length())) {
+                moveMark(passage, search.coverInserts(), "", true);
+            }
             return;
         }
-        int offset = 0;
-        for (TextChange change : changes) {
-            int index =
-                    change.text().length() > marked.length() ? DocumentText.indexOfWords(change.text(), marked) : -1;
-            // A chosen wording may contain the marked text.
-            if (index >= 0 && wordingTexts.stream().noneMatch(change.text()::equals)) {
-                start = change.start() + offset + index;
-                end = start + marked.length();
-                text = marked;
-                setOpen(true);
+        Match match;
+        try {
+            match = search.findText(passage.text(), start, deletion != null);
+            Match markedMatch = marked == null || marked.equals(passage.text())
+                    ? null
+                    : search.findText(marked, start, deletion != null);
+            if (marked != null
+                    && markedMatch != null
+                    && isUnmarked.test(markedMatch)
+                    && (match == null || Match.BY_CONTEXT.compare(markedMatch, match) >= 0)) {
+                moveMark(passage, markedMatch, marked, true);
                 return;
             }
-            offset += change.getLengthChange();
+        } catch (CostMeter.TooCostlyException exception) {
+            match = search.coverInserts();
         }
+        boolean isLong = passage.length() > passage.text().length();
+        if (match == null && isLong && deletion != null && deletion.text().length() > SPARE_TEXT_LENGTH) {
+            // Only the start of the passage was searched for, and the replacement may have the rest.
+            match = new Match(start, end, false, 0);
+        }
+        if (match != null
+                && isUnmarked.test(match)
+                && (passage.wasOpen() || match.end() - match.start() == passage.length())) {
+            moveMark(passage, match, passage.text(), passage.wasOpen());
+        }
+    }
+
+    private void moveMark(CutPassage passage, Match match, String newText, boolean open) {
+        start = match.start();
+        end = match.end();
+        text = newText;
+        cut = null;
+        isChanged = true;
+        setOpen(open);
+        if (!match.isExact() || (match.contextLength() < passage.getContextLength() && restoresWords(newText))) {
+            removeWordings();
+            needsText = newText.length() != end - start;
+        }
+    }
+
+    /**
+     * Applies an insert next to the passage if a part of it completes the marked text, as does the undo of a deletion that
+     * reached into the passage. Returns whether it did.
+     */
+    private boolean restoreMarkedText(int index, String insertedText) {
+        int missingLength = text == null || markedText == null ? 0 : markedText.length() - text.length();
+        int remainingLength = insertedText.length() - missingLength;
+        if (missingLength <= 0 || remainingLength < 0) {
+            return false;
+        }
+        if (index == end
+                && WordBoundaries.isBoundary(insertedText, missingLength)
+                && (text + insertedText.substring(0, missingLength)).equals(markedText)) {
+            end += missingLength;
+        } else if (index == start
+                && WordBoundaries.isBoundary(insertedText, remainingLength)
+                && (insertedText.substring(remainingLength) + text).equals(markedText)) {
+            start += remainingLength;
+            end += insertedText.length();
+        } else {
+            return false;
+        }
+        text = markedText;
+        isChanged = true;
+        return true;
     }
 
     /** Applies a change that is in or next to the passage. Returns whether it belongs to the passage. */
@@ -316,10 +569,12 @@ final class Mark {
             shiftRange(changeStart < end ? lengthChange : 0);
             return false;
         }
-        if (isOpen && changeStart <= start && changeEnd >= end) {
+        // The SDK of release 0.2.0 reports an empty range before the edit that inserts the conflicting text there.
+        boolean isFilled = start == end && changeStart == changeEnd && wordings.isEmpty();
+        if (isOpen && changeStart <= start && changeEnd >= end && !isFilled) {
             setOpen(false);
         }
-        // An empty passage without text awaits a paste. One that was deleted alone, or with a space, is resolved.
+        // A passage that was deleted alone, or with a space, keeps its position.
         boolean isCut = insertedText.isEmpty() && changeEnd - changeStart > end - start + 1 && "".equals(newText);
         start = Math.min(start, changeStart);
         end = Math.max(end, changeEnd) + lengthChange;
@@ -329,14 +584,14 @@ final class Mark {
 
     /** An undo of a deletion at an end of the passage is an insert next to it. */
     private boolean restoresText(@Nullable String newText) {
-        return !isOpen && newText != null && markedText != null && markedText.contains(newText);
+        return !isOpen && newText != null && markedText != null && containsText(markedText, newText);
     }
 
     /** {@code openText} is the passage before the entry, if the conflict was open then. */
-    private void updateState(@Nullable String openText, boolean hasInsert) {
+    private void updateState(String user, @Nullable String openText, boolean hasInsert) {
         if (text != null && text.equals(markedText)) {
             setOpen(true);
-        } else if (start == end || (text != null && wordingTexts.contains(text))) {
+        } else if (start == end || (text != null && isKnownWording(user, text))) {
             setOpen(false);
         }
         // After a deletion the marked text stays, or retyping the first character that backspaces removed would reopen
@@ -348,6 +603,11 @@ final class Mark {
 
     private void setOpen(boolean open) {
         isChanged |= open != isOpen;
+        if (open) {
+            cut = null;
+        } else if (isOpen) {
+            endedSeq = seq;
+        }
         isOpen = open;
     }
 

@@ -3,16 +3,16 @@ package dev.lattice.sequencer.conflict;
 import dev.lattice.protocol.Conflict;
 import dev.lattice.sequencer.store.ConflictReader;
 import dev.lattice.sequencer.store.DocumentReader;
-import dev.lattice.sequencer.store.DocumentVersion;
 import dev.lattice.sequencer.store.StoredMark;
-import java.lang.ref.SoftReference;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
+import java.util.function.LongPredicate;
 import java.util.stream.Stream;
 
 /** The marks of one document in one version, within their quotas. One thread at a time may use it. */
@@ -28,6 +28,9 @@ public final class MarkTable {
     /** This many resolutions can be undone. */
     private static final int MAX_ENDED_COUNT = 50;
 
+    /** This many conflicts can be cut and pasted, which is all of a document's. */
+    private static final int MAX_CUT_COUNT = MAX_OPEN_COUNT;
+
     /** A mark is stored again after this many entries, which bounds what a load replays. */
     private static final int CHECKPOINT_ENTRY_COUNT = 10_000;
 
@@ -39,24 +42,23 @@ public final class MarkTable {
      * @param opened new, changed or open again
      * @param closed ended or dismissed
      */
-    record Update(List<StoredMark> storedMarks, List<Long> deletedIds, List<Conflict> opened, List<Conflict> closed) {}
+    record Update(List<StoredMark> storedMarks, Set<Long> deletedIds, List<Conflict> opened, List<Conflict> closed) {}
 
-    /** Those that have ended are in the order in which they did. */
     private final Map<Long, Mark> marks = new LinkedHashMap<>();
 
-    /** Spares a busy document a snapshot read in every round. The reference is soft, because no budget covers it. */
-    private SoftReference<DocumentVersion> lastReadVersion = new SoftReference<>(null);
+    /** Spares a busy document a snapshot read in every round. */
+    private final VersionCursor versions = new VersionCursor();
 
     private long seq;
     private boolean isLoaded;
 
-    /** Release 0.2.0 had no quota. The marks beyond twice today's are loaded once others are removed. */
+    /** Release 0.2.0 had no quota. The marks far beyond today's are loaded once others are removed. */
     private boolean isPartial;
 
     /** Returns {@code stored} in version {@code seq}. Blocks. */
     public static StoredMark advanceMark(DocumentReader reader, StoredMark stored, long seq) {
         var mark = new Mark(stored);
-        Mark.advanceMarks(reader, List.of(mark), seq);
+        Mark.advanceMarks(reader, new VersionCursor(), List.of(mark), seq);
         return mark.toStoredMark();
     }
 
@@ -74,8 +76,7 @@ public final class MarkTable {
                 .sorted(Comparator.comparingInt(mark -> mark.start))
                 .map(mark -> {
                     Conflict conflict = mark.toConflict();
-                    boolean isAuthor = !mark.isRestricted && conflict.users().contains(user);
-                    return user.isEmpty() || isAuthor ? conflict : conflict.withoutWordings();
+                    return user.isEmpty() || mark.isReader(user) ? conflict : conflict.withoutWordings();
                 })
                 .toList();
     }
@@ -87,33 +88,50 @@ public final class MarkTable {
     /** Advances to version {@code newSeq}, which none of {@code additions} may follow. Blocks. */
     Update updateMarks(DocumentReader reader, long newSeq, List<StoredMark> additions, List<Long> dismissedIds) {
         ConflictReader stored = reader.getConflicts();
-        var update = new Update(new ArrayList<>(), new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
+        var update = new Update(new ArrayList<>(), new LinkedHashSet<>(), new ArrayList<>(), new ArrayList<>());
         seq = newSeq;
         if (!isLoaded) {
             loadMarks(stored, update);
         }
         List<Mark> added = additions.stream().map(Mark::new).toList();
         Mark.advanceMarks(
-                reader, Stream.concat(marks.values().stream(), added.stream()).toList(), seq);
+                reader,
+                versions,
+                Stream.concat(marks.values().stream(), added.stream()).toList(),
+                seq);
+        LongPredicate isUnknown =
+                id -> !marks.containsKey(id) && !update.deletedIds().contains(id) && !stored.isRemoved(id);
         for (Mark mark : added) {
-            if (marks.containsKey(mark.id) || stored.isRemoved(mark.id)) {
-                continue;
-            }
-            if (mark.isOpen) {
-                fillMark(reader, mark);
+            Mark known = marks.get(mark.id);
+            if (known != null) {
+                // The SDK of release 0.2.0 repeats its report with the whole range once its edit is saved.
+                if (known.isOpen && mark.isOpen && !known.hasWordings() && known.overlaps(mark)) {
+                    known.absorbMark(mark);
+                }
+            } else if (isUnknown.test(mark.id) && !dismissedIds.contains(mark.id)) {
                 addMark(mark, update);
-            } else if (mark.awaitsPaste()) {
-                mark.isChanged = true;
-                marks.put(mark.id, mark);
+                if (!marks.containsKey(mark.id)) {
+                    // It has joined another mark, whose dismissal a repeated request must not revert.
+                    update.deletedIds().add(mark.id);
+                }
             }
         }
-        dismissedIds.stream().map(marks::get).filter(Objects::nonNull).forEach(mark -> deleteMark(mark, update));
+        for (long id : dismissedIds) {
+            Mark mark = marks.get(id);
+            if (mark != null) {
+                deleteMark(mark, update);
+            } else if (isUnknown.test(id)) {
+                // The request that stores it may have been overtaken.
+                update.deletedIds().add(id);
+            }
+        }
+        joinNestedMarks(update);
         evictEndedMarks(update);
         if (isPartial && !update.deletedIds().isEmpty()) {
             loadMarks(stored, update);
-            Mark.advanceMarks(reader, marks.values(), seq);
         }
-        marks.values().forEach(mark -> fillMark(reader, mark));
+        // Also reads the texts of the marks that have grown.
+        Mark.advanceMarks(reader, versions, marks.values(), seq);
         collectChanges(update);
         return update;
     }
@@ -124,7 +142,7 @@ public final class MarkTable {
         stored.visitMarks(next -> {
             long id = next.conflict().id();
             if (!marks.containsKey(id) && !update.deletedIds().contains(id)) {
-                isPartial = marks.size() >= 2 * MAX_OPEN_COUNT || wordingBytes[0] >= 2 * MAX_WORDING_BYTES;
+                isPartial = marks.size() >= 3 * MAX_OPEN_COUNT || wordingBytes[0] >= 2 * MAX_WORDING_BYTES;
                 if (!isPartial) {
                     var mark = new Mark(next);
                     mark.isChanged = isLoaded;
@@ -138,6 +156,18 @@ public final class MarkTable {
     }
 
     private void addMark(Mark mark, Update update) {
+        if (mark.isOpen) {
+            addOpenMark(mark, update);
+        } else if (marks.values().stream()
+                .noneMatch(other ->
+                        !other.isOpen && mark.repeats(other) && (other.hasWordings() || !mark.hasWordings()))) {
+            // An edit has ended it before this round, and an undo may still open it.
+            mark.isChanged = true;
+            marks.put(mark.id, mark);
+        }
+    }
+
+    private void addOpenMark(Mark mark, Update update) {
         List<Mark> overlapping = streamOpenMarks().filter(mark::overlaps).toList();
         if (overlapping.stream().anyMatch(other -> other.hasWordings() && mark.repeats(other))) {
             return;
@@ -155,6 +185,7 @@ public final class MarkTable {
             return;
         }
         overlapping.stream().filter(mark::subsumes).forEach(other -> deleteMark(other, update));
+        overlapping.forEach(other -> other.resumeWordings(mark));
         boolean isFull = countOpenMarks() >= MAX_OPEN_COUNT;
         Optional<Mark> host = streamOpenMarks()
                 .filter(other -> !other.hasWordings() && (isFull || (!mark.hasWordings() && mark.overlaps(other))))
@@ -167,15 +198,43 @@ public final class MarkTable {
         }
     }
 
+    /** An ambiguous paste opens marks without wordings inside each other. */
+    private void joinNestedMarks(Update update) {
+        List<Mark> sorted = streamOpenMarks()
+                .filter(mark -> !mark.hasWordings())
+                .sorted(Comparator.<Mark>comparingInt(mark -> mark.start).thenComparingInt(mark -> -mark.end))
+                .toList();
+        Mark host = null;
+        for (Mark mark : sorted) {
+            if (host != null && host.contains(mark)) {
+                host.absorbMark(mark);
+                deleteMark(mark, update);
+            } else {
+                host = mark;
+            }
+        }
+    }
+
     private void evictEndedMarks(Update update) {
-        // Moves those that have just ended to the end of the order.
-        List.copyOf(marks.values()).stream()
-                .filter(mark -> mark.isChanged && !mark.isOpen)
-                .forEach(mark -> marks.put(mark.id, marks.remove(mark.id)));
-        List<Mark> ended = marks.values().stream().filter(mark -> !mark.isOpen).toList();
-        for (int index = 0; index < ended.size(); index++) {
-            if (isPartial || ended.size() - index > MAX_ENDED_COUNT || countWordingBytes() > MAX_WORDING_BYTES) {
-                deleteMark(ended.get(index), update);
+        // Those that await a paste come first, and in each group the newest.
+        List<Mark> ended = marks.values().stream()
+                .filter(mark -> !mark.isOpen)
+                .sorted(Comparator.comparing(Mark::awaitsPaste)
+                        .thenComparingLong(mark -> mark.endedSeq)
+                        .thenComparingLong(mark -> mark.id)
+                        .reversed())
+                .toList();
+        int cutCount = 0;
+        int resolvedCount = 0;
+        long wordingBytes = streamOpenMarks().mapToLong(Mark::getWordingBytes).sum();
+        for (Mark mark : ended) {
+            if (isPartial || (mark.awaitsPaste() ? ++cutCount > MAX_CUT_COUNT : ++resolvedCount > MAX_ENDED_COUNT)) {
+                deleteMark(mark, update);
+            } else if (mark.getWordingBytes() > 0 && wordingBytes + mark.getWordingBytes() > MAX_WORDING_BYTES) {
+                mark.removeWordings();
+                mark.isChanged = true;
+            } else {
+                wordingBytes += mark.getWordingBytes();
             }
         }
     }
@@ -207,18 +266,5 @@ public final class MarkTable {
 
     private long countWordingBytes() {
         return marks.values().stream().mapToLong(Mark::getWordingBytes).sum();
-    }
-
-    private void fillMark(DocumentReader reader, Mark mark) {
-        if (!mark.needsText() || !mark.isOpen) {
-            return;
-        }
-        DocumentVersion version = lastReadVersion.get();
-        if (version == null || version.seq() != seq) {
-            version = new DocumentVersion(
-                    seq, version == null ? reader.readContent(seq) : reader.readLaterContent(seq, version));
-            lastReadVersion = new SoftReference<>(version);
-        }
-        mark.readText(new DocumentText(version.content()));
     }
 }

@@ -31,6 +31,19 @@ record TextChange(int start, int end, String text) {
         return changes;
     }
 
+    /** Returns the ranges whose attributes {@code delta} changes, in order and without text. */
+    static List<TextChange> listFormats(Delta delta) {
+        List<TextChange> formats = new ArrayList<>(0);
+        int index = 0;
+        for (Component component : delta.getComponents()) {
+            if (component.isRetain() && !component.attributes().isEmpty()) {
+                formats.add(new TextChange(index, index + component.length(), ""));
+            }
+            index += component.isInsert() ? 0 : component.length();
+        }
+        return formats;
+    }
+
     boolean isInsert() {
         return start == end;
     }

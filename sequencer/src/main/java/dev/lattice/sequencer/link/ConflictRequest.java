@@ -4,7 +4,6 @@ import dev.lattice.protocol.Conflict;
 import dev.lattice.protocol.ErrorCode;
 import dev.lattice.protocol.link.DocumentResponse;
 import dev.lattice.sequencer.conflict.ConflictWorker;
-import dev.lattice.sequencer.conflict.ConflictWorkers;
 import dev.lattice.sequencer.conflict.MarkTable;
 import dev.lattice.sequencer.shard.DocumentLog;
 import dev.lattice.sequencer.shard.Failures;
@@ -59,7 +58,7 @@ record ConflictRequest(ServiceContext context, DocumentLog document, Responder r
 
     /** Waits for the checks of the edits that are saved now, so that their authors see the result. */
     void listConflicts(String user) {
-        if (ConflictWorkers.isFreeOfConflicts(document)) {
+        if (context.conflictWorkers().isFreeOfConflicts(document)) {
             respond.accept(new DocumentResponse.Conflicts(document.getCommittedSeq(), List.of()));
             return;
         }
@@ -75,9 +74,9 @@ record ConflictRequest(ServiceContext context, DocumentLog document, Responder r
         });
     }
 
-    /** Runs {@code action} at a moment at which the document has no open conflict and no pending check, or fails. */
+    /** Runs {@code action} at a moment at which the document has no open conflict through its last appended entry, or fails. */
     void requireNoConflicts(Runnable action) {
-        if (ConflictWorkers.isFreeOfConflicts(document)) {
+        if (context.conflictWorkers().isFreeOfConflicts(document)) {
             action.run();
             return;
         }
@@ -90,12 +89,12 @@ record ConflictRequest(ServiceContext context, DocumentLog document, Responder r
                                 .formatted(table.countOpenMarks())));
             } else if (respond.job().isCancelled()) {
                 respond.accept(Failures.createOverloaded("the request was cancelled while it waited for checks"));
-            } else if (!document.hasPendingCheck()) {
+            } else if (context.conflictWorkers().getWorker(document).isCurrent()) {
                 action.run();
             } else if (context.loop().getNanoTime() < deadlineNanos) {
                 return false;
             } else {
-                respond.accept(Failures.createOverloaded("late edits are still being checked for conflicts"));
+                respond.accept(Failures.createOverloaded("edits are still being checked for conflicts"));
             }
             return true;
         });

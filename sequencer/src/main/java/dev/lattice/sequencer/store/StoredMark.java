@@ -12,15 +12,86 @@ import org.jspecify.annotations.Nullable;
  * @param isRestricted whether only the history permission shows the wordings
  * @param isOpen false once the passage was resolved. The mark is kept, because an undo opens it again
  * @param markedText the passage when it was last open, apart from deletions since the last insert
+ * @param details null below feature level 4
  */
 public record StoredMark(
         Conflict conflict,
         boolean isRestricted,
         boolean isOpen,
         @Nullable String text,
-        @Nullable String markedText) implements Encodable {
+        @Nullable String markedText,
+        @Nullable Details details)
+        implements Encodable {
+    /** The late author and the first other user to change the passage. */
+    private static final int DEFAULT_READER_COUNT = 2;
+
+    /**
+     * @param readerCount how many of the conflict's users, from the first, may read its wordings
+     * @param isProvisional whether the wordings may be half typed. They then end the conflict, but are not offered
+     * @param isExtended whether a third user has added text next to the passage, with which a wording would merge
+     * @param endedSeq the entry that last ended the conflict
+     * @param cut null unless the passage is deleted, and an insert may bring it back
+     */
+    public record Details(
+            int readerCount,
+            boolean isProvisional,
+            boolean isExtended,
+            long endedSeq,
+            @Nullable CutPassage cut) implements Encodable {
+        static Details readFrom(ByteReader reader) {
+            return new Details(
+                    reader.readVarint32(),
+                    reader.readBoolean(),
+                    reader.readBoolean(),
+                    reader.readVarint(),
+                    reader.readBoolean() ? CutPassage.readFrom(reader) : null);
+        }
+
+        @Override
+        public void writeTo(ByteWriter writer) {
+            writer.writeVarint(readerCount)
+                    .writeBoolean(isProvisional)
+                    .writeBoolean(isExtended)
+                    .writeVarint(endedSeq)
+                    .writeBoolean(cut != null);
+            if (cut != null) {
+                cut.writeTo(writer);
+            }
+        }
+    }
+
+    public StoredMark(
+            Conflict conflict,
+            boolean isRestricted,
+            boolean isOpen,
+            @Nullable String text,
+            @Nullable String markedText) {
+        this(conflict, isRestricted, isOpen, text, markedText, null);
+    }
+
     public static StoredMark withoutText(Conflict conflict) {
         return new StoredMark(conflict, false, true, null, null);
+    }
+
+    /** Returns {@link #details}, or the defaults. */
+    public Details getDetails() {
+        return details == null ? new Details(DEFAULT_READER_COUNT, false, false, conflict.seq(), null) : details;
+    }
+
+    public StoredMark withDetails(Details newDetails) {
+        return new StoredMark(conflict, isRestricted, isOpen, text, markedText, newDetails);
+    }
+
+    /** Returns the form of feature level 3, which shows the wordings to no more users. */
+    public StoredMark withoutDetails() {
+        boolean hasFewerReaders = getDetails().readerCount()
+                < Math.min(DEFAULT_READER_COUNT, conflict.users().size());
+        return new StoredMark(
+                getDetails().isProvisional() || getDetails().isExtended() ? conflict.withoutWordings() : conflict,
+                isRestricted || hasFewerReaders,
+                isOpen,
+                text,
+                markedText);
     }
 
     static StoredMark readFrom(ByteReader reader) {
@@ -32,7 +103,8 @@ public record StoredMark(
                         reader.readBoolean(),
                         reader.readBoolean(),
                         readText(reader),
-                        readText(reader))
+                        readText(reader),
+                        reader.hasRemaining() ? Details.readFrom(reader) : null)
                 : withoutText(conflict);
     }
 
@@ -56,6 +128,9 @@ public record StoredMark(
             writer.writeBoolean(isRestricted).writeBoolean(isOpen);
             writeText(writer, text);
             writeText(writer, markedText);
+            if (details != null) {
+                details.writeTo(writer);
+            }
         }
     }
 }

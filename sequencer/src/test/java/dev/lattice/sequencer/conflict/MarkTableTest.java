@@ -38,6 +38,14 @@ class MarkTableTest {
             [Pay 300500 now>]; [>Pay 3005000 now]                     |
             Pay [300500>]; [>Order 300500. ]Pay                       |
             Pay [300500 >]; [>Order 300500. ]Pay                      |
+            Pay 300[500 now>]; Pay 300[>500 now]                      | 300500
+            Pay 30[0500 now>]; Pay 30[>0500 now]                      | 300500
+            [Pay 300>]; [>Pay 300]                                    | 300500
+            Pay [300500>]; [>300500 ]Pay                              | 300500
+            [Pay 300500 now>]; [>Order 300500 is late]                |
+            [Pay 300500 now>Owe 300500 then]                          | 300500
+            [Pay 300500 now>]; [>Pay 300500 now, Pay 300500 now]      | 300500 now, Pay 300500
+            Pay [300500>500]; [Pay 500 now>]; [>Pay 300500 now]       | 300500
             Pay 300[>,]500                                            | 300,500
             [Pay >]300500[ now>]                                      | 300500
             """)
@@ -68,6 +76,27 @@ class MarkTableTest {
                 .containsExactly("them:300", "me:500");
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void showsNoDeletedTextToAUserWhoArrivedAfterItsDeletion(boolean storesDetails) {
+        scenario = new BatchScenario("A\nWe might accept 41 if pressed\nB\n");
+        scenario.addLocalEdit(BatchScenario.parseEdit("A\nWe [might>may]"));
+        scenario.logRemoteEdit("partner", BatchScenario.parseEdit("A\n[We might accept 41 if pressed>]"));
+        scenario.logRemoteEdit("guest", Delta.insertAt(2, "Hello"));
+        scenario.logLocalEdit();
+        updateTable(scenario.findMarks().stream()
+                .map(mark -> storesDetails ? mark : mark.withoutDetails())
+                .toList());
+
+        assertThat(table.listConflicts("").get(0).users()).contains("guest");
+        assertThat(List.of("", "me", "partner", "guest"))
+                .map(user -> BatchScenario.listWordings(
+                                table.listConflicts(user).get(0))
+                        .toString()
+                        .contains("41"))
+                .containsExactly(true, true, true, false);
+    }
+
     @Test
     void removesWordingsOnceAnAuthorTypesOn() {
         updateTable(scenario.findMarks());
@@ -83,10 +112,13 @@ class MarkTableTest {
         "Pay 300[> or ]500, 0",
         "Pay 3[0>7]0500, 0",
         "Pay 300500[> net], 2",
-        "Pay 3[0>]0500, 2",
+        "Pay 3[0>]0500, 0",
+        "Pay 300500[>0], 0",
+        "Pay [>1]300500, 0",
+        "Pay 300500[ now>0], 0",
         "Pay [300500>300500], 2"
     })
-    void offersNoWordingThatDiscardsAThirdUsersText(String edit, int expectedCount) {
+    void offersNoWordingThatRevertsOrJoinsAThirdUsersChange(String edit, int expectedCount) {
         updateTable(scenario.findMarks());
         scenario.logRemoteEdit("third", BatchScenario.parseEdit(edit));
         updateTable(List.of());

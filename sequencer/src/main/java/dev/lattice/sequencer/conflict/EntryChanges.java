@@ -1,0 +1,106 @@
+package dev.lattice.sequencer.conflict;
+
+import dev.lattice.ot.Delta;
+import dev.lattice.protocol.Entry;
+import dev.lattice.protocol.codec.DeltaCodec;
+import dev.lattice.runtime.budget.CostMeter;
+import dev.lattice.runtime.budget.Job;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+
+/** One entry, indexed so that a mark visits only the changes at its passage. Indexes are in the version before it. */
+final class EntryChanges {
+    /** Allows every mark that a table can hold to scan the entry's text, so only repetitive text reaches the limit. */
+    private static final int MAX_COST_PER_CHARACTER = 128;
+
+    /** Allows a table's marks to compare their contexts with each other's passages, if all are equal. */
+    private static final int MIN_COST_LIMIT = 4_000_000;
+
+    final String user;
+
+    /** The changes that insert text. */
+    final List<TextChange> inserts;
+
+    /** Bounds the searches of all marks in this entry. */
+    final CostMeter meter;
+
+    private final List<TextChange> changes;
+    private final List<TextChange> formats;
+
+    /** Element {@code n} is the length change of the first {@code n} changes. */
+    private final int[] offsets;
+
+    private final Supplier<DocumentText> readBase;
+    private final IdentityHashMap<TextChange, String> deletedTexts = new IdentityHashMap<>(1);
+
+    EntryChanges(Entry entry, Supplier<DocumentText> readBase) {
+        this.readBase = readBase;
+        user = entry.user();
+        Delta delta = DeltaCodec.decode(entry.delta());
+        changes = TextChange.listChanges(delta);
+        formats = TextChange.listFormats(delta);
+        inserts = changes.stream().filter(change -> !change.text().isEmpty()).toList();
+        offsets = new int[changes.size() + 1];
+        for (int index = 0; index < changes.size(); index++) {
+            offsets[index + 1] = offsets[index] + changes.get(index).getLengthChange();
+        }
+        long changedLength = 2L * delta.getInsertedLength() - delta.getLengthChange();
+        meter = new CostMeter(
+                Job.createUnmetered(user),
+                Math.min(CostMeter.MAX_COST, MIN_COST_LIMIT + MAX_COST_PER_CHARACTER * changedLength));
+    }
+
+    /** Returns the changes in or next to {@code [start, end)}. */
+    List<TextChange> listChangesAt(int start, int end) {
+        return changes.subList(
+                countWhile(changes, change -> change.end() < start),
+                countWhile(changes, change -> change.start() <= end));
+    }
+
+    /** Returns the length change of the changes that end before {@code index}. */
+    int getOffset(int index) {
+        return offsets[countWhile(changes, change -> change.end() < index)];
+    }
+
+    /** Returns the index of the text of {@code change} in the version after the entry. */
+    int getResultIndex(TextChange change) {
+        return change.start() + getOffset(change.start());
+    }
+
+    /** Returns whether the entry inserts more than one keystroke does. */
+    boolean hasPaste() {
+        return inserts.size() > 1
+                || (inserts.size() == 1 && inserts.get(0).text().length() > 1);
+    }
+
+    boolean hasFormatIn(int start, int end) {
+        int index = countWhile(formats, format -> format.end() <= start);
+        return start < end && index < formats.size() && formats.get(index).start() < end;
+    }
+
+    /** Returns the version before the entry. Blocks. */
+    DocumentText readBase() {
+        return readBase.get();
+    }
+
+    /** Blocks. */
+    String readDeletedText(TextChange change) {
+        return deletedTexts.computeIfAbsent(change, key -> readBase().subSequence(change.start(), change.end()));
+    }
+
+    /** Returns the length of the prefix of {@code sorted} for which {@code condition} holds. */
+    private static int countWhile(List<TextChange> sorted, Predicate<TextChange> condition) {
+        int low = 0;
+        for (int high = sorted.size(); low < high; ) {
+            int middle = (low + high) >>> 1;
+            if (condition.test(sorted.get(middle))) {
+                low = middle + 1;
+            } else {
+                high = middle;
+            }
+        }
+        return low;
+    }
+}

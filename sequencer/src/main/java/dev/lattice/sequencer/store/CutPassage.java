@@ -1,0 +1,54 @@
+package dev.lattice.sequencer.store;
+
+import dev.lattice.protocol.codec.ByteReader;
+import dev.lattice.protocol.codec.ByteWriter;
+import dev.lattice.protocol.codec.Encodable;
+
+/**
+ * Identifies the passage of a mark within deleted text, so that a later insert of that text can be searched for it.
+ *
+ * @param wasOpen whether the deletion ended the conflict
+ * @param text the passage, or only its start if {@code length} is greater
+ * @param before the deleted characters that precede {@code text}, up to a limit
+ * @param after those that follow it
+ * @param occurrenceIndex which of the occurrences of {@code text} in the deleted text was the passage
+ * @param occurrenceCount how many there were, or 0 if they were not counted
+ * @param otherContextLength the most characters of {@code before} and {@code after} that another occurrence had too, or -1
+ */
+public record CutPassage(
+        boolean wasOpen,
+        String text,
+        int length,
+        String before,
+        String after,
+        int occurrenceIndex,
+        int occurrenceCount,
+        int otherContextLength)
+        implements Encodable {
+    static CutPassage readFrom(ByteReader reader) {
+        return new CutPassage(
+                reader.readBoolean(),
+                reader.readString(),
+                reader.readVarint32(),
+                reader.readString(),
+                reader.readString(),
+                reader.readVarint32(),
+                reader.readVarint32(),
+                reader.readVarint32() - 1);
+    }
+
+    public boolean hasContext() {
+        return getContextLength() > 0;
+    }
+
+    public int getContextLength() {
+        return before.length() + after.length();
+    }
+
+    @Override
+    public void writeTo(ByteWriter writer) {
+        writer.writeBoolean(wasOpen).writeString(text).writeVarint(length);
+        writer.writeString(before).writeString(after);
+        writer.writeVarint(occurrenceIndex).writeVarint(occurrenceCount).writeVarint(otherContextLength + 1L);
+    }
+}
