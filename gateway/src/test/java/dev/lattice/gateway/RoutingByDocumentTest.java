@@ -5,12 +5,14 @@ import static org.assertj.core.api.Assertions.tuple;
 
 import dev.lattice.gateway.auth.UserLimits;
 import dev.lattice.ot.Delta;
+import dev.lattice.protocol.FeatureLevel;
 import dev.lattice.protocol.client.GatewayChoice;
 import dev.lattice.protocol.client.ServerMessage;
 import dev.lattice.protocol.client.ServerMessage.Route;
 import dev.lattice.protocol.link.DocumentRequest;
 import dev.lattice.protocol.link.DocumentResponse;
 import dev.lattice.protocol.link.GatewayIdentity;
+import dev.lattice.protocol.link.NodeAddress;
 import dev.lattice.protocol.link.OwnerMessage;
 import java.util.ArrayList;
 import java.util.List;
@@ -170,6 +172,21 @@ class RoutingByDocumentTest {
         fixture.core.getRequests().send("unopened", new DocumentRequest.ReadEntries(0, 1), responses::add);
         fixture.runMillis(150);
         assertThat(responses).singleElement().isInstanceOf(DocumentResponse.Failure.class);
+    }
+
+    @Test
+    void silenceOfRemovedSequencersDoesNotMakeFailoverLookLikePartition() {
+        var removedNodes = List.of(new NodeAddress("old-1", "old-1"), new NodeAddress("old-2", "old-2"));
+        fixture.second.broadcast(new OwnerMessage.ShardMap(
+                "s2", 1, 1, removedNodes, List.of(), FeatureLevel.HIGHEST, "other", List.of("old-1", "old-2")));
+        fixture.runMillis(3_000);
+
+        fixture.firstProcess.pause();
+        var responses = new ArrayList<DocumentResponse>();
+        fixture.core.getRequests().send(GatewayFixture.DOCUMENT, new DocumentRequest.ReadEntries(0, 1), responses::add);
+        fixture.runMillis(5_000);
+
+        assertThat(responses).isEmpty();
     }
 
     private void announceGateways(GatewayIdentity... gateways) {

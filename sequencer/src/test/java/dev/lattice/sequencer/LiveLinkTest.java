@@ -9,6 +9,7 @@ import dev.lattice.protocol.Entry;
 import dev.lattice.protocol.ErrorCode;
 import dev.lattice.protocol.Participant;
 import dev.lattice.protocol.cluster.MetadataTable;
+import dev.lattice.protocol.cluster.NodeIntent;
 import dev.lattice.protocol.cluster.NodeRecord;
 import dev.lattice.protocol.cluster.NodeStatus;
 import dev.lattice.protocol.cluster.ShardRecord;
@@ -249,6 +250,17 @@ class LiveLinkTest {
         fixture.coordinator.putRecord(
                 MetadataTable.SHARDS, "0", new ShardRecord(0, 2, "second", List.of("second"), List.of(), 0));
         assertThat(reader.takeMessage(ShardMap.class).routes()).containsExactly(new ShardRoute(0, 2, "second", false));
+    }
+
+    @Test
+    void announcesDrainedSequencerUntilItIsActivated() {
+        assertThat(reader.takeMessage(ShardMap.class).retiredNodeIds()).isEmpty();
+
+        fixture.coordinator.putRecord(MetadataTable.INTENTS, "old", new NodeIntent("old", NodeIntent.Action.DRAIN));
+        assertThat(reader.takeMessage(ShardMap.class).retiredNodeIds()).containsExactly("old");
+
+        fixture.coordinator.putRecord(MetadataTable.INTENTS, "old", new NodeIntent("old", NodeIntent.Action.ACTIVE));
+        assertThat(reader.takeMessage(ShardMap.class).retiredNodeIds()).isEmpty();
     }
 
     @Test

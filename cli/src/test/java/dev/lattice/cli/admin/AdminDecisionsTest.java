@@ -177,7 +177,8 @@ class AdminDecisionsTest {
         addLiveNode(nodeId, servingShards, unverifiedShards, ReplicationStatus.EMPTY);
     }
 
-    private void addLiveNode(String nodeId, List<Integer> servingShards, List<Integer> unverifiedShards, ReplicationStatus replication) {
+    private void addLiveNode(
+            String nodeId, List<Integer> servingShards, List<Integer> unverifiedShards, ReplicationStatus replication) {
         var status = new NodeStatus(
                 nodeId,
                 1,

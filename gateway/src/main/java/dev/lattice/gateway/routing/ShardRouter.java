@@ -66,6 +66,7 @@ public final class ShardRouter {
     private final LinkEvents linkEvents = new LinkEvents();
     private Consumer<List<Revocation>> revocationListener = revocations -> {};
     private @Nullable RouteTable routes;
+    private List<String> retiredNodeIds = List.of();
     private int startupTicksLeft = STARTUP_TICKS;
 
     public ShardRouter(EventLoop loop, Network network, GatewayIdentity identity, List<String> seedAddresses) {
@@ -119,10 +120,12 @@ public final class ShardRouter {
         if (routes == null || (owner != null && owner.isResponsive())) {
             return false;
         }
-        return 2
-                                * listSilentNodes(SequencerLink.UNRESPONSIVE_TICKS * SequencerLink.TICK_NANOS)
-                                        .size()
-                        > addressesByNodeId.size()
+        List<String> silentNodeIds = listSilentNodes(SequencerLink.UNRESPONSIVE_TICKS * SequencerLink.TICK_NANOS);
+        // A drained or removed sequencer is expected to stop, so its silence is no sign of a partition.
+        long missingCount = silentNodeIds.stream()
+                .filter(nodeId -> !retiredNodeIds.contains(nodeId))
+                .count();
+        return missingCount > addressesByNodeId.size() - silentNodeIds.size()
                 && 2 * routes.countReachableShards() < routes.getShardCount();
     }
 
@@ -234,6 +237,7 @@ public final class ShardRouter {
         if (source.isReadingFirstMap()) {
             listeners.forEach(listener -> listener.onConnected(source, map.nodeId()));
         }
+        retiredNodeIds = map.retiredNodeIds();
         for (NodeAddress node : map.nodes()) {
             addressesByNodeId.put(node.nodeId(), node.address());
             connectTo(node.address());

@@ -25,7 +25,8 @@ public sealed interface OwnerMessage extends TypedMessage {
                         fields.readList(NodeAddress::readFrom),
                         fields.readList(ShardRoute::readFrom),
                         FeatureLevel.readAppended(fields),
-                        fields.hasRemaining() ? fields.readString() : "");
+                        fields.hasRemaining() ? fields.readString() : "",
+                        fields.hasRemaining() ? fields.readList(ByteReader::readString) : List.of());
             // Feature level 1 sends type 2, which only shows that the sequencer is alive.
             case Probe.TYPE -> new Probe(HealthReport.readFrom(fields));
             case ProbeReply.TYPE -> new ProbeReply(fields.readVarint());
@@ -88,7 +89,12 @@ public sealed interface OwnerMessage extends TypedMessage {
         int subscriptionId();
     }
 
-    /** The first map has every node and shard; later ones list only changes. {@code nodeId} is the sender, and {@code featureLevel} is that of the cluster. */
+    /**
+     * The first map has every node and shard; later ones list only changes. {@code nodeId} is the sender, and {@code
+     * featureLevel} is that of the cluster.
+     *
+     * @param retiredNodeIds in every map, all sequencers that an operator has drained or removed
+     */
     record ShardMap(
             String nodeId,
             long clusterId,
@@ -96,9 +102,22 @@ public sealed interface OwnerMessage extends TypedMessage {
             List<NodeAddress> nodes,
             List<ShardRoute> routes,
             int featureLevel,
-            String cell)
+            String cell,
+            List<String> retiredNodeIds)
             implements OwnerMessage {
         public static final int TYPE = 1;
+
+        /** Creates the map of a cluster whose sequencers are all active. */
+        public ShardMap(
+                String nodeId,
+                long clusterId,
+                int shardCount,
+                List<NodeAddress> nodes,
+                List<ShardRoute> routes,
+                int featureLevel,
+                String cell) {
+            this(nodeId, clusterId, shardCount, nodes, routes, featureLevel, cell, List.of());
+        }
 
         @Override
         public int getType() {
@@ -113,7 +132,8 @@ public sealed interface OwnerMessage extends TypedMessage {
                     .writeList(nodes, (output, node) -> node.writeTo(output))
                     .writeList(routes, (output, route) -> route.writeTo(output))
                     .writeVarint(featureLevel)
-                    .writeString(cell);
+                    .writeString(cell)
+                    .writeList(retiredNodeIds, ByteWriter::writeString);
         }
     }
 

@@ -5,6 +5,7 @@ import dev.lattice.log.ReplicatedLog;
 import dev.lattice.protocol.Feature;
 import dev.lattice.protocol.cluster.ClusterConfig;
 import dev.lattice.protocol.cluster.MetadataTable;
+import dev.lattice.protocol.cluster.NodeIntent;
 import dev.lattice.protocol.cluster.ShardRecord;
 import dev.lattice.protocol.link.NodeAddress;
 import dev.lattice.protocol.link.OwnerMessage;
@@ -14,7 +15,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 
 /** This node's view of who owns each shard: the coordinators' records, overridden by what it serves itself. */
@@ -25,6 +28,7 @@ public final class ShardDirectory {
     private final ServedShards servedShards;
     private final Map<String, NodeAddress> addresses = new TreeMap<>();
     private final Map<String, String> cellsByNode = new HashMap<>();
+    private final Set<String> retiredNodeIds = new TreeSet<>();
     private final Map<Integer, ShardRecord> records = new HashMap<>();
     private final Map<Integer, ShardRoute> routes = new TreeMap<>();
     private Consumer<OwnerMessage.ShardMap> changeListener = change -> {};
@@ -75,6 +79,12 @@ public final class ShardDirectory {
                 changeListener.accept(createMap(List.of(address), List.of()));
             }
         });
+        environment.metadata().watchTable(MetadataTable.INTENTS, (nodeId, intent) -> {
+            boolean isActive = intent.value().action() == NodeIntent.Action.ACTIVE;
+            if (isActive ? retiredNodeIds.remove(nodeId) : retiredNodeIds.add(nodeId)) {
+                changeListener.accept(createMap(List.of(), List.of()));
+            }
+        });
         environment.metadata().watchTable(MetadataTable.SHARDS, (key, record) -> {
             records.put(record.value().shard(), record.value());
             refreshRoute(record.value().shard());
@@ -108,6 +118,7 @@ public final class ShardDirectory {
                 nodes,
                 changedRoutes,
                 environment.getClusterLevel().getLevel(),
-                environment.cell());
+                environment.cell(),
+                List.copyOf(retiredNodeIds));
     }
 }
