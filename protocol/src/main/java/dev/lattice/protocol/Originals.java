@@ -3,6 +3,7 @@ package dev.lattice.protocol;
 import dev.lattice.ot.Delta;
 import dev.lattice.protocol.codec.ByteReader;
 import dev.lattice.protocol.codec.ByteWriter;
+import dev.lattice.protocol.codec.OutlineCodec;
 import java.util.List;
 
 /**
@@ -15,10 +16,16 @@ public record Originals(byte[] encoded, long firstReadableSeq) {
     public static final long NO_READABLE_SEQ = Long.MAX_VALUE;
     public static final Originals NONE = new Originals(new byte[0], NO_READABLE_SEQ);
 
-    /** Returns the original of an edit that its sender has not transformed, or no bytes if that exceeds the limit. */
+    /** Returns the original of an edit that its sender has not transformed. Only its format changes can exceed the limit, and are then omitted. */
     public static byte[] encodeEdit(long clientSeq, long baseSeq, Delta delta) {
-        byte[] encoded = new Original(baseSeq, clientSeq, List.of(Original.Edit.fromDelta(false, delta))).toBytes();
-        return encoded.length > Limits.MAX_ORIGINALS_BYTES ? NONE.encoded : encoded;
+        byte[] encoded = encodeOriginal(clientSeq, baseSeq, delta);
+        return encoded.length > Limits.MAX_ORIGINALS_BYTES
+                ? encodeOriginal(clientSeq, baseSeq, OutlineCodec.removeFormatChanges(delta))
+                : encoded;
+    }
+
+    private static byte[] encodeOriginal(long clientSeq, long baseSeq, Delta delta) {
+        return new Original(baseSeq, clientSeq, List.of(Original.Edit.fromDelta(false, delta))).toBytes();
     }
 
     /** Reads the last field of a message. */

@@ -4,7 +4,9 @@ import static dev.lattice.sequencer.FakeGateway.createEdit;
 import static dev.lattice.sequencer.FakeGateway.getErrorCode;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.lattice.ot.Attributes;
 import dev.lattice.ot.Delta;
+import dev.lattice.ot.DeltaBuilder;
 import dev.lattice.protocol.ErrorCode;
 import dev.lattice.protocol.link.DocumentRequest;
 import dev.lattice.protocol.link.DocumentResponse.Committed;
@@ -117,6 +119,52 @@ class ResourceLimitTest {
         fixture.disk.setStalled(false);
         assertThat(gateway.awaitResponse(pasteRequestId)).isEqualTo(new Committed(3));
         assertThat(gateway.awaitResponse(newClientRequestId)).isEqualTo(new Committed(4));
+    }
+
+    @Test
+    void formatsManyRunsOffTheEventLoop() {
+        assertThat(countInlineFormatEdits(20_000, 1)).isZero();
+    }
+
+    @Test
+    void limitsTheEventLoopWorkOfOneUserAcrossDocuments() {
+        assertThat(countInlineFormatEdits(2000, 40)).isBetween(1, 20);
+    }
+
+    /** Formats {@code runCount} runs in each document at once, and counts the edits that need no other thread. */
+    private static int countInlineFormatEdits(int runCount, int documentCount) {
+        var fixture = new SequencerFixture();
+        FakeGateway gateway = fixture.gateway;
+        DeltaBuilder runs = Delta.builder();
+        for (int index = 0; index < runCount / 2; index++) {
+            runs.insert("a", Attributes.of("bold", true)).insert("b");
+        }
+        Delta content = runs.build();
+        List<String> documentIds = IntStream.range(0, documentCount)
+                .mapToObj(index -> "runs-" + index)
+                .toList();
+        for (String documentId : documentIds) {
+            gateway.createDocument(documentId, "\n");
+            gateway.call(documentId, createEdit("typist", 1, 1, content));
+        }
+        gateway.createDocument("quiet", "\n");
+        gateway.call("quiet", createEdit("typist", 1, 1, KEYSTROKE));
+        fixture.runForMillis(1000);
+        fixture.disk.setStalled(true);
+
+        Delta format =
+                Delta.builder().retain(runCount, Attributes.of("italic", true)).build();
+        List<Long> requestIds = documentIds.stream()
+                .map(documentId -> gateway.sendRequest(documentId, createEdit("typist", 2, 2, format)))
+                .toList();
+        assertThat(gateway.call("quiet", createEdit("typist", 2, 2, KEYSTROKE))).isEqualTo(new Committed(3));
+        fixture.runForMillis(500);
+        int inlineCount = (int) requestIds.stream().filter(gateway::hasResponse).count();
+
+        fixture.disk.setStalled(false);
+        requestIds.forEach(
+                requestId -> assertThat(gateway.awaitResponse(requestId)).isEqualTo(new Committed(3)));
+        return inlineCount;
     }
 
     @Test

@@ -62,6 +62,15 @@ public final class OutlineCodec {
         return delta.build();
     }
 
+    /** Returns {@code delta} without its changes to the formats of existing text, which move no index. */
+    public static Delta removeFormatChanges(Delta delta) {
+        DeltaBuilder result = Delta.builder();
+        for (Component component : delta.getComponents()) {
+            result.append(component.isRetain() ? Component.retain(component.length(), Attributes.NONE) : component);
+        }
+        return result.build();
+    }
+
     public static Component createPlaceholder(int length) {
         return Component.insert(PLACEHOLDER.repeat(length), Attributes.NONE);
     }

@@ -101,8 +101,7 @@ final class BatchReplay {
             addRemoteEntry(logged);
             return true;
         }
-        if (entry.clientSeq() != original.firstClientSeq() + loggedCount
-                || !toOutline(logged).equals(transformedOutlines.get(loggedCount))) {
+        if (entry.clientSeq() != original.firstClientSeq() + loggedCount || !matchesOutline(logged)) {
             return false;
         }
         mine.addDelta(fillOutline(outlines.get(loggedCount), logged));
@@ -136,6 +135,13 @@ final class BatchReplay {
             meter.addBytes((long) DeltaCosts.BYTES_PER_COMPONENT * addedCount);
         }
         return after;
+    }
+
+    /** An outline may omit all of its format changes. */
+    private boolean matchesOutline(Delta logged) {
+        boolean hasFormats = outlines.get(loggedCount).getFormattedLength() > 0;
+        return toOutline(hasFormats ? logged : OutlineCodec.removeFormatChanges(logged))
+                .equals(transformedOutlines.get(loggedCount));
     }
 
     private static Delta toOutline(Delta delta) {

@@ -10,7 +10,7 @@ import java.util.List;
 final class CutContext {
     private static final int CONTEXT_WORD_COUNT = 3;
 
-    /** Text of this length is recognized without the words around it, which only one of the sides may have cut. */
+    /** Text of this length, or a whole line, is recognized without the words around it, which only one of the sides may have cut. */
     private static final int MIN_DISTINCT_LENGTH = 32;
 
     /** A mark without wordings stores no longer text. */
@@ -27,11 +27,11 @@ final class CutContext {
         List<Passage> contexts = new ArrayList<>();
         for (int index = 0; index < overlaps.size(); ) {
             Overlap first = overlaps.get(index++);
-            if (!needsContext(first)) {
+            if (!needsContext(base, first)) {
                 int start = base.skipSpaces(first.start(), first.end());
                 int end = base.findBoundary(Math.min(first.end(), start + MAX_UNWORDED_LENGTH), start);
                 // The other side's list has this overlap with its context.
-                if (!needsContext(first.swapSides())) {
+                if (!needsContext(base, first.swapSides())) {
                     contexts.add(new Passage(start, base.skipSpaces(end, start), List.of()));
                 }
                 continue;
@@ -62,14 +62,17 @@ final class CutContext {
         return content.build();
     }
 
-    private static boolean needsContext(Overlap overlap) {
+    private static boolean needsContext(DocumentText base, Overlap overlap) {
+        int start = base.skipSpaces(overlap.start(), overlap.end());
+        int end = base.skipSpaces(overlap.end(), start);
+        boolean isLine = base.isLineStart(start) && base.charAt(end) == '\n';
         return overlap.coversChange()
                 && !overlap.coversRemoval()
-                && overlap.end() - overlap.start() < MIN_DISTINCT_LENGTH;
+                && end - start < (isLine ? WordAlignment.MIN_MOVED_LENGTH : MIN_DISTINCT_LENGTH);
     }
 
     private static boolean joinsContext(DocumentText base, Overlap overlap, int contextEnd) {
-        return needsContext(overlap)
+        return needsContext(base, overlap)
                 && skipWords(base, overlap.start(), overlap.removal().start()) < contextEnd;
     }
 

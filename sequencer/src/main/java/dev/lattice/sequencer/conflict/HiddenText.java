@@ -3,6 +3,7 @@ package dev.lattice.sequencer.conflict;
 import dev.lattice.ot.Component;
 import dev.lattice.ot.Delta;
 import dev.lattice.ot.DeltaBuilder;
+import dev.lattice.runtime.budget.CostMeter;
 import dev.lattice.sequencer.conflict.Side.WordChange;
 
 /**
@@ -16,10 +17,11 @@ final class HiddenText {
     private HiddenText() {}
 
     /** Returns {@code base} with a placeholder for each character that {@code theirs} deletes. */
-    static DocumentText maskBase(DocumentText base, Delta theirs) {
+    static DocumentText maskBase(DocumentText base, Delta theirs, CostMeter meter) {
         DeltaBuilder mask = Delta.builder();
         for (Component component : theirs.getComponents()) {
             if (component.isDelete()) {
+                meter.addBytes(2L * component.length());
                 mask.insert(PLACEHOLDER.repeat(component.length())).delete(component.length());
             } else if (component.isRetain()) {
                 mask.retain(component.length());

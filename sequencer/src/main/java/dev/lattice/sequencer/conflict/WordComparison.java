@@ -93,7 +93,7 @@ final class WordComparison {
         this.meter = meter;
         this.isRestricted = isRestricted;
         unmaskedBase = new DocumentText(baseContent, meter);
-        base = isRestricted ? HiddenText.maskBase(unmaskedBase, batch.theirs()) : unmaskedBase;
+        base = isRestricted ? HiddenText.maskBase(unmaskedBase, batch.theirs(), meter) : unmaskedBase;
         merged = base;
         mine = new Side(base, unmaskedBase, batch.mine(), batch.myIndexes(), meter);
         theirs = new Side(base, base, batch.theirs(), batch.theirIndexes(), meter);

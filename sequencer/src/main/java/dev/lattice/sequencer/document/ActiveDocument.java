@@ -41,7 +41,8 @@ final class ActiveDocument implements DocumentLog.Listener {
         this.log = log;
         this.loop = loop;
         this.settings = settings;
-        sequencer = new DocumentSequencer(log, loop, settings, cache.getWaitingBytes(), this::updateHeapBytes);
+        sequencer = new DocumentSequencer(
+                log, loop, settings, cache.getWaitingBytes(), cache.getLoopShares(), this::updateHeapBytes);
         lastCommitAtNanos = loop.getNanoTime();
         seqAtLastLoadSample = log.getAssignedSeq();
         trimTimer = loop.schedule(TRIM_INTERVAL_NANOS, this::trimState);

@@ -31,6 +31,7 @@ public final class ActiveDocuments {
     private final EventLoop loop;
     private final SequencerSettings settings;
     private final ByteBudget waitingBytes;
+    private final LoopShares loopShares;
     private final Map<DocumentLog, ActiveDocument> documents = new LinkedHashMap<>();
     private long heapBytes;
     private boolean evictionScheduled;
@@ -39,6 +40,7 @@ public final class ActiveDocuments {
         this.loop = loop;
         this.settings = settings;
         this.waitingBytes = new ByteBudget(settings.maxWaitingBytes());
+        this.loopShares = new LoopShares(loop);
         Gauge.builder("lattice.sequencer.active.documents", this, cache -> cache.documents.size())
                 .description("Documents whose content is in memory")
                 .register(registry);
@@ -96,6 +98,10 @@ public final class ActiveDocuments {
 
     public ByteBudget getWaitingBytes() {
         return waitingBytes;
+    }
+
+    LoopShares getLoopShares() {
+        return loopShares;
     }
 
     void addHeapBytes(long byteCount) {

@@ -43,6 +43,7 @@ final class DocumentSequencer {
     private final SequencerSettings settings;
     private final SubmissionQueue queue;
     private final LateEditRebaser rebaser;
+    private final LoopShares loopShares;
     private final Runnable onGrowth;
     private final ClientTable clients = new ClientTable();
     private final RecentEntries recentEntries;
@@ -56,12 +57,18 @@ final class DocumentSequencer {
 
     /** {@code onGrowth} runs after the load and after each append. */
     DocumentSequencer(
-            DocumentLog log, EventLoop loop, SequencerSettings settings, ByteBudget waitingBytes, Runnable onGrowth) {
+            DocumentLog log,
+            EventLoop loop,
+            SequencerSettings settings,
+            ByteBudget waitingBytes,
+            LoopShares loopShares,
+            Runnable onGrowth) {
         this.log = log;
         this.loop = loop;
         this.settings = settings;
         this.queue = new SubmissionQueue(waitingBytes, log.getBudget(), settings);
         this.rebaser = new LateEditRebaser(log, loop, queue, settings);
+        this.loopShares = loopShares;
         this.onGrowth = onGrowth;
         this.recentEntries = new RecentEntries(log.getAssignedSeq(), settings.maxTransformEntries());
     }
@@ -250,7 +257,11 @@ final class DocumentSequencer {
         long timeMillis = Math.max(0, loop.getWallClockMillis());
         var preparation =
                 new EditPreparation(submission, bridge, recentEntries, Objects.requireNonNull(content), timeMillis);
-        EditPreparation.Result result = preparation.prepareEdit(settings.maxInlineCost());
+        String user = submission.client().user();
+        EditPreparation.Result result = preparation.prepareEdit(
+                settings.maxInlineCost(),
+                Math.min(settings.maxInlineCost(), loopShares.getRemainingCost(user)),
+                cost -> loopShares.addCost(user, cost));
         if (!(result instanceof EditPreparation.TooCostly)) {
             finishEdit(submission, client, result);
             return;
@@ -259,7 +270,7 @@ final class DocumentSequencer {
         EditPreparation backgroundPreparation = preparation.copyContent();
         log.getTasks()
                 .runInBackground(
-                        Job.createUnmetered(submission.client().user()),
+                        Job.createUnmetered(user),
                         TaskClass.SEQUENCING,
                         () -> prepareCostlyEdit(backgroundPreparation),
                         backgroundResult -> {
@@ -279,7 +290,7 @@ final class DocumentSequencer {
     }
 
     private static EditPreparation.Result prepareCostlyEdit(EditPreparation preparation) {
-        EditPreparation.Result result = preparation.prepareEdit(MAX_BACKGROUND_COST);
+        EditPreparation.Result result = preparation.prepareEdit(MAX_BACKGROUND_COST, Long.MAX_VALUE, cost -> {});
         if (result instanceof EditPreparation.Accepted accepted) {
             accepted.content().createSnapshot().getChecksum();
         }

@@ -3,12 +3,14 @@ package dev.lattice.sequencer.document;
 import dev.lattice.ot.Delta;
 import dev.lattice.ot.InvalidDeltaException;
 import dev.lattice.ot.PendingEdit;
+import dev.lattice.ot.Schema;
 import dev.lattice.protocol.Entry;
 import dev.lattice.protocol.codec.DeltaCodec;
 import dev.lattice.sequencer.store.BufferedDocument;
 import dev.lattice.sequencer.store.ClientKey;
 import dev.lattice.sequencer.store.ClientRecord;
 import java.util.List;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,6 +30,14 @@ record EditPreparation(
 
     private static final int FORMATTED_LENGTH_PER_COST = 4;
 
+    private static final int COST_PER_FORMATTED_RUN = 10;
+
+    /** Each change, which is about two components, copies the runs of one leaf of the rope. */
+    private static final int MAX_LEAF_RUN_COUNT = 1024;
+
+    /** A retain, an insert and a delete. */
+    private static final int MAX_KEYSTROKE_COMPONENT_COUNT = 3;
+
     sealed interface Result {}
 
     record Accepted(Delta delta, byte[] entry, BufferedDocument content, Bridge bridge, long cost) implements Result {}
@@ -41,15 +51,30 @@ record EditPreparation(
                 submission, bridge, recentEntries, new BufferedDocument(content.createSnapshot()), timeMillis);
     }
 
-    /** Gives up before any long work if that would cost more than {@code maxCost}. */
-    Result prepareEdit(long maxCost) {
-        if (submission.delta().length > maxCost) {
+    /**
+     * Gives up before any long work if that would cost more than {@code maxCost}.
+     *
+     * @param maxApplyCost the limit for decoding the edit and applying it, which includes the runs that it rewrites
+     * @param onApply gets that cost first, because an edit can be found invalid after all of the work
+     */
+    Result prepareEdit(long maxCost, long maxApplyCost, LongConsumer onApply) {
+        if (submission.delta().length > Math.min(maxCost, maxApplyCost)) {
             return new TooCostly();
         }
         try {
             Delta edit = Edits.decodeEdit(submission.delta());
-            long cost = estimateCost(edit);
-            return cost > maxCost ? new TooCostly() : transformAndApply(edit, cost);
+            long sizeCost = estimateSizeCost(edit);
+            long transformCost = estimateTransformCost(edit);
+            if (sizeCost + transformCost > maxCost) {
+                return new TooCostly();
+            }
+            long applyCost = sizeCost + estimateRunCost(edit);
+            if (applyCost > maxApplyCost) {
+                onApply.accept(submission.delta().length);
+                return new TooCostly();
+            }
+            onApply.accept(applyCost);
+            return transformAndApply(edit, applyCost + transformCost);
         } catch (InvalidDeltaException exception) {
             return new Invalid(Edits.createRejection(exception));
         }
@@ -68,14 +93,30 @@ record EditPreparation(
         return new Accepted(delta, entry.toBytes(), content, newBridge, cost);
     }
 
-    private long estimateCost(Delta edit) {
+    private long estimateTransformCost(Delta edit) {
         int componentCount = edit.getComponentCount();
-        long transformCost = bridge == null
+        return bridge == null
                 ? recentEntries.estimateEditCost(submission.baseSeq(), componentCount)
                 : bridge.estimateCost(componentCount, recentEntries);
+    }
+
+    /**
+     * Returns a bound for the existing runs that {@code edit} rewrites. It ignores the edit's indexes, which its transformation may
+     * move anywhere.
+     */
+    private long estimateRunCost(Delta edit) {
+        int formattedLength = edit.getFormattedLength();
+        if (formattedLength == 0 && edit.getComponentCount() <= MAX_KEYSTROKE_COMPONENT_COUNT) {
+            return 0;
+        }
+        long runCount = content.getFormatBytes() / Schema.FORMAT_BYTES_PER_RUN;
+        return COST_PER_FORMATTED_RUN * Math.min(formattedLength, runCount)
+                + edit.getComponentCount() * Math.min(MAX_LEAF_RUN_COUNT, runCount) / 2;
+    }
+
+    private long estimateSizeCost(Delta edit) {
         return submission.delta().length
-                + transformCost
-                + (long) componentCount * ROPE_COST_PER_COMPONENT
+                + (long) edit.getComponentCount() * ROPE_COST_PER_COMPONENT
                 + Math.min(edit.getFormattedLength(), content.getLength()) / FORMATTED_LENGTH_PER_COST;
     }
 }

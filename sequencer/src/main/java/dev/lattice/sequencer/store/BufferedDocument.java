@@ -61,6 +61,10 @@ public final class BufferedDocument {
         return length;
     }
 
+    public long getFormatBytes() {
+        return formatBytes;
+    }
+
     public long estimateHeapBytes() {
         return 2L * (length + MAX_RUN_COUNT * MAX_RUN_LENGTH) + formatBytes;
     }

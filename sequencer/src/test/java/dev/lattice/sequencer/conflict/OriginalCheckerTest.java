@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.lattice.ot.Attributes;
 import dev.lattice.ot.Delta;
 import dev.lattice.protocol.Original;
+import dev.lattice.protocol.Originals;
 import dev.lattice.protocol.codec.DeltaCodec;
 import dev.lattice.sequencer.store.DocumentReader;
 import dev.lattice.sequencer.store.StoredMark;
@@ -188,6 +189,45 @@ class OriginalCheckerTest {
         assertThat(DeltaCodec.decode(
                         scenario.findMarks().get(0).conflict().wordings().get(1).content()))
                 .isEqualTo(Delta.insertAt(0, "2500", bold));
+    }
+
+    @Test
+    void checksAnEditWhoseFormatsExceedTheSizeOfAnOriginal() {
+        var scenario = new BatchScenario("Pay 250 now" + " x".repeat(1000) + "\n");
+        var builder = Delta.builder().retain(4).insert("500").delete(3).retain(4);
+        for (int count = 0; count < 1000; count++) {
+            builder.retain(1).retain(1, Attributes.of("link", "https://example.com/" + "契".repeat(2000)));
+        }
+        Delta edit = builder.build();
+        scenario.addLocalEdit(edit);
+        scenario.logRemoteEdit("them", BatchScenario.parseEdit("Pay [250>300]"));
+        scenario.logLocalEdit();
+
+        assertThat(new OriginalChecker()
+                        .checkOriginals(
+                                scenario.createReader(),
+                                scenario.createCheck(Originals.encodeEdit(1, 1, edit)),
+                                1,
+                                BatchScenario.createMeter())
+                        .marks())
+                .map(StoredMark::text)
+                .containsExactly("300500");
+    }
+
+    /** Each result is {@code text{wordings}} of a mark that a later paste of that text opens. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            A/It is [not >]due in ten days/B    | A/[It is not due in ten days/>]B | It is not due in ten{them:It is due in ten}
+            A/[It is not due in ten days/>]B    | A/[It is not due in ten days/>]B | It is not due in ten days{}
+            A/[It is not due in ten days/B/>]C  | A/[It is not due in ten days/>]B/C | It is not due in ten days{}
+            A/It is [not >]due at the end of the [first>last] month/B | A/[It is not due at the end of the first month/>]B | It is not due at the{them:It is due at the}
+            """)
+    void awaitsThePasteOfTextThatBothDeleted(String theirs, String mine, String expected) {
+        assertThat(mergeLines(theirs, mine).findAllMarks())
+                .filteredOn(mark -> !mark.isOpen())
+                .map(mark ->
+                        mark.markedText() + "{" + String.join(", ", BatchScenario.listWordings(mark.conflict())) + "}")
+                .containsExactly(expected);
     }
 
     @Test
