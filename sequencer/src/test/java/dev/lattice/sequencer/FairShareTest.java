@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.lattice.ot.Delta;
+import dev.lattice.protocol.Conflict;
 import dev.lattice.protocol.ErrorCode;
 import dev.lattice.protocol.codec.ByteChunks;
 import dev.lattice.protocol.codec.DeltaCodec;
@@ -23,6 +24,8 @@ import org.junit.jupiter.api.Test;
 
 class FairShareTest {
     private static final Delta KEYSTROKE = Delta.insertAt(0, "x");
+    private static final DocumentRequest MARK_REQUEST =
+            new DocumentRequest.StoreConflict(new Conflict(7, 1, 0, 1, List.of("heavy"), List.of()));
     private static final String LARGE_TEXT = "x".repeat(2_000_000) + "\n";
 
     private final SequencerFixture fixture = new SequencerFixture();
@@ -72,6 +75,42 @@ class FairShareTest {
         assertThat(gateway.call("other", createEdit("typist", 1, 1, KEYSTROKE)))
                 .isEqualTo(new DocumentResponse.Committed(2));
         assertThat(backlog.stream().filter(gateway::hasResponse)).hasSizeLessThan(100);
+    }
+
+    @Test
+    void refusesMarksOfAnEarlierVersionPastTheirUsersShare() {
+        gateway.call("large", createEdit("typist", 1, 1, KEYSTROKE));
+        fixture.disk.setMaxDelay(Duration.ofMillis(200));
+
+        List<Long> backlog = sendRequests("heavy", 100, MARK_REQUEST);
+
+        assertThat(gateway.awaitResponse(backlog.get(0))).isInstanceOf(DocumentResponse.Committed.class);
+        assertThat(getErrorCode(gateway.awaitResponse(backlog.get(99)))).isEqualTo(ErrorCode.RATE_LIMITED);
+    }
+
+    @Test
+    void followsMarksThroughLargeEditsWithinTheirUsersShare() {
+        List<String> documentIds =
+                IntStream.range(0, 100).mapToObj(index -> "marked-" + index).toList();
+        for (String documentId : documentIds) {
+            gateway.createDocument(documentId, "x\n");
+            gateway.call(documentId, MARK_REQUEST);
+        }
+        // The workers stop, so that the listings below start all rounds at once.
+        fixture.runForMillis(15_000);
+        documentIds.forEach(id -> gateway.call(id, createEdit("c", 1, 1, Delta.insertAt(0, "x ".repeat(5000)))));
+        fixture.disk.setMaxDelay(Duration.ofMillis(50));
+        List<Long> backlog = documentIds.stream()
+                .map(id -> gateway.sendRequest(id, new DocumentRequest.ListConflicts("")))
+                .toList();
+        fixture.runForMillis(1000);
+
+        gateway.user = "other";
+        gateway.readContent("other", 1);
+
+        assertThat(backlog.stream().filter(gateway::hasResponse)).hasSizeLessThan(60);
+        fixture.runForMillis(20_000);
+        assertThat(backlog).map(gateway::awaitResponse).hasOnlyElementsOfType(DocumentResponse.Conflicts.class);
     }
 
     @Test

@@ -14,19 +14,23 @@ final class BaseCarets {
     /** Exceeds the entries between one typist's keystrokes in a room of 300. */
     private static final int MAX_ENTRY_COUNT = 1000;
 
-    private record Caret(int index, boolean followsDeletion) {}
+    /** A pause of 2 s ends a run of typing, and each of its edits may take as long to reach the log. */
+    private static final long MAX_PAUSE_MILLIS = 4000;
+
+    private record Caret(int index, boolean followsDeletion, long timeMillis) {}
 
     private final Map<String, Caret> carets = new HashMap<>();
 
     BaseCarets(DocumentReader reader, long baseSeq, Set<String> users, CostMeter meter) {
-        reader.visitEntries(Math.max(1, baseSeq - MAX_ENTRY_COUNT), baseSeq, (seq, entry) -> {
-            if (carets.isEmpty() && !users.contains(entry.user())) {
+        reader.visitEntries(Math.max(1, baseSeq - MAX_ENTRY_COUNT), baseSeq + 1, (seq, entry) -> {
+            carets.values().removeIf(caret -> entry.timeMillis() - caret.timeMillis() > MAX_PAUSE_MILLIS);
+            if (seq > baseSeq || (carets.isEmpty() && !users.contains(entry.user()))) {
                 return true;
             }
             Delta delta = DeltaCodec.decode(entry.delta());
             meter.addCost((long) entry.delta().length + carets.size());
-            carets.replaceAll(
-                    (user, caret) -> new Caret(delta.transformPosition(caret.index(), true), caret.followsDeletion()));
+            carets.replaceAll((user, caret) -> new Caret(
+                    delta.transformPosition(caret.index(), true), caret.followsDeletion(), caret.timeMillis()));
             List<TextChange> changes = TextChange.listChanges(delta);
             if (users.contains(entry.user()) && changes.size() == 1) {
                 TextChange change = changes.get(0);
@@ -34,7 +38,8 @@ final class BaseCarets {
                         entry.user(),
                         new Caret(
                                 change.start() + change.text().length(),
-                                change.text().isEmpty()));
+                                change.text().isEmpty(),
+                                entry.timeMillis()));
             }
             return true;
         });

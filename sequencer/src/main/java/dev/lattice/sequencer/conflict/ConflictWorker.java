@@ -1,14 +1,17 @@
 package dev.lattice.sequencer.conflict;
 
+import dev.lattice.protocol.ErrorCode;
 import dev.lattice.protocol.Feature;
 import dev.lattice.protocol.MarkChanges;
 import dev.lattice.protocol.link.DocumentResponse.Failure;
 import dev.lattice.runtime.ClusterLevel;
 import dev.lattice.runtime.EventLoop;
+import dev.lattice.runtime.budget.Job;
 import dev.lattice.sequencer.shard.DocumentLog;
 import dev.lattice.sequencer.shard.Failures;
 import dev.lattice.sequencer.shard.SequencerMetrics;
 import dev.lattice.sequencer.shard.TaskClass;
+import dev.lattice.sequencer.store.DocumentReader;
 import dev.lattice.sequencer.store.LogRecord;
 import dev.lattice.sequencer.store.StoredMark;
 import java.util.ArrayList;
@@ -143,9 +146,37 @@ public final class ConflictWorker implements DocumentLog.Listener {
         document.getTasks()
                 .readCommitted(
                         TaskClass.CONTENT,
-                        reader -> table.updateMarks(reader, seq, round.additions, round.dismissedIds),
-                        update -> logUpdate(update, round),
+                        reader -> table.findCostlyUser(reader, seq, round.additions)
+                                .<Runnable>map(user -> () -> runRoundAsUser(user, seq, round))
+                                .orElseGet(() -> updateTable(reader, seq, round)),
+                        Runnable::run,
                         this::handleFailure);
+    }
+
+    /** The marks follow a large edit within its user's share of the threads. */
+    private void runRoundAsUser(String user, long seq, Inbox round) {
+        if (isStopped) {
+            return;
+        }
+        document.getTasks()
+                .readCommitted(
+                        Job.createUnmetered(user),
+                        TaskClass.CONTENT,
+                        reader -> updateTable(reader, seq, round),
+                        Runnable::run,
+                        failure -> {
+                            if (failure.code() == ErrorCode.RATE_LIMITED) {
+                                loop.schedule(ROUND_INTERVAL_NANOS, () -> runRoundAsUser(user, seq, round));
+                            } else {
+                                handleFailure(failure);
+                            }
+                        });
+    }
+
+    /** Returns the rest of the round, for the event loop. Blocks. */
+    private Runnable updateTable(DocumentReader reader, long seq, Inbox round) {
+        MarkTable.Update update = table.updateMarks(reader, seq, round.additions, round.dismissedIds);
+        return () -> logUpdate(update, round);
     }
 
     private void logUpdate(MarkTable.Update update, Inbox round) {

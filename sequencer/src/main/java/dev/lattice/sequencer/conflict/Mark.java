@@ -35,6 +35,7 @@ final class Mark {
     private static final Pattern WORD = Pattern.compile("\\p{IsIdeographic}|[\\p{L}\\p{M}\\p{N}&&\\P{IsIdeographic}]+");
 
     final long id;
+    long seq;
     int start;
     int end;
     boolean isOpen;
@@ -52,7 +53,6 @@ final class Mark {
     private final int readerCount;
     private final boolean isProvisional;
     private boolean isExtended;
-    private long seq;
     private List<String> users;
     private List<Conflict.Wording> wordings = List.of();
     private List<String> wordingTexts = List.of();

@@ -1,6 +1,7 @@
 package dev.lattice.sequencer.conflict;
 
 import dev.lattice.protocol.Conflict;
+import dev.lattice.protocol.codec.DeltaCodec;
 import dev.lattice.sequencer.store.ConflictReader;
 import dev.lattice.sequencer.store.DocumentReader;
 import dev.lattice.sequencer.store.StoredMark;
@@ -30,6 +31,9 @@ public final class MarkTable {
 
     /** This many conflicts can be cut and pasted, which is all of a document's. */
     private static final int MAX_CUT_COUNT = MAX_OPEN_COUNT;
+
+    /** An entry that has and deletes fewer bytes costs the marks about as much as a keystroke. */
+    private static final int MIN_COSTLY_ENTRY_BYTES = 256;
 
     /** A mark is stored again after this many entries, which bounds what a load replays. */
     private static final int CHECKPOINT_ENTRY_COUNT = 10_000;
@@ -85,13 +89,40 @@ public final class MarkTable {
         return isLoaded && marks.isEmpty();
     }
 
+    /** Returns the user of the costliest entry that an update to {@code newSeq} follows, unless all are small. Blocks. */
+    Optional<String> findCostlyUser(DocumentReader reader, long newSeq, List<StoredMark> additions) {
+        if (!isLoaded) {
+            loadMarks(reader.getConflicts(), Set.of());
+        }
+        long firstSeq = Stream.concat(
+                        marks.values().stream().map(mark -> mark.seq),
+                        additions.stream().map(mark -> mark.conflict().seq()))
+                .reduce(newSeq, Math::min);
+        var costliest = new Object() {
+            long byteCount = MIN_COSTLY_ENTRY_BYTES;
+            Optional<String> user = Optional.empty();
+        };
+        reader.visitEntries(firstSeq, newSeq, (entrySeq, entry) -> {
+            long byteCount = entry.delta().length;
+            if (byteCount < MIN_COSTLY_ENTRY_BYTES) {
+                byteCount -= Math.min(0, DeltaCodec.decode(entry.delta()).getLengthChange());
+            }
+            if (byteCount >= costliest.byteCount) {
+                costliest.byteCount = byteCount;
+                costliest.user = Optional.of(entry.user());
+            }
+            return true;
+        });
+        return costliest.user;
+    }
+
     /** Advances to version {@code newSeq}, which none of {@code additions} may follow. Blocks. */
     Update updateMarks(DocumentReader reader, long newSeq, List<StoredMark> additions, List<Long> dismissedIds) {
         ConflictReader stored = reader.getConflicts();
         var update = new Update(new ArrayList<>(), new LinkedHashSet<>(), new ArrayList<>(), new ArrayList<>());
         seq = newSeq;
         if (!isLoaded) {
-            loadMarks(stored, update);
+            loadMarks(stored, update.deletedIds());
         }
         List<Mark> added = additions.stream().map(Mark::new).toList();
         Mark.advanceMarks(
@@ -128,7 +159,7 @@ public final class MarkTable {
         joinNestedMarks(update);
         evictEndedMarks(update);
         if (isPartial && !update.deletedIds().isEmpty()) {
-            loadMarks(stored, update);
+            loadMarks(stored, update.deletedIds());
         }
         // Also reads the texts of the marks that have grown.
         Mark.advanceMarks(reader, versions, marks.values(), seq);
@@ -136,12 +167,12 @@ public final class MarkTable {
         return update;
     }
 
-    private void loadMarks(ConflictReader stored, Update update) {
+    private void loadMarks(ConflictReader stored, Set<Long> deletedIds) {
         isPartial = false;
         long[] wordingBytes = {countWordingBytes()};
         stored.visitMarks(next -> {
             long id = next.conflict().id();
-            if (!marks.containsKey(id) && !update.deletedIds().contains(id)) {
+            if (!marks.containsKey(id) && !deletedIds.contains(id)) {
                 isPartial = marks.size() >= 3 * MAX_OPEN_COUNT || wordingBytes[0] >= 2 * MAX_WORDING_BYTES;
                 if (!isPartial) {
                     var mark = new Mark(next);

@@ -19,9 +19,6 @@ record ConflictRequest(ServiceContext context, DocumentLog document, Responder r
     /** How long a request waits for pending checks. */
     private static final long CHECK_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
 
-    /** A mark in an older version is advanced as its user's task, so that it cannot delay the document's other marks. */
-    private static final int MAX_MARK_AGE_ENTRIES = 10_000;
-
     /** Confirms the epoch before {@code action}, so that no answer rests on a deposed owner's state. */
     static void handleRequest(
             ServiceContext context, String documentId, Responder respond, Consumer<ConflictRequest> action) {
@@ -39,9 +36,10 @@ record ConflictRequest(ServiceContext context, DocumentLog document, Responder r
             respond.accept(Failures.createPermanent(ErrorCode.FORBIDDEN, "Clients may not store wordings"));
         } else if (conflict.seq() > headSeq) {
             respond.accept(Failures.createFutureSeq(conflict.seq(), headSeq));
-        } else if (headSeq - conflict.seq() <= MAX_MARK_AGE_ENTRIES) {
+        } else if (conflict.seq() == headSeq) {
             addMark(StoredMark.withoutText(conflict));
         } else {
+            // As its user's task, this cannot delay the document's other marks.
             document.getTasks()
                     .readCommitted(
                             respond.job(),

@@ -33,6 +33,7 @@ final class BatchScenario {
     private final List<LogRecord> records = new ArrayList<>();
     private final List<Delta> pendingEdits = new ArrayList<>();
     private int loggedCount;
+    private long timeMillis;
     private int baseSeq = 1;
 
     BatchScenario(String text) {
@@ -70,6 +71,10 @@ final class BatchScenario {
 
     Document getHead() {
         return versions.get(versions.size() - 1);
+    }
+
+    void advanceClock(long millis) {
+        timeMillis += millis;
     }
 
     boolean hasPendingEdit() {
@@ -139,7 +144,7 @@ final class BatchScenario {
         records.add(new LogRecord.Edit(DOCUMENT_ID, versions.size(), encodeEntry(user, clientSeq, edit)));
     }
 
-    private static byte[] encodeEntry(String user, long clientSeq, Delta edit) {
-        return new Entry(user, user, clientSeq, 0, DeltaCodec.encode(edit)).toBytes();
+    private byte[] encodeEntry(String user, long clientSeq, Delta edit) {
+        return new Entry(user, user, clientSeq, timeMillis, DeltaCodec.encode(edit)).toBytes();
     }
 }

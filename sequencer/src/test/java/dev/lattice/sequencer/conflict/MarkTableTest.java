@@ -97,6 +97,23 @@ class MarkTableTest {
                 .containsExactly(true, true, true, false);
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            500   | 1836 months[]
+            10000 | 1836 months[them:18 months, me:36 months]
+            """)
+    void offersWordingsIfTheAuthorsLastBackspaceIsOld(int pauseMillis, String expected) {
+        scenario = new BatchScenario("Term: 24 monthsx\n");
+        scenario.logBaseEdit("me", BatchScenario.parseEdit("Term: 24 months[x>]"));
+        scenario.advanceClock(pauseMillis);
+        scenario.addLocalEdit(BatchScenario.parseEdit("Term: [24 months>36 months]"));
+        scenario.logRemoteEdit("them", BatchScenario.parseEdit("Term: [24>18]"));
+        scenario.logLocalEdit();
+        updateTable(scenario.findMarks());
+
+        assertThat(describeConflicts()).isEqualTo(expected);
+    }
+
     @Test
     void removesWordingsOnceAnAuthorTypesOn() {
         updateTable(scenario.findMarks());
