@@ -7,6 +7,7 @@ import dev.lattice.ot.Component;
 import dev.lattice.ot.Delta;
 import dev.lattice.ot.DeltaBuilder;
 import dev.lattice.ot.Document;
+import dev.lattice.runtime.budget.CostMeter;
 import dev.lattice.sequencer.store.BufferedDocument;
 import java.util.ArrayList;
 import java.util.List;
@@ -18,29 +19,53 @@ import org.jspecify.annotations.Nullable;
  * effect of an edit: text that an undo, a paste or a restore brings back keeps its history.
  */
 final class Attribution {
+    /** Decoding one component and applying it to the content. */
+    private static final int COMPONENT_COST = 15;
+
+    private static final int DELETION_COST = 30;
+    private static final int FORMAT_COST = 10;
+
     private final Authors authors;
+    private final WordEditors wordEditors;
+    private final CostMeter meter;
     private final BufferedDocument content;
     private final SpanTree spans;
 
     /** Covers the first version. A span's {@code writer} is who deleted that text last. */
     private final SpanTree deleters;
 
-    private final RecentDeletions recentDeletions = new RecentDeletions();
+    private final RecentDeletions recentDeletions;
 
     /** The text of {@code firstVersion} is {@code writer}'s. */
-    Attribution(Authors authors, Document firstVersion, int writer) {
+    Attribution(Authors authors, WordEditors wordEditors, Document firstVersion, int writer, CostMeter meter) {
         this.authors = authors;
+        this.wordEditors = wordEditors;
+        this.meter = meter;
         content = new BufferedDocument(firstVersion.createSnapshot());
-        spans = new SpanTree(authors.createSpan(writer, content.getLength()));
-        deleters = new SpanTree(Span.create(content.getLength(), NO_AUTHOR, 0));
+        spans = new SpanTree(authors.createSpan(writer, content.getLength()), meter);
+        deleters = new SpanTree(Span.create(content.getLength(), NO_AUTHOR, 0), meter);
+        recentDeletions = new RecentDeletions(meter);
     }
 
     /** {@code restored} is the source version, if the edit is a restore. */
     void applyEdit(Delta edit, int author, @Nullable RestoredVersion restored) {
+        meter.addCost((long) COMPONENT_COST * edit.getComponentCount());
+        meter.addScanCost(edit.getInsertedLength());
+        if (restored == null) {
+            wordEditors.recordEdit(edit, author, spans, content);
+        }
+        var lineChanges = new LineChanges(edit, spans, content, meter);
+        lineChanges.creditNewLines(author);
         // Deletions come first, because an edit can move text in either direction.
-        if (edit.getFormattedLength() > 0 || edit.getLengthChange() < edit.getInsertedLength()) {
+        if (restored != null || edit.getFormattedLength() > 0 || edit.getLengthChange() < edit.getInsertedLength()) {
             applyDeletionsAndFormats(edit, author, restored);
         }
+        applyInsertions(edit, author, restored);
+        content.applyAccepted(edit);
+        lineChanges.inheritFormats(author);
+    }
+
+    private void applyInsertions(Delta edit, int author, @Nullable RestoredVersion restored) {
         int index = 0;
         for (int next = 0; next < edit.getComponentCount(); ) {
             Component component = edit.getComponent(next++);
@@ -57,11 +82,24 @@ final class Attribution {
                         index,
                         restored == null
                                 ? traceInsertion(inserted, author, spans.getAnchor(index))
-                                : reinsertSpans(restored.readSpans(inserted.getInsertedLength()), author, false));
+                                : reinsertSpans(
+                                        restored.readInsertedSpans(inserted.getInsertedLength()), author, false));
                 index += inserted.getInsertedLength();
             }
         }
-        content.applyAccepted(edit);
+    }
+
+    WordEditors getWordEditors() {
+        return wordEditors;
+    }
+
+    long getSpanBytes() {
+        return spans.getByteCount() + deleters.getByteCount();
+    }
+
+    /** Returns the memory that the results of {@link #getContent} and {@link #listSpans} can hold. */
+    long estimateVersionBytes() {
+        return content.estimateHeapBytes() + spans.getByteCount();
     }
 
     Document getContent() {
@@ -91,26 +129,67 @@ final class Attribution {
                 continue;
             }
             int length = component.length();
+            List<Span> sources = restored == null ? List.of() : restored.readExistingSpans(length);
             if (component.isDelete()) {
                 List<Span> removed = spans.removeRange(index, length);
                 removed.forEach(span -> recordDeleter(span, author));
-                Delta deleted = oldContent.getSlice(contentIndex, contentIndex + length);
+                meter.addCost(DELETION_COST);
+                Delta deleted = readSlice(oldContent, contentIndex, length);
                 recentDeletions.addDeletion(new Deletion(author, spans.getAnchor(index), removed, deleted));
             } else {
                 if (!component.attributes().isEmpty()) {
-                    Delta before = oldContent.getSlice(contentIndex, contentIndex + length);
-                    Delta after = before.compose(Delta.builder()
-                            .retain(length, component.attributes())
-                            .build());
-                    List<Span> removed = spans.removeRange(index, length);
-                    spans.insertSpans(
-                            index,
-                            creditFormats(
-                                    removed, new ContentCursor(before), new ContentCursor(after), author, restored));
+                    applyFormats(index, readSlice(oldContent, contentIndex, length), component, author, sources);
+                }
+                if (restored != null) {
+                    restoreHistory(index, sources, author, restored);
                 }
                 index += length;
             }
             contentIndex += length;
+        }
+        if (restored != null) {
+            restoreHistory(index, restored.readExistingSpans(oldContent.getLength() - contentIndex), author, restored);
+        }
+    }
+
+    private Delta readSlice(Document document, int start, int length) {
+        meter.addScanCost(length);
+        Delta slice = document.getSlice(start, start + length);
+        meter.addCost((long) COMPONENT_COST * slice.getComponentCount());
+        return slice;
+    }
+
+    /** {@code sources} cover the range if the edit is a restore, and are otherwise empty. */
+    private void applyFormats(int index, Delta oldSlice, Component retain, int author, List<Span> sources) {
+        var before = new ContentCursor(oldSlice);
+        var after = new ContentCursor(
+                oldSlice.compose(Delta.builder().append(retain).build()));
+        int position = index;
+        for (Span source : sources.isEmpty() ? List.of(Span.create(retain.length(), author, 0)) : sources) {
+            List<Span> removed = spans.removeRange(position, source.length());
+            spans.insertSpans(position, creditFormats(removed, before, after, author, source.formats()));
+            position += source.length();
+        }
+    }
+
+    /** Gives the text that a restore retains from {@code index} on the history that it had in the source version. */
+    private void restoreHistory(int index, List<Span> sources, int author, RestoredVersion restored) {
+        int position = index;
+        for (Span source : sources) {
+            int offset = 0;
+            for (Span current : spans.removeRange(position, source.length())) {
+                Span original = source.getSlice(offset, offset + current.length());
+                FormatChange formats = original.formats() == null ? current.formats() : original.formats();
+                boolean isReplaced = restored.replacesHistory(current, original);
+                if (isReplaced) {
+                    recordDeleter(current, author);
+                }
+                spans.insertSpan(
+                        position + offset,
+                        isReplaced ? original.reinsert(author, false).withFormats(formats) : current);
+                offset += current.length();
+            }
+            position += offset;
         }
     }
 
@@ -144,7 +223,7 @@ final class Attribution {
         return List.of(authors.createSpan(author, text.length()));
     }
 
-    private static List<Span> returnDeletions(List<Deletion> deletions, Delta inserted, boolean isMove) {
+    private List<Span> returnDeletions(List<Deletion> deletions, Delta inserted, boolean isMove) {
         int author = deletions.get(0).author;
         List<Span> returned = new ArrayList<>();
         DeltaBuilder deleted = Delta.builder();
@@ -162,20 +241,26 @@ final class Attribution {
     private List<Span> traceRevision(Deletion revised, Delta inserted, boolean isMove) {
         int oldLength = revised.text.length();
         int newLength = inserted.getInsertedLength();
-        int minEqualLength = isMove ? Math.max(oldLength, newLength) / 2 : 0;
+        int minEqualLength = isMove ? Math.max(Math.max(oldLength, newLength) / 2, RecentDeletions.MIN_MOVE_LENGTH) : 0;
         if (Math.min(oldLength, newLength) < minEqualLength) {
             return List.of();
         }
         revised.isCompared = true;
         var before = new ContentCursor(revised.content);
         var after = new ContentCursor(inserted);
-        var replacement = new ChangeList(2);
-        replacement.addSpan(ChangeList.DELETE, NO_AUTHOR, oldLength);
-        replacement.addSpan(ChangeList.INSERT, NO_AUTHOR, newLength);
-        List<Hunk> hunks = new ArrayList<>(NetDifference.findHunks(before.getText(), after.getText(), replacement));
-        if (newLength - hunks.stream().mapToInt(Hunk::getLaterLength).sum() < minEqualLength) {
+        long initialBytes = meter.getByteCount();
+        List<Hunk> hunks = new ArrayList<>(HunkCleanup.cleanHunks(
+                before.getText(),
+                after.getText(),
+                NetDifference.findHunks(before.getText(), after.getText(), List.of(), meter)));
+        meter.releaseBytes(meter.getByteCount() - initialBytes);
+        int equalLength =
+                newLength - hunks.stream().mapToInt(Hunk::getLaterLength).sum();
+        if (equalLength < minEqualLength) {
             return List.of();
         }
+        // The words that two different passages have in common must not align the versions, so they count as moved.
+        boolean isDisplaced = isMove || equalLength < Math.min(oldLength, newLength) / 2;
         hunks.add(new Hunk(oldLength, oldLength, newLength, newLength));
         List<Span> result = new ArrayList<>();
         var oldSpans = new Span.Cursor(revised.spans);
@@ -192,7 +277,7 @@ final class Attribution {
                 equalSpans = List.of(authors.createSpan(revised.author, hunk.earlierStart() - oldIndex));
             }
             result.addAll(creditFormats(
-                    reinsertSpans(equalSpans, revised.author, isMove), before, after, revised.author, null));
+                    reinsertSpans(equalSpans, revised.author, isDisplaced), before, after, revised.author, null));
             oldSpans.readSpans(hunk.getEarlierLength());
             before.skipText(hunk.getEarlierLength());
             after.skipText(hunk.getLaterLength());
@@ -208,13 +293,16 @@ final class Attribution {
         return deleted.stream().map(span -> span.reinsert(author, isMove)).toList();
     }
 
-    /** Reads the text of {@code textSpans} from both cursors, and credits {@code author} with the formats that differ. */
-    private static List<Span> creditFormats(
+    /**
+     * Reads the text of {@code textSpans} from both cursors. Each format that differs is credited to its author in {@code
+     * restoredFormats}, or else to {@code author}.
+     */
+    private List<Span> creditFormats(
             List<Span> textSpans,
             ContentCursor before,
             ContentCursor after,
             int author,
-            @Nullable RestoredVersion restored) {
+            @Nullable FormatChange restoredFormats) {
         List<Span> result = new ArrayList<>();
         for (Span span : textSpans) {
             for (int start = 0; start < span.length(); ) {
@@ -228,8 +316,11 @@ final class Attribution {
                     for (Map.Entry<String, @Nullable Object> entry :
                             change.toMap().entrySet()) {
                         String key = entry.getKey();
-                        int formatter = restored == null ? author : restored.findFormatAuthor(piece, key, author);
-                        formats = FormatChange.addChange(formats, key, oldValues.get(key), entry.getValue(), formatter);
+                        meter.addCost(FORMAT_COST);
+                        FormatChange restored = FormatChange.find(restoredFormats, key);
+                        int formatter = restored == null ? author : restored.author();
+                        formats = FormatChange.addChange(
+                                formats, key, oldValues.get(key), entry.getValue(), formatter, author);
                     }
                 }
                 result.add(piece.withFormats(formats));

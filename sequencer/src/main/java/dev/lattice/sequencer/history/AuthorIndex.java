@@ -2,21 +2,16 @@ package dev.lattice.sequencer.history;
 
 import org.agrona.collections.IntArrayList;
 
-/** Who changed which range of one text. A redline marks more than the edits touched, and credits that to the nearest edit. */
+/** Who changed which range of one text. A change can include untouched spaces and punctuation, which no range covers. */
 final class AuthorIndex {
     /** Receives consecutive spans. */
     interface SpanVisitor {
         void visitSpan(int author, int length);
     }
 
-    private final ChunkedText text;
     private final IntArrayList starts = new IntArrayList();
     private final IntArrayList ends = new IntArrayList();
     private final IntArrayList authors = new IntArrayList();
-
-    AuthorIndex(ChunkedText text) {
-        this.text = text;
-    }
 
     /** Ranges must come in order. An empty one stands for a change whose text is in the other version. */
     void addRange(int start, int length, int author) {
@@ -36,7 +31,7 @@ final class AuthorIndex {
         authors.addInt(author);
     }
 
-    /** Visits all of {@code [start, end)}. There must be at least one range. */
+    /** Visits all of {@code [start, end)}, crediting text between ranges to the nearer one. There must be at least one range. */
     void visitAuthors(int start, int end, SpanVisitor visitor) {
         int position = start;
         int next = findFirstEndAfter(start);
@@ -46,32 +41,12 @@ final class AuthorIndex {
             }
             int nextStart = next < ends.size() ? starts.getInt(next) : Integer.MAX_VALUE;
             int spanEnd = Math.min(end, nextStart <= position ? ends.getInt(next) : nextStart);
-            int previousDistance = next == 0 ? Integer.MAX_VALUE : Math.max(0, start - ends.getInt(next - 1));
-            int nextDistance = Math.max(0, nextStart - end);
-            int splitIndex;
-            if (nextStart <= position || nextDistance < previousDistance) {
-                splitIndex = position;
-            } else if (nextDistance > previousDistance) {
-                splitIndex = spanEnd;
-            } else {
-                splitIndex = findWordStart(position, nextStart == ends.getInt(next) ? spanEnd - 1 : spanEnd);
-            }
-            if (splitIndex > position) {
-                visitor.visitSpan(authors.getInt(next - 1), splitIndex - position);
-            }
-            if (splitIndex < spanEnd) {
-                visitor.visitSpan(authors.getInt(next), spanEnd - splitIndex);
-            }
+            // A range within [start, end) has a negative distance.
+            boolean usesNext =
+                    nextStart <= position || next == 0 || Math.max(-1, nextStart - end) < start - ends.getInt(next - 1);
+            visitor.visitSpan(authors.getInt(usesNext ? next : next - 1), spanEnd - position);
             position = spanEnd;
         }
-    }
-
-    private int findWordStart(int minIndex, int index) {
-        int start = index;
-        while (start > minIndex && !WordBoundaries.isBoundary(text, start)) {
-            start--;
-        }
-        return start;
     }
 
     private int findFirstEndAfter(int position) {

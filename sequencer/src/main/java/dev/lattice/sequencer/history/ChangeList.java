@@ -2,7 +2,10 @@ package dev.lattice.sequencer.history;
 
 import dev.lattice.ot.Component;
 import dev.lattice.ot.Delta;
+import dev.lattice.runtime.budget.CostMeter;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 
 /**
  * The shape of an edit, or of consecutive edits composed: spans that each have a kind, a length and an author, but no
@@ -40,6 +43,40 @@ final class ChangeList {
         return changes;
     }
 
+    static ChangeList createReplacement(int deletedLength, int insertedLength) {
+        var changes = new ChangeList(2);
+        changes.addSpan(DELETE, NO_AUTHOR, deletedLength);
+        changes.addSpan(INSERT, NO_AUTHOR, insertedLength);
+        return changes;
+    }
+
+    /** Returns the ranges that are retained from a text of {@code earlierLength}, in order. */
+    List<Hunk> listRetainedRanges(int earlierLength, CostMeter meter) {
+        meter.addCost(spanCount);
+        meter.addBytes((long) Hunk.HEAP_BYTES * spanCount);
+        List<Hunk> ranges = new ArrayList<>();
+        int earlierIndex = 0;
+        int laterIndex = 0;
+        int retainedLength = 0;
+        for (int index = 0; index <= spanCount; index++) {
+            int kind = getKind(index);
+            if (index == spanCount) {
+                retainedLength = earlierLength - earlierIndex;
+            } else if (kind == RETAIN) {
+                retainedLength += getLength(index);
+                continue;
+            }
+            if (retainedLength > 0) {
+                ranges.add(
+                        new Hunk(earlierIndex, earlierIndex + retainedLength, laterIndex, laterIndex + retainedLength));
+            }
+            earlierIndex += retainedLength + (kind == DELETE ? getLength(index) : 0);
+            laterIndex += retainedLength + (kind == INSERT ? getLength(index) : 0);
+            retainedLength = 0;
+        }
+        return ranges;
+    }
+
     int getSpanCount() {
         return spanCount;
     }
@@ -58,7 +95,23 @@ final class ChangeList {
     }
 
     void addSpan(int kind, int author, int length) {
-        addTaggedSpan(author << KIND_BITS | kind, length);
+        if (length > 0) {
+            addTaggedSpan(author << KIND_BITS | kind, length);
+        }
+    }
+
+    long estimateBytes() {
+        return (long) Integer.BYTES * values.length;
+    }
+
+    /** Returns the changes that undo these. */
+    ChangeList invert() {
+        var result = new ChangeList(spanCount);
+        for (int index = 0; index < spanCount; index++) {
+            int kind = getKind(index);
+            result.addSpan(kind == RETAIN ? RETAIN : INSERT + DELETE - kind, getAuthor(index), getLength(index));
+        }
+        return result;
     }
 
     /** Returns the effect of this list followed by {@code later}. Text that one inserts and the other deletes leaves no span. */

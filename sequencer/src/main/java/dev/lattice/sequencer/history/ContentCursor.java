@@ -3,6 +3,7 @@ package dev.lattice.sequencer.history;
 import dev.lattice.ot.Attributes;
 import dev.lattice.ot.Delta;
 import dev.lattice.ot.Document;
+import dev.lattice.runtime.budget.CostMeter;
 import java.util.ArrayList;
 import java.util.List;
 import org.agrona.collections.IntArrayList;
@@ -20,7 +21,9 @@ final class ContentCursor {
     private int runIndex;
     private int position;
 
-    ContentCursor(Document content) {
+    /** The limits of a document bound the memory, which the reader of {@code content} has reserved. */
+    ContentCursor(Document content, CostMeter meter) {
+        meter.addScanCost(content.getLength() + content.getFormatBytes());
         text = new ChunkedText(content);
         content.visitFormats(this::addRun);
     }
@@ -43,6 +46,17 @@ final class ContentCursor {
 
     ChunkedText getText() {
         return text;
+    }
+
+    boolean hasSameContent(ContentCursor other) {
+        return runEnds.equals(other.runEnds)
+                && runAttributes.equals(other.runAttributes)
+                && CharSequence.compare(text, other.text) == 0;
+    }
+
+    void rewind() {
+        runIndex = 0;
+        position = 0;
     }
 
     boolean hasRemaining() {

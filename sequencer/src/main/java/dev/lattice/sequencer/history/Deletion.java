@@ -5,6 +5,11 @@ import java.util.List;
 
 /** Deleted text with its history. Two deletions are equal only if they are the same object. */
 final class Deletion {
+    /** Includes the entries of {@link RecentDeletions}. */
+    private static final int OVERHEAD_BYTES = 224;
+
+    private static final int COMPONENT_BYTES = 80;
+
     final int author;
 
     /** The position from which it was deleted; see {@link Span#getEndAnchor}. */
@@ -23,6 +28,15 @@ final class Deletion {
         this.spans = spans;
         this.content = content;
         text = content.getInsertedText();
+    }
+
+    long estimateBytes() {
+        // The text is a second copy unless the content has one component.
+        return OVERHEAD_BYTES
+                + (content.getComponentCount() == 1 ? 2L : 4L) * content.getInsertedLength()
+                + (long) COMPONENT_BYTES * content.getComponentCount()
+                + content.getFormatBytes()
+                + spans.stream().mapToLong(Span::estimateBytes).sum();
     }
 
     long getEndAnchor() {

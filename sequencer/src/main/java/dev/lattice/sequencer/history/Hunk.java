@@ -2,6 +2,9 @@ package dev.lattice.sequencer.history;
 
 /** A range of the earlier text, and the range of the later text that takes its position. Ends are exclusive. */
 record Hunk(int earlierStart, int earlierEnd, int laterStart, int laterEnd) {
+    /** With its slots in lists. */
+    static final int HEAP_BYTES = 48;
+
     int getEarlierLength() {
         return earlierEnd - earlierStart;
     }

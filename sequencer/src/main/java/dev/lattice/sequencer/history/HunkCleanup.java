@@ -2,12 +2,9 @@ package dev.lattice.sequencer.history;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.regex.Pattern;
 
 /** Chooses, among equivalent differences, the one that reads as a person would mark it. */
 final class HunkCleanup {
-    private static final Pattern SHORT_WORD = Pattern.compile(" \\p{L}{1,3} ");
-
     private HunkCleanup() {}
 
     static List<Hunk> cleanHunks(ChunkedText earlier, ChunkedText later, List<Hunk> hunks) {
@@ -23,7 +20,30 @@ final class HunkCleanup {
                 result.add(hunk);
             }
         }
-        return result;
+        return result.stream()
+                .flatMap(hunk -> splitLastLine(earlier, later, hunk).stream())
+                .toList();
+    }
+
+    /** Separates whole lines from the replaced start of the line after them, so that its old and new words are adjacent. */
+    private static List<Hunk> splitLastLine(ChunkedText earlier, ChunkedText later, Hunk hunk) {
+        int earlierIndex = findLastLineStart(earlier, hunk.earlierStart(), hunk.earlierEnd());
+        int laterIndex = findLastLineStart(later, hunk.laterStart(), hunk.laterEnd());
+        return earlierIndex < 0 || earlierIndex == hunk.earlierEnd() || laterIndex <= hunk.laterStart()
+                ? List.of(hunk)
+                : List.of(
+                        new Hunk(hunk.earlierStart(), earlierIndex, hunk.laterStart(), laterIndex),
+                        new Hunk(earlierIndex, hunk.earlierEnd(), laterIndex, hunk.laterEnd()));
+    }
+
+    /** Returns the last start of a line from {@code start} through {@code end}, or -1. */
+    private static int findLastLineStart(ChunkedText text, int start, int end) {
+        for (int index = end; index >= start; index--) {
+            if (index == 0 || text.charAt(index - 1) == '\n') {
+                return index;
+            }
+        }
+        return -1;
     }
 
     /**
@@ -63,22 +83,13 @@ final class HunkCleanup {
         return (start == 0 || text.charAt(start - 1) == '\n') && text.charAt(end - 1) == '\n';
     }
 
-    /** A rewritten phrase is one change, although both wordings have a space or an "of" in the middle. */
+    /** A rewritten phrase is one change, although both wordings have a space in the middle. */
     private static boolean isOneChange(ChunkedText earlier, Hunk first, Hunk second) {
         int gapLength = second.earlierStart() - first.earlierEnd();
-        if (gapLength == 0) {
-            return true;
-        }
-        if (!first.isReplacement() || !second.isReplacement()) {
-            return false;
-        }
-        if (gapLength == 1) {
-            return earlier.charAt(first.earlierEnd()) == ' ';
-        }
-        return Math.min(first.getLaterLength(), second.getLaterLength()) > 2 * gapLength
-                && SHORT_WORD
-                        .matcher(earlier)
-                        .region(first.earlierEnd(), second.earlierStart())
-                        .matches();
+        return gapLength == 0
+                || (gapLength == 1
+                        && first.isReplacement()
+                        && second.isReplacement()
+                        && earlier.charAt(first.earlierEnd()) == ' ');
     }
 }

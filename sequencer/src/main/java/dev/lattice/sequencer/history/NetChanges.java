@@ -2,7 +2,9 @@ package dev.lattice.sequencer.history;
 
 import static dev.lattice.sequencer.history.ChangeList.NO_AUTHOR;
 
+import dev.lattice.sequencer.history.WordEditors.Separation;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Turns an {@link Attribution} into the changes, with their authors, between its first version and its last. */
 final class NetChanges {
@@ -18,8 +20,26 @@ final class NetChanges {
     static ChangeList listChanges(Attribution attribution, List<Span> spans, ChunkedText text) {
         var builder = new NetChanges(attribution);
         int[] inserters = findInserters(spans, text);
+        WordEditors editors = attribution.getWordEditors();
+        int start = 0;
         for (int index = 0; index < spans.size(); index++) {
-            builder.addSpan(spans.get(index), inserters[index]);
+            Span span = spans.get(index);
+            int end = start + span.length();
+            if (inserters[index] == NO_AUTHOR) {
+                builder.addRetain(span);
+            } else {
+                Span previous = index == 0 ? Span.SENTINEL : spans.get(index - 1);
+                Separation first = editors.findChangeBefore(previous, span, WordBoundaries.isBoundary(text, start));
+                while (inserters[index + 1] == inserters[index]
+                        && spans.get(index + 1).getFirstId() == span.getLastId() + 1) {
+                    span = spans.get(++index);
+                    end += span.length();
+                }
+                Separation last =
+                        editors.findChangeAfter(span, spans.get(index + 1), WordBoundaries.isBoundary(text, end));
+                builder.addInsert(text, start, end, inserters[index], first, last);
+            }
+            start = end;
         }
         return builder.changes;
     }
@@ -66,11 +86,30 @@ final class NetChanges {
         return true;
     }
 
-    private void addSpan(Span span, int inserter) {
-        if (inserter != NO_AUTHOR) {
-            changes.addSpan(ChangeList.INSERT, inserter, span.length());
-            return;
+    /** Credits the first and the last word of the range to the authors of the separations there. If it is one word, the later counts. */
+    private void addInsert(
+            ChunkedText text, int start, int end, int inserter, @Nullable Separation first, @Nullable Separation last) {
+        int index = start;
+        if (first != null) {
+            do {
+                index++;
+            } while (index < end && !WordBoundaries.isBoundary(text, index));
+            Separation latest = last != null && index == end && last.ordinal() > first.ordinal() ? last : first;
+            changes.addSpan(ChangeList.INSERT, latest.author(), index - start);
         }
+        if (last != null && index < end) {
+            int wordStart = end - 1;
+            while (wordStart > index && !WordBoundaries.isBoundary(text, wordStart)) {
+                wordStart--;
+            }
+            changes.addSpan(ChangeList.INSERT, inserter, wordStart - index);
+            changes.addSpan(ChangeList.INSERT, last.author(), end - wordStart);
+        } else {
+            changes.addSpan(ChangeList.INSERT, inserter, end - index);
+        }
+    }
+
+    private void addRetain(Span span) {
         for (Span deleted : deleters.readSpans(span.offset() - earlierIndex)) {
             changes.addSpan(ChangeList.DELETE, deleted.writer(), deleted.length());
         }

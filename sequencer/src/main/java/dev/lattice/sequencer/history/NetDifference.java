@@ -1,64 +1,51 @@
 package dev.lattice.sequencer.history;
 
+import dev.lattice.runtime.budget.CostMeter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import org.agrona.collections.Int2IntHashMap;
 
 /**
- * The whole words in which two texts differ. Text that no edit touched aligns them, and only what lies between is
+ * The whole words in which two texts differ. Every word that no edit touched aligns them, and only what lies between is
  * compared, so the cost follows the amount of change. Text that was deleted and came back is no difference.
  */
 final class NetDifference {
-    /** Shorter untouched text may equal its neighbours by chance, so it is compared together with them. */
-    private static final int MIN_ANCHOR_LENGTH = 24;
-
     /** A longer hunk is first divided at its unique words. */
     private static final int MAX_WORD_SEARCH_LENGTH = 10_000;
+
+    private static final int GAP_COST = 20;
 
     private final ChunkedText earlier;
     private final ChunkedText later;
     private final TokenMatcher matcher;
     private final List<Hunk> hunks = new ArrayList<>();
 
-    private NetDifference(ChunkedText earlier, ChunkedText later) {
+    private final CostMeter meter;
+
+    /** By {@code laterStart - earlierStart}, the index of the last such hunk. */
+    private final Int2IntHashMap hunkIndexesByShift = new Int2IntHashMap(Integer.MAX_VALUE);
+
+    private NetDifference(ChunkedText earlier, ChunkedText later, CostMeter meter) {
         this.earlier = earlier;
         this.later = later;
-        matcher = new TokenMatcher(earlier, later);
+        this.meter = meter;
+        matcher = new TokenMatcher(earlier, later, meter);
     }
 
-    /** Returns the differences in order. {@code edits} must turn {@code earlier} into {@code later}. */
-    static List<Hunk> findHunks(ChunkedText earlier, ChunkedText later, ChangeList edits) {
-        var difference = new NetDifference(earlier, later);
-        var wholeText = new Hunk(0, earlier.length(), 0, later.length());
-        visitGaps(wholeText, difference.findAnchors(edits), difference::compareLines);
-        return HunkCleanup.cleanHunks(earlier, later, difference.hunks);
-    }
-
-    private List<Hunk> findAnchors(ChangeList edits) {
+    /** Returns the differences in order, which stay charged to {@code meter}. No edit touched {@code retainedRanges}. */
+    static List<Hunk> findHunks(ChunkedText earlier, ChunkedText later, List<Hunk> retainedRanges, CostMeter meter) {
+        meter.addScanCost((long) earlier.length() + later.length());
+        var difference = new NetDifference(earlier, later, meter);
         List<Hunk> anchors = new ArrayList<>();
-        int earlierIndex = 0;
-        int laterIndex = 0;
-        int retainedLength = 0;
-        for (int index = 0; index < edits.getSpanCount(); index++) {
-            int kind = edits.getKind(index);
-            int length = edits.getLength(index);
-            if (kind == ChangeList.RETAIN) {
-                retainedLength += length;
-            } else {
-                addAnchor(anchors, earlierIndex, laterIndex, retainedLength);
-                earlierIndex += retainedLength + (kind == ChangeList.DELETE ? length : 0);
-                laterIndex += retainedLength + (kind == ChangeList.INSERT ? length : 0);
-                retainedLength = 0;
-            }
-        }
-        addAnchor(anchors, earlierIndex, laterIndex, earlier.length() - earlierIndex);
-        return anchors;
+        retainedRanges.forEach(range ->
+                difference.addAnchor(anchors, range.earlierStart(), range.laterStart(), range.getEarlierLength()));
+        visitGaps(new Hunk(0, earlier.length(), 0, later.length()), anchors, difference::compareLines);
+        return difference.hunks;
     }
 
+    /** Spaces and punctuation between two edits are no anchor, because a word may come back on their other side. */
     private void addAnchor(List<Hunk> anchors, int earlierStart, int laterStart, int length) {
-        if (length < MIN_ANCHOR_LENGTH) {
-            return;
-        }
         int start = 0;
         while (start < length && !isBoundary(earlierStart + start, laterStart + start)) {
             start++;
@@ -67,12 +54,50 @@ final class NetDifference {
         while (end > start && !isBoundary(earlierStart + end, laterStart + end)) {
             end--;
         }
-        if (start < end) {
+        boolean isLast = earlierStart + length == earlier.length();
+        if (isLast || containsWord(earlierStart + start, earlierStart + end)) {
             anchors.add(new Hunk(earlierStart + start, earlierStart + end, laterStart + start, laterStart + end));
         }
     }
 
+    private boolean containsWord(int earlierStart, int earlierEnd) {
+        for (int index = earlierStart; index < earlierEnd; index++) {
+            if (Character.isLetterOrDigit(Character.codePointAt(earlier, index))) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Hunks cancel each other if repeated text was deleted on one side of an anchor and inserted on the other. */
+    private void addHunk(Hunk hunk) {
+        int firstIndex = hunkIndexesByShift.get(hunk.laterEnd() - hunk.earlierEnd());
+        if (firstIndex < hunks.size() && hasEqualText(hunks.get(firstIndex).extendThrough(hunk))) {
+            hunks.subList(firstIndex, hunks.size()).clear();
+        } else {
+            meter.addBytes(2 * Hunk.HEAP_BYTES);
+            hunkIndexesByShift.put(hunk.laterStart() - hunk.earlierStart(), hunks.size());
+            hunks.add(hunk);
+        }
+    }
+
+    private boolean hasEqualText(Hunk hunk) {
+        return hunk.getEarlierLength() == hunk.getLaterLength() && measureCommonPrefix(hunk) == hunk.getLaterLength();
+    }
+
+    private int measureCommonPrefix(Hunk hunk) {
+        int limit = Math.min(hunk.getEarlierLength(), hunk.getLaterLength());
+        int length = 0;
+        while (length < limit
+                && earlier.charAt(hunk.earlierStart() + length) == later.charAt(hunk.laterStart() + length)) {
+            length++;
+        }
+        meter.addScanCost(length);
+        return length;
+    }
+
     private void compareLines(Hunk hunk) {
+        meter.addCost(GAP_COST);
         visitGaps(hunk, findMatches(hunk, TokenMatcher.Unit.LINE), this::compareUniqueWords);
     }
 
@@ -87,7 +112,7 @@ final class NetDifference {
         visitGaps(hunk, findMatches(hunk, TokenMatcher.Unit.WORD), gap -> {
             Hunk difference = trimHunk(gap);
             if (difference.getEarlierLength() + difference.getLaterLength() > 0) {
-                hunks.add(difference);
+                addHunk(difference);
             }
         });
     }
@@ -110,12 +135,7 @@ final class NetDifference {
     /** Removes the equal words at both ends. */
     private Hunk trimHunk(Hunk hunk) {
         int maxLength = Math.min(hunk.getEarlierLength(), hunk.getLaterLength());
-        int prefixLength = 0;
-        while (prefixLength < maxLength
-                && earlier.charAt(hunk.earlierStart() + prefixLength)
-                        == later.charAt(hunk.laterStart() + prefixLength)) {
-            prefixLength++;
-        }
+        int prefixLength = measureCommonPrefix(hunk);
         while (prefixLength > 0 && !isBoundary(hunk.earlierStart() + prefixLength, hunk.laterStart() + prefixLength)) {
             prefixLength--;
         }

@@ -1,6 +1,7 @@
 package dev.lattice.sequencer.history;
 
 import dev.lattice.ot.Schema;
+import dev.lattice.runtime.budget.CostMeter;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -16,6 +17,9 @@ final class RecentDeletions {
     /** A shorter insert is a keystroke, or a few that were sent together, and not a paste. */
     static final int MIN_PASTE_LENGTH = 4;
 
+    /** Shorter text, such as {@code not}, equals a deletion at another position by chance, so it is its inserter's. */
+    static final int MIN_MOVE_LENGTH = 12;
+
     private static final int MAX_COUNT = 50_000;
     private static final int MAX_COUNT_PER_POSITION = 1000;
 
@@ -30,9 +34,15 @@ final class RecentDeletions {
 
     private final Map<Text, Deletion> deletionsByText = new HashMap<>();
     private final Int2ObjectHashMap<Deletion> lastDeletions = new Int2ObjectHashMap<>();
+    private final CostMeter meter;
     private int totalLength;
 
+    RecentDeletions(CostMeter meter) {
+        this.meter = meter;
+    }
+
     void addDeletion(Deletion deletion) {
+        meter.addBytes(deletion.estimateBytes());
         deletions.addLast(deletion);
         totalLength += deletion.text.length();
         ArrayDeque<Deletion> neighbours =
@@ -41,7 +51,7 @@ final class RecentDeletions {
         if (neighbours.size() > MAX_COUNT_PER_POSITION) {
             neighbours.removeLast();
         }
-        if (deletion.text.length() >= MIN_PASTE_LENGTH) {
+        if (deletion.text.length() >= MIN_MOVE_LENGTH) {
             deletionsByText.put(new Text(deletion.author, deletion.text), deletion);
             lastDeletions.put(deletion.author, deletion);
         }
@@ -49,6 +59,7 @@ final class RecentDeletions {
             Deletion oldest = deletions.removeFirst();
             totalLength -= oldest.text.length();
             removeDeletion(oldest);
+            meter.releaseBytes(oldest.estimateBytes());
         }
     }
 
@@ -84,7 +95,7 @@ final class RecentDeletions {
         long position = anchor;
         for (int start = 0; start < text.length(); ) {
             int index = start;
-            Deletion next = findDeletion(author, position, deletion -> text.startsWith(deletion.text, index));
+            Deletion next = findDeletion(author, position, deletion -> matchesText(deletion, text, index));
             if (next == null) {
                 return List.of();
             }
@@ -95,18 +106,24 @@ final class RecentDeletions {
         return found;
     }
 
-    /** All deletions are at one position, and the latest is the end of the text. */
+    /** All deletions are consecutive at one position, and the latest is the end of the text. */
     private List<Deletion> findForwardDeletions(int author, long anchor, String text) {
         List<Deletion> found = new ArrayList<>();
         int end = text.length();
         for (Deletion deletion : listDeletions(author, anchor)) {
-            if (text.startsWith(deletion.text, end - deletion.text.length())) {
-                found.add(deletion);
-                end -= deletion.text.length();
+            if (!matchesText(deletion, text, end - deletion.text.length())) {
+                break;
             }
+            found.add(deletion);
+            end -= deletion.text.length();
         }
         Collections.reverse(found);
         return end == 0 ? found : List.of();
+    }
+
+    private boolean matchesText(Deletion deletion, String text, int index) {
+        meter.addScanCost(Math.min(deletion.text.length(), text.length()));
+        return text.startsWith(deletion.text, index);
     }
 
     private @Nullable Deletion findDeletion(int author, long anchor, Predicate<Deletion> predicate) {

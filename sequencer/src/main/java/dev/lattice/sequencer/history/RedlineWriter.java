@@ -5,18 +5,23 @@ import dev.lattice.protocol.Limits;
 import dev.lattice.protocol.codec.ByteChunks;
 import dev.lattice.protocol.codec.ContentEncoder;
 import dev.lattice.protocol.history.Passage;
+import dev.lattice.runtime.budget.CostMeter;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 
 /** Encodes the {@link NetDifference} of two versions as passages with authors, merging neighbours of one type and user. */
 public final class RedlineWriter {
     /** The format that changes a text's meaning, and therefore names the passage's user if several users formatted it. */
     private static final String PRIMARY_FORMAT = "strike";
 
+    private static final int RUN_COST = 10;
+
     private final Authors authors = new Authors();
+    private final CostMeter meter;
     private final boolean listsFormatUsers;
     private final Span.Cursor laterSpans;
     private final ContentCursor earlierCursor;
@@ -33,17 +38,22 @@ public final class RedlineWriter {
         this.listsFormatUsers = listsFormatUsers;
         Attribution attribution = comparison.attributeEdits(authors);
         List<Span> spans = attribution.listSpans();
+        meter = comparison.getMeter();
+        // The lists of changes and authors are no larger than the spans from which they are made.
+        meter.addBytes(attribution.getSpanBytes());
         laterSpans = new Span.Cursor(spans);
-        earlierCursor = new ContentCursor(comparison.getEarlierContent());
-        laterCursor = new ContentCursor(comparison.getLaterContent());
+        earlierCursor = new ContentCursor(comparison.getEarlierContent(), meter);
+        laterCursor = new ContentCursor(comparison.getLaterContent(), meter);
         ChunkedText earlierText = earlierCursor.getText();
         ChunkedText laterText = laterCursor.getText();
-        deleters = new AuthorIndex(earlierText);
-        inserters = new AuthorIndex(laterText);
         ChangeList edits = NetChanges.listChanges(attribution, spans, laterText);
-        indexAuthors(edits);
+        var changeAuthors = new ChangeAuthors(earlierText, laterText, edits);
+        deleters = changeAuthors.getDeleters();
+        inserters = changeAuthors.getInserters();
+        List<Hunk> hunks = NetDifference.findHunks(
+                earlierText, laterText, edits.listRetainedRanges(earlierText.length(), meter), meter);
         int laterIndex = 0;
-        for (Hunk hunk : NetDifference.findHunks(earlierText, laterText, edits)) {
+        for (Hunk hunk : HunkCleanup.cleanHunks(earlierText, laterText, hunks)) {
             writeEqualText(laterIndex, hunk.laterStart());
             deleters.visitAuthors(
                     hunk.earlierStart(),
@@ -60,23 +70,6 @@ public final class RedlineWriter {
     public static Optional<ByteChunks> encodePassages(VersionComparison comparison, boolean listsFormatUsers) {
         var writer = new RedlineWriter(comparison, listsFormatUsers);
         return writer.isTooLarge() ? Optional.empty() : Optional.of(writer.output.build());
-    }
-
-    private void indexAuthors(ChangeList edits) {
-        int earlierIndex = 0;
-        int laterIndex = 0;
-        for (int index = 0; index < edits.getSpanCount(); index++) {
-            int kind = edits.getKind(index);
-            int spanAuthor = edits.getAuthor(index);
-            int earlierLength = kind == ChangeList.INSERT ? 0 : edits.getLength(index);
-            int laterLength = kind == ChangeList.DELETE ? 0 : edits.getLength(index);
-            if (kind != ChangeList.RETAIN) {
-                deleters.addRange(earlierIndex, earlierLength, spanAuthor);
-                inserters.addRange(laterIndex, laterLength, spanAuthor);
-            }
-            earlierIndex += earlierLength;
-            laterIndex += laterLength;
-        }
     }
 
     private void writeEqualText(int laterStart, int laterEnd) {
@@ -102,11 +95,13 @@ public final class RedlineWriter {
                 keys.contains(PRIMARY_FORMAT) ? PRIMARY_FORMAT : keys.iterator().next());
         AuthorIndex.SpanVisitor writer = (formatter, length) -> writeText(
                 Passage.Type.FORMATTED, formatter, listFormatUsers(span, keys, formatter), laterCursor, length);
-        if (primary == null) {
+        if (primary != null) {
+            writer.visitSpan(primary.author(), span.length());
+        } else if (span.writer() == ChangeList.NO_AUTHOR && span.reinserter() != ChangeList.NO_AUTHOR) {
+            writer.visitSpan(span.reinserter(), span.length());
+        } else {
             // Retyping text with other formats changes them too.
             inserters.visitAuthors(index, index + span.length(), writer);
-        } else {
-            writer.visitSpan(primary.author(), span.length());
         }
     }
 
@@ -114,8 +109,11 @@ public final class RedlineWriter {
         for (Span span : laterSpans.readSpans(length)) {
             // The characters of a span have had the same changes, but may have been inserted with different formats.
             laterCursor.readText(span.length(), (text, start, end, attributes) -> {
-                Set<String> keys =
-                        span.formats() == null ? Set.of() : attributes.toMap().keySet();
+                Set<String> keys = span.formats() == null
+                        ? Set.of()
+                        : FormatChange.listNetChanges(span.formats(), attributes.toMap()).stream()
+                                .map(FormatChange::key)
+                                .collect(Collectors.toSet());
                 startPassage(Passage.Type.INSERTED, inserter, listFormatUsers(span, keys, inserter));
                 content.appendText(text, start, end, attributes);
             });
@@ -145,6 +143,7 @@ public final class RedlineWriter {
 
     /** Continues the current passage if it is of the same kind. */
     private void startPassage(Passage.Type runType, int runAuthor, Map<String, String> runFormatUsers) {
+        meter.addCost(RUN_COST);
         if (runType != type || runAuthor != author || !runFormatUsers.equals(formatUsers)) {
             finishPassage();
             type = runType;

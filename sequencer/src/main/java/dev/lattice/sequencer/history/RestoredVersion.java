@@ -1,59 +1,65 @@
 package dev.lattice.sequencer.history;
 
-import dev.lattice.ot.Component;
-import dev.lattice.ot.Delta;
-import dev.lattice.ot.DeltaBuilder;
-import dev.lattice.ot.Document;
+import static dev.lattice.sequencer.history.ChangeList.NO_AUTHOR;
+
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
-import java.util.TreeSet;
 
-/** What a restore brings back from its source version: the history of the text that was deleted since, and of the formats. */
+/** Reads the history that a restore's result had in its source version, in the order of the restore's components. */
 final class RestoredVersion {
-    private final Delta deletedContent;
-    private final Span.Cursor deletedSpans;
-    private final TreeSet<Span> formattedSpans =
-            new TreeSet<>(Comparator.comparingInt(Span::writer).thenComparingInt(Span::offset));
+    /** The writer of a placeholder for text that the source version lacks. */
+    private static final int ABSENT = -1;
 
-    /** {@code changes} lead from {@code content}, whose history is {@code spans}, to the restore's base. */
-    RestoredVersion(Document content, List<Span> spans, ChangeList changes) {
-        var cursor = new Span.Cursor(spans);
-        DeltaBuilder deleted = Delta.builder();
-        List<Span> selectedSpans = new ArrayList<>();
-        int position = 0;
-        for (int index = 0; index < changes.getSpanCount(); index++) {
-            int length = changes.getKind(index) == ChangeList.INSERT ? 0 : changes.getLength(index);
-            List<Span> passedSpans = cursor.readSpans(length);
-            if (changes.getKind(index) == ChangeList.DELETE) {
-                content.getSlice(position, position + length).getComponents().forEach(deleted::append);
-                selectedSpans.addAll(passedSpans);
-            }
-            position += length;
-        }
-        deletedContent = deleted.build();
-        deletedSpans = new Span.Cursor(selectedSpans);
-        spans.stream().filter(span -> span.formats() != null).forEach(formattedSpans::add);
-    }
+    private final Span.Cursor insertedSpans;
+    private final Span.Cursor existingSpans;
+    private final boolean precedesReplay;
 
-    /** Any client may choose a restore's ID, so the content must match. */
-    boolean isRestoredBy(Delta edit) {
-        DeltaBuilder inserted = Delta.builder();
-        edit.getComponents().stream().filter(Component::isInsert).forEach(inserted::append);
-        return deletedContent.equals(inserted.build());
+    /**
+     * @param spans the history of the source version
+     * @param changes the inverse of the restore as it was submitted: from the source version to its base
+     * @param laterChanges from that base to the version before the restore
+     * @param precedesReplay whether {@code spans} come from an earlier replay, in which characters have other IDs
+     */
+    RestoredVersion(List<Span> spans, ChangeList changes, ChangeList laterChanges, boolean precedesReplay) {
+        this.precedesReplay = precedesReplay;
+        insertedSpans = selectSpans(spans, changes, true);
+        existingSpans = selectSpans(spans, changes.compose(laterChanges), false);
     }
 
     /** Returns the history of the restore's next {@code length} inserted characters. */
-    List<Span> readSpans(int length) {
-        return deletedSpans.readSpans(length);
+    List<Span> readInsertedSpans(int length) {
+        return insertedSpans.readSpans(length);
     }
 
-    /** Returns who had set {@code key} on the start of {@code span}, or {@code restorer} if nobody had. */
-    int findFormatAuthor(Span span, String key, int restorer) {
-        Span source = formattedSpans.floor(span);
-        boolean isCovered =
-                source != null && source.writer() == span.writer() && span.offset() < source.offset() + source.length();
-        FormatChange change = source != null && isCovered ? FormatChange.find(source.formats(), key) : null;
-        return change == null ? restorer : change.author();
+    /** Returns the history of the next {@code length} characters that the restore retains or deletes. */
+    List<Span> readExistingSpans(int length) {
+        return existingSpans.readSpans(length);
+    }
+
+    /** Returns whether retained text only equals the source version's, and so takes the history {@code source}. */
+    boolean replacesHistory(Span current, Span source) {
+        if (source.writer() == ABSENT || (precedesReplay && current.writer() == NO_AUTHOR)) {
+            return false;
+        }
+        return current.getFirstId() != source.getFirstId() || current.isMoved() != source.isMoved();
+    }
+
+    /** Returns the spans that {@code changes} delete, or else those of their result. */
+    private static Span.Cursor selectSpans(List<Span> spans, ChangeList changes, boolean selectsDeleted) {
+        var cursor = new Span.Cursor(spans);
+        int remainingLength = spans.stream().mapToInt(Span::length).sum();
+        List<Span> selected = new ArrayList<>();
+        for (int index = 0; index <= changes.getSpanCount(); index++) {
+            int kind = changes.getKind(index);
+            int length = kind == ChangeList.INSERT ? 0 : Math.min(remainingLength, changes.getLength(index));
+            List<Span> passed = kind == ChangeList.INSERT
+                    ? List.of(Span.create(changes.getLength(index), ABSENT, 0))
+                    : cursor.readSpans(length);
+            if ((kind == ChangeList.DELETE) == selectsDeleted) {
+                selected.addAll(passed);
+            }
+            remainingLength -= length;
+        }
+        return new Span.Cursor(selected);
     }
 }

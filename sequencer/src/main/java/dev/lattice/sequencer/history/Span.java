@@ -21,6 +21,12 @@ record Span(
         int reinserter,
         boolean isMoved,
         @Nullable FormatChange formats) {
+    /** A character that precedes every text. */
+    static final Span SENTINEL = create(1, NO_AUTHOR, -1);
+
+    /** With its slots in a tree and a list. */
+    private static final int HEAP_BYTES = 64;
+
     static Span create(int length, int writer, int offset) {
         return new Span(length, writer, offset, NO_AUTHOR, false, null);
     }
@@ -49,6 +55,19 @@ record Span(
                 && isMoved == next.isMoved
                 && formats == next.formats;
         return isContinuation ? new Span(length + next.length, writer, offset, reinserter, isMoved, formats) : null;
+    }
+
+    long getFirstId() {
+        return (long) writer << 32 | Integer.toUnsignedLong(offset);
+    }
+
+    long getLastId() {
+        return getFirstId() + length - 1;
+    }
+
+    /** Counts the format changes as if no other span shared them. */
+    long estimateBytes() {
+        return HEAP_BYTES + FormatChange.estimateBytes(formats);
     }
 
     /** Identifies the position after the last character. */

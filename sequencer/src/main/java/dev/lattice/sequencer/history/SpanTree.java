@@ -1,5 +1,6 @@
 package dev.lattice.sequencer.history;
 
+import dev.lattice.runtime.budget.CostMeter;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -7,6 +8,12 @@ import java.util.List;
 /** A sequence of {@link Span}s in a B-tree that is indexed by character. Nodes split, and are dropped when empty. */
 final class SpanTree {
     private static final int MAX_ITEM_COUNT = 32;
+    private static final int LOOKUP_COST = 2;
+    private static final int EDIT_COST = 6;
+    private static final int CHARGE_BYTES = 16 << 10;
+
+    /** The work on a span grows with its format changes. */
+    private static final int BYTES_PER_COST = 128;
 
     /** Returns what replaces {@code span}, whose character at {@code offset} was addressed. */
     private interface SpanEditor {
@@ -16,15 +23,32 @@ final class SpanTree {
     /** Starts with a sentinel character, so that every position follows a character. */
     private Node root = new Node();
 
-    SpanTree(Span first) {
-        root.insertItem(0, Span.create(1, ChangeList.NO_AUTHOR, -1), 1);
+    private final CostMeter meter;
+    private long byteCount;
+
+    /** The maximum of {@code byteCount}, rounded up. Removed spans stay charged, because an edit still holds them. */
+    private long chargedBytes;
+
+    SpanTree(Span first, CostMeter meter) {
+        this.meter = meter;
+        root.insertItem(0, Span.SENTINEL, 1);
         insertSpan(0, first);
     }
 
     /** Returns the {@link Span#getEndAnchor} of the character before {@code index}. */
     long getAnchor(int index) {
+        return getCharacter(index - 1).getEndAnchor();
+    }
+
+    long getByteCount() {
+        return byteCount;
+    }
+
+    /** Returns {@link Span#SENTINEL} for {@code index} -1. */
+    Span getCharacter(int index) {
+        meter.addCost(LOOKUP_COST);
         Object item = root;
-        int offset = index;
+        int offset = index + 1;
         while (item instanceof Node node) {
             int itemIndex = 0;
             while (offset >= node.lengths[itemIndex]) {
@@ -32,7 +56,7 @@ final class SpanTree {
             }
             item = node.items[itemIndex];
         }
-        return ((Span) item).getSlice(offset, offset + 1).getEndAnchor();
+        return ((Span) item).getSlice(offset, offset + 1);
     }
 
     void insertSpan(int index, Span inserted) {
@@ -69,13 +93,14 @@ final class SpanTree {
     List<Span> listSpans() {
         List<Span> spans = new ArrayList<>();
         root.collectSpans(spans);
+        meter.addCost(spans.size());
         spans.set(0, spans.get(0).getSlice(1, spans.get(0).length()));
         return spans.get(0).length() == 0 ? spans.subList(1, spans.size()) : spans;
     }
 
     /** Returns the change of the length. */
     private int editAt(int position, SpanEditor editor) {
-        int lengthChange = root.editAt(position, editor);
+        int lengthChange = root.editAt(position, (span, offset) -> chargeEdit(span, editor.editSpan(span, offset)));
         if (root.size > MAX_ITEM_COUNT) {
             var parent = new Node();
             parent.insertItem(0, root, root.getLength());
@@ -83,6 +108,20 @@ final class SpanTree {
             root = parent;
         }
         return lengthChange;
+    }
+
+    private Span[] chargeEdit(Span replaced, Span[] replacements) {
+        long addedBytes = 0;
+        for (Span span : replacements) {
+            addedBytes += span.length() == 0 ? 0 : span.estimateBytes();
+        }
+        meter.addCost(EDIT_COST + addedBytes / BYTES_PER_COST);
+        byteCount += addedBytes - replaced.estimateBytes();
+        while (chargedBytes < byteCount) {
+            meter.addBytes(CHARGE_BYTES);
+            chargedBytes += CHARGE_BYTES;
+        }
+        return replacements;
     }
 
     /** Its items are all spans or all nodes. An edit adds at most two before the parent splits it. */

@@ -3,6 +3,7 @@ package dev.lattice.sequencer.history;
 import com.github.difflib.algorithm.Change;
 import com.github.difflib.algorithm.DiffAlgorithmListener;
 import com.github.difflib.algorithm.myers.MyersDiff;
+import dev.lattice.runtime.budget.CostMeter;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -28,7 +29,12 @@ final class TokenMatcher {
     /** Also bounds the memory of one search, to 500,000 tokens. */
     private static final int TOKEN_COST = 20;
 
-    private record Token(String text, int start) {}
+    private static final int TOKEN_BYTES = 64;
+
+    private static final int COMPARISONS_PER_METER_COST = 4;
+
+    /** Tokens of equal text have one {@code id}, so that a comparison takes constant time. */
+    private record Token(int id, int start, int length) {}
 
     private static final class BudgetException extends RuntimeException {
         private static final long serialVersionUID = 1;
@@ -36,10 +42,12 @@ final class TokenMatcher {
 
     private final ChunkedText earlier;
     private final ChunkedText later;
+    private final CostMeter meter;
     private long cost;
     private long costLimit;
 
-    TokenMatcher(ChunkedText earlier, ChunkedText later) {
+    TokenMatcher(ChunkedText earlier, ChunkedText later, CostMeter meter) {
+        this.meter = meter;
         this.earlier = earlier;
         this.later = later;
     }
@@ -47,29 +55,35 @@ final class TokenMatcher {
     /** Returns the equal tokens in order, or none if the budget ends. Blank tokens never match. */
     List<Hunk> findMatches(Hunk hunk, Unit unit) {
         costLimit = Math.min(MAX_TOTAL_COST, cost + MAX_SEARCH_COST);
+        int length = hunk.getEarlierLength() + hunk.getLaterLength();
+        long byteCount = TOKEN_BYTES * Math.min(length, MAX_SEARCH_COST / TOKEN_COST);
+        meter.addScanCost(length);
+        meter.addBytes(byteCount);
         try {
-            List<Token> earlierTokens = splitText(earlier, hunk.earlierStart(), hunk.earlierEnd(), unit);
-            List<Token> laterTokens = splitText(later, hunk.laterStart(), hunk.laterEnd(), unit);
-            Map<String, Integer> earlierCounts = countTokens(earlierTokens);
-            Map<String, Integer> laterCounts = countTokens(laterTokens);
+            Map<String, Integer> ids = new HashMap<>();
+            List<Token> earlierTokens = splitText(earlier, hunk.earlierStart(), hunk.earlierEnd(), unit, ids);
+            List<Token> laterTokens = splitText(later, hunk.laterStart(), hunk.laterEnd(), unit, ids);
+            int[] earlierCounts = countTokens(earlierTokens, ids.size());
+            int[] laterCounts = countTokens(laterTokens, ids.size());
             // Tokens that cannot match would only lengthen the search.
             for (List<Token> tokens : List.of(earlierTokens, laterTokens)) {
                 tokens.removeIf(token -> {
-                    long pairCount =
-                            (long) earlierCounts.getOrDefault(token.text, 0) * laterCounts.getOrDefault(token.text, 0);
+                    long pairCount = (long) earlierCounts[token.id] * laterCounts[token.id];
                     return unit == Unit.UNIQUE_WORD ? pairCount != 1 : pairCount == 0;
                 });
             }
             return matchTokens(earlierTokens, laterTokens);
         } catch (BudgetException exception) {
             return List.of();
+        } finally {
+            meter.releaseBytes(byteCount);
         }
     }
 
     private List<Hunk> matchTokens(List<Token> earlierTokens, List<Token> laterTokens) {
         var diff = new MyersDiff<Token>((first, second) -> {
             addCost(1);
-            return first.text.equals(second.text);
+            return first.id == second.id;
         });
         var isEarlierChanged = new BitSet();
         var isLaterChanged = new BitSet();
@@ -85,13 +99,12 @@ final class TokenMatcher {
             laterIndex = isLaterChanged.nextClearBit(laterIndex + 1);
             Token token = earlierTokens.get(index);
             int laterStart = laterTokens.get(laterIndex).start;
-            matches.add(new Hunk(
-                    token.start, token.start + token.text.length(), laterStart, laterStart + token.text.length()));
+            matches.add(new Hunk(token.start, token.start + token.length, laterStart, laterStart + token.length));
         }
         return matches;
     }
 
-    private List<Token> splitText(ChunkedText text, int start, int end, Unit unit) {
+    private List<Token> splitText(ChunkedText text, int start, int end, Unit unit, Map<String, Integer> ids) {
         List<Token> tokens = new ArrayList<>();
         int tokenStart = start;
         for (int index = start + 1; index <= end; index++) {
@@ -101,7 +114,8 @@ final class TokenMatcher {
                 // Among words, a newline keeps a change within its line.
                 if (!tokenText.isBlank() || (unit == Unit.WORD && tokenText.equals("\n"))) {
                     addCost(TOKEN_COST);
-                    tokens.add(new Token(tokenText, tokenStart));
+                    tokens.add(new Token(
+                            ids.computeIfAbsent(tokenText, key -> ids.size()), tokenStart, tokenText.length()));
                 }
                 tokenStart = index;
             }
@@ -109,13 +123,14 @@ final class TokenMatcher {
         return tokens;
     }
 
-    private static Map<String, Integer> countTokens(List<Token> tokens) {
-        Map<String, Integer> counts = new HashMap<>();
-        tokens.forEach(token -> counts.merge(token.text, 1, Integer::sum));
+    private static int[] countTokens(List<Token> tokens, int idCount) {
+        int[] counts = new int[idCount];
+        tokens.forEach(token -> counts[token.id]++);
         return counts;
     }
 
     private void addCost(int amount) {
+        meter.addCost((cost + amount) / COMPARISONS_PER_METER_COST - cost / COMPARISONS_PER_METER_COST);
         cost += amount;
         if (cost > costLimit) {
             throw new BudgetException();

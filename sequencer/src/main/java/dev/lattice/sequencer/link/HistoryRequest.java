@@ -8,6 +8,7 @@ import dev.lattice.protocol.Limits;
 import dev.lattice.protocol.codec.DeltaCodec;
 import dev.lattice.protocol.link.DocumentRequest;
 import dev.lattice.protocol.link.DocumentResponse;
+import dev.lattice.runtime.budget.CostMeter;
 import dev.lattice.sequencer.history.RedlineWriter;
 import dev.lattice.sequencer.history.RestoringEdit;
 import dev.lattice.sequencer.history.Timeline;
@@ -97,7 +98,17 @@ record HistoryRequest(DocumentLog document, Responder respond) {
         }
         startQuery(Math.max(fromSeq, toSeq), (reader, headSeq) -> {
             long lastSeq = toSeq == 0 ? headSeq : toSeq;
-            return encoder.createResponse(new VersionComparison(reader, fromSeq, lastSeq), lastSeq);
+            var meter = new CostMeter(respond.job());
+            try {
+                return encoder.createResponse(new VersionComparison(reader, fromSeq, lastSeq, meter), lastSeq);
+            } catch (CostMeter.TooCostlyException exception) {
+                return Failures.createPermanent(
+                        ErrorCode.DOCUMENT_TOO_LARGE,
+                        "Comparing seq=%d with seq=%d is too costly (%s); choose closer versions"
+                                .formatted(fromSeq, lastSeq, exception.getMessage()));
+            } finally {
+                meter.releaseBytes(meter.getByteCount());
+            }
         });
     }
 

@@ -4,17 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lattice.ot.Attributes;
 import dev.lattice.ot.Delta;
-import dev.lattice.ot.Document;
-import dev.lattice.protocol.RestoreClientId;
 import dev.lattice.protocol.history.Passage;
-import dev.lattice.testkit.SimulatedDisk;
-import dev.lattice.testkit.Simulation;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -22,85 +17,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Redlines are written as {@code [-deleted-]}, {@code [+inserted+]} and {@code [~formatted~]}, with ¶ for a newline. */
 class RedlineTest {
-    /** A document and its log. */
-    private static final class Draft {
-        private final Document content;
-        private final StoredHistory history;
-
-        Draft(String text) {
-            content = Document.fromText(text.replace('¶', '\n'));
-            history = new StoredHistory(new SimulatedDisk(new Simulation(1)).getStore(), content.toDelta());
-        }
-
-        Draft applyEdit(String user, Delta edit) {
-            content.apply(edit);
-            history.addEdit(user, history.getSeq(), edit);
-            return this;
-        }
-
-        Draft replaceRange(String user, int index, int length, String text) {
-            return applyEdit(
-                    user,
-                    Delta.builder()
-                            .retain(index)
-                            .insert(text.replace('¶', '\n'))
-                            .delete(length)
-                            .build());
-        }
-
-        Draft formatRange(String user, int index, int length, String key, @Nullable Object value) {
-            return applyEdit(
-                    user,
-                    Delta.builder()
-                            .retain(index)
-                            .retain(length, Attributes.of(key, value))
-                            .build());
-        }
-
-        /** Types or deletes one character per edit; {@code <} is Backspace and {@code >} is Delete. */
-        Draft pressKeys(String user, int caret, String keys) {
-            int index = caret;
-            for (String key : keys.split("", keys.length())) {
-                switch (key) {
-                    case "<" -> replaceRange(user, --index, 1, "");
-                    case ">" -> replaceRange(user, index, 1, "");
-                    default -> replaceRange(user, index++, 0, key);
-                }
-            }
-            return this;
-        }
-
-        Draft restoreVersion(String user, long seq) {
-            long baseSeq = history.getSeq();
-            Delta edit = RestoringEdit.createEdit(new VersionComparison(history.createReader(), seq, baseSeq));
-            content.apply(edit);
-            history.addEdit(user, RestoreClientId.createClientId(seq, baseSeq), 1, edit);
-            return this;
-        }
-
-        List<Passage> readPassages() {
-            var comparison = new VersionComparison(history.createReader(), 1, history.getSeq());
-            return Passage.decodeAll(
-                    RedlineWriter.encodePassages(comparison, true).orElseThrow());
-        }
-
-        /** Leaves out the empty user. */
-        String formatRedline() {
-            return readPassages().stream()
-                    .map(passage -> {
-                        String text = passage.content().getInsertedText().replace('\n', '¶');
-                        String users = passage.user() + (passage.formatUsers().isEmpty() ? "" : passage.formatUsers());
-                        return switch (passage.type()) {
-                            case UNCHANGED -> text;
-                            case DELETED -> "[-" + text + "-]" + users;
-                            case INSERTED -> "[+" + text + "+]" + users;
-                            case FORMATTED -> "[~" + text + "~]" + users;
-                        };
-                    })
-                    .collect(Collectors.joining());
-        }
-    }
-
     @ParameterizedTest
     @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
             Pay 1,000.50 now¶ | 7 | 1 | 5 | Pay [-1,000.50-][+1,050.50+] now¶

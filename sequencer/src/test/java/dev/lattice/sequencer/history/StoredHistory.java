@@ -4,6 +4,8 @@ import dev.lattice.log.LogEntry;
 import dev.lattice.ot.Delta;
 import dev.lattice.protocol.Entry;
 import dev.lattice.protocol.codec.DeltaCodec;
+import dev.lattice.runtime.budget.CostMeter;
+import dev.lattice.runtime.budget.MemoryBudget;
 import dev.lattice.runtime.storage.KeyValueStore;
 import dev.lattice.runtime.storage.WriteBatch;
 import dev.lattice.sequencer.store.DocumentApplier;
@@ -25,6 +27,12 @@ final class StoredHistory {
         this.store = store;
         addRecord(new LogRecord.Creation(
                 DOCUMENT_ID, 1, new Entry("creator", "", 0, 1000, DeltaCodec.encode(content)).toBytes()));
+    }
+
+    /** The comparison has the limits of a sequencer with a heap of 4 GiB. */
+    static VersionComparison compareVersions(DocumentReader reader, long fromSeq, long toSeq) {
+        return new VersionComparison(
+                reader, fromSeq, toSeq, new CostMeter(new MemoryBudget(1 << 30).startJob("reader", 0)));
     }
 
     long getSeq() {

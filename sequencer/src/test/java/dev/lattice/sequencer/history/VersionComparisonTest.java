@@ -52,7 +52,7 @@ class VersionComparisonTest {
         for (int round = 0; round < 40; round++) {
             int fromIndex = random.nextInt(versions.size());
             int toIndex = Math.min(versions.size() - 1, fromIndex + random.nextInt(1 << random.nextInt(12)));
-            var comparison = new VersionComparison(reader, fromIndex + 1, toIndex + 1);
+            var comparison = StoredHistory.compareVersions(reader, fromIndex + 1, toIndex + 1);
 
             assertRedlineMatches(comparison, versions.get(fromIndex), versions.get(toIndex));
             assertRestores(comparison, versions.get(fromIndex), versions.get(toIndex));
@@ -73,7 +73,7 @@ class VersionComparisonTest {
             history.addEdit("user", 1, edit);
         }
 
-        assertRestores(new VersionComparison(history.createReader(), 1, 3), earlier, later);
+        assertRestores(StoredHistory.compareVersions(history.createReader(), 1, 3), earlier, later);
     }
 
     private static void assertRestores(VersionComparison comparison, Document earlier, Document later) {
