@@ -23,10 +23,19 @@ class RocksDbReader implements KeyValueReader {
     }
 
     static StorageException translateException(String operation, RocksDBException exception) {
-        boolean corruption =
-                exception.getStatus() != null && exception.getStatus().getCode() == Status.Code.Corruption;
+        boolean corruption = hasCode(exception, Status.Code.Corruption) || isUnreadableBlock(exception);
         return new StorageException(
                 "RocksDB " + operation + " failed: " + exception.getMessage(), corruption, exception);
+    }
+
+    /** Returns whether a read of an open table file failed. Only the message tells that from a failed open or write. */
+    static boolean isUnreadableBlock(RocksDBException exception) {
+        return hasCode(exception, Status.Code.IOError)
+                && String.valueOf(exception.getMessage()).contains("While pread");
+    }
+
+    private static boolean hasCode(RocksDBException exception, Status.Code code) {
+        return exception.getStatus() != null && exception.getStatus().getCode() == code;
     }
 
     @Override

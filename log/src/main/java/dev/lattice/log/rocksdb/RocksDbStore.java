@@ -42,6 +42,9 @@ public final class RocksDbStore extends RocksDbReader implements KeyValueStore, 
     /** Tells the next start that the database is damaged, which opening it would not reveal. */
     private static final String DAMAGE_MARKER_FILE = "DAMAGED";
 
+    /** Tells the next start to read every table file, because an I/O error may have been a bad sector or a passing fault. */
+    private static final String READ_ERROR_MARKER_FILE = "READ_ERROR";
+
     private final Path directory;
     private final Options options;
     private final WriteOptions writeOptions = new WriteOptions().setDisableWAL(true);
@@ -67,7 +70,12 @@ public final class RocksDbStore extends RocksDbReader implements KeyValueStore, 
                             Objects.requireNonNull(directory.toAbsolutePath().getParent())
                                     .toString());
             Options options = createOptions();
-            return new RocksDbStore(directory, openDatabase(options, directory), options);
+            var store = new RocksDbStore(directory, openDatabase(options, directory), options);
+            if (Files.exists(directory.resolve(READ_ERROR_MARKER_FILE))) {
+                store.verifyTablesOrClose();
+                Files.delete(directory.resolve(READ_ERROR_MARKER_FILE));
+            }
+            return store;
         } catch (RocksDBException exception) {
             throw translateException("open of " + directory, exception);
         } catch (IOException exception) {
@@ -84,6 +92,15 @@ public final class RocksDbStore extends RocksDbReader implements KeyValueStore, 
                 throw exception;
             }
             return RocksDB.open(options, directory.toString());
+        }
+    }
+
+    private void verifyTablesOrClose() throws RocksDBException {
+        try {
+            database.verifyChecksum();
+        } catch (RocksDBException exception) {
+            close();
+            throw exception;
         }
     }
 
@@ -140,7 +157,9 @@ public final class RocksDbStore extends RocksDbReader implements KeyValueStore, 
             }
         } catch (RocksDBException exception) {
             StorageException failure = translateException("write", exception);
-            if (failure.isCorruption()) {
+            if (isUnreadableBlock(exception)) {
+                writeMarker(READ_ERROR_MARKER_FILE, failure);
+            } else if (failure.isCorruption()) {
                 throw markDamaged(failure);
             }
             // RocksDB resumes by itself once a full disk has room. After any other error it refuses every write.
@@ -179,14 +198,18 @@ public final class RocksDbStore extends RocksDbReader implements KeyValueStore, 
      * including those that would repair a shard, and would meet the same file again after a restart.
      */
     private RuntimeException markDamaged(StorageException cause) {
-        try {
-            Files.writeString(directory.resolve(DAMAGE_MARKER_FILE), cause.getMessage() + "\n");
-        } catch (IOException exception) {
-            return new UncheckedIOException("Cannot mark directory=" + directory + " as damaged", exception);
-        }
+        writeMarker(DAMAGE_MARKER_FILE, cause);
         return new RestartRequiredException(
                 "The store in directory=" + directory + " is damaged; the next start replaces it from its peers",
                 cause);
+    }
+
+    private void writeMarker(String fileName, StorageException cause) {
+        try {
+            Files.writeString(directory.resolve(fileName), cause.getMessage() + "\n");
+        } catch (IOException exception) {
+            throw new UncheckedIOException("Cannot write marker=" + fileName + " in directory=" + directory, exception);
+        }
     }
 
     private static final class RocksDbSnapshot extends RocksDbReader implements Snapshot {

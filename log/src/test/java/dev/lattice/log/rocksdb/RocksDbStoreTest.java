@@ -18,10 +18,16 @@ import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RocksDbStoreTest {
+    /** RocksDB opens 16 table files at its start, and the others on demand. */
+    private static final int TABLE_COUNT = 24;
+
     @TempDir
     private Path directory;
 
@@ -128,6 +134,90 @@ class RocksDbStoreTest {
         }
         try (var store = openStore()) {
             assertThat(scanValues(store, 0, 9)).containsExactly(10);
+        }
+    }
+
+    @Test
+    void reportsFailedBlockReadAsCorruption() throws IOException {
+        try (var store = openStoreWithUnreadableTables()) {
+            assertThatThrownBy(() -> scanValues(store, 0, TABLE_COUNT))
+                    .hasMessageContaining("pread")
+                    .isInstanceOfSatisfying(
+                            StorageException.class,
+                            exception -> assertThat(exception.isCorruption()).isTrue());
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void startAfterReadErrorOfCompactionRefusesOnlyLastingDamage(boolean isDamageLasting) throws IOException {
+        try (var store = openStoreWithUnreadableTables()) {
+            assertThatThrownBy(() -> store.compactRange(toBytes(0), toBytes(TABLE_COUNT)))
+                    .hasMessageContaining("pread");
+            assertThatThrownBy(() -> store.write(new WriteBatch(), true)).isInstanceOf(RestartRequiredException.class);
+        }
+        for (Path table : listTables()) {
+            Files.delete(table);
+            Files.move(directory.resolve(table.getFileName()), table);
+        }
+
+        if (isDamageLasting) {
+            try (var channel = FileChannel.open(listTables().get(0), StandardOpenOption.WRITE)) {
+                channel.write(ByteBuffer.allocate(16), 500);
+            }
+            assertThatThrownBy(() -> openStore().close())
+                    .isInstanceOfSatisfying(
+                            StorageException.class,
+                            exception -> assertThat(exception.isCorruption()).isTrue());
+        } else {
+            try (var store = openStore()) {
+                assertThat(scanValues(store, 0, TABLE_COUNT)).hasSize(TABLE_COUNT);
+            }
+        }
+    }
+
+    /** Replaces each table file by a link to a directory of the same size, which the system opens but does not read. */
+    private RocksDbStore openStoreWithUnreadableTables() throws IOException {
+        Path unreadable = Files.createDirectory(directory.resolve("unreadable"));
+        for (int index = 0; index < 200 && Files.size(unreadable) < 4096; index++) {
+            Files.createFile(unreadable.resolve("x".repeat(100) + index));
+        }
+        try (var store = openStore()) {
+            for (int key = 0; key < TABLE_COUNT; key++) {
+                writeTable(store, key, Files.size(unreadable));
+            }
+        }
+        RocksDbStore store = openStore();
+        for (Path table : listTables()) {
+            Files.move(table, directory.resolve(table.getFileName()));
+            Files.createSymbolicLink(table, unreadable);
+        }
+        return store;
+    }
+
+    /** Adjusts the value of {@code key} until its table file has {@code tableBytes}. */
+    private static void writeTable(RocksDbStore store, int key, long tableBytes) {
+        long valueBytes = tableBytes / 2;
+        for (int attempt = 0; attempt < 20; attempt++) {
+            var value = new byte[Math.toIntExact(valueBytes)];
+            new SplittableRandom(1).nextBytes(value);
+            store.write(new WriteBatch().put(toBytes(key), value), true);
+            store.compactRange(toBytes(key), toBytes(key));
+            long actualBytes = store.database.getLiveFilesMetaData().stream()
+                    .filter(table -> table.smallestKey()[0] == key)
+                    .mapToLong(table -> table.size())
+                    .sum();
+            if (actualBytes == tableBytes) {
+                return;
+            }
+            valueBytes += tableBytes - actualBytes;
+        }
+        throw new AssertionError("No value gives a table of tableBytes=" + tableBytes);
+    }
+
+    private List<Path> listTables() throws IOException {
+        try (Stream<Path> files = Files.list(directory.resolve("store"))) {
+            return files.filter(file -> file.toString().endsWith(".sst")).toList();
         }
     }
 
