@@ -4,6 +4,7 @@ import dev.lattice.coordination.ClusterView;
 import dev.lattice.coordination.NodeView;
 import dev.lattice.coordination.zookeeper.MemberAddress;
 import dev.lattice.coordination.zookeeper.MemberReport;
+import dev.lattice.protocol.cluster.NodeIntent;
 import dev.lattice.protocol.cluster.NodeRelease;
 import dev.lattice.protocol.cluster.NodeStatus;
 import java.util.ArrayList;
@@ -37,7 +38,12 @@ record ClusterReleases(List<Node> nodes, List<String> silentNodes) {
                 nodes.add(new Node("coordinator", member.toString(), report.release()));
             }
         }
-        cluster.findMissingNodes().forEach(nodeId -> silentNodes.add("sequencer " + nodeId));
+        List<String> missingIds = cluster.findMissingNodes();
+        // A drained sequencer is not missing, but it will return.
+        cluster.nodes().values().stream()
+                .filter(node -> missingIds.contains(node.getId())
+                        || (!node.isLive() && node.action() == NodeIntent.Action.DRAIN))
+                .forEach(node -> silentNodes.add("sequencer " + node.getId()));
         List<NodeStatus> statuses = cluster.nodes().values().stream()
                 .map(NodeView::getLiveStatus)
                 .flatMap(status -> status.stream())

@@ -48,6 +48,15 @@ class ClusterReleasesTest {
                 .isEmpty();
     }
 
+    @Test
+    void namesDrainedSequencerThatIsStopped() {
+        assertThat(listObstacles(
+                        Map.of(MEMBERS.get(0), createReport(NEW), MEMBERS.get(1), createReport(NEW)),
+                        createSequencer("a", Action.DRAIN, Liveness.STABLE, NEW, Map.of()),
+                        createSequencer("b", Action.DRAIN, Liveness.SILENT, OLD, Map.of())))
+                .containsExactly("sequencer b does not report its release");
+    }
+
     private static List<String> listObstacles(Map<MemberAddress, MemberReport> reports, NodeView... sequencers) {
         return ClusterReleases.collectReleases(
                         MEMBERS, reports, ClusterView.fromRecords(List.of(sequencers), Map.of(), Map.of()))
