@@ -5,7 +5,7 @@ repeated the command, which skipped the contract and exited with 0.
 
 **Cause.** The owner took every tombstone for that of the backup's document.
 
-**Fix.** A tombstone keeps its document's nonce, and the owner compares it as it does for a live document. With another nonce the restore fails, and
-says to restore into a new cluster. Overwriting the tombstone would break the promise that a deleted ID stays deleted.
+**Fix.** A tombstone keeps its document's nonce, and the owner compares it as it does for a live document. With another nonce the command restores the other
+documents, names this one and fails. Overwriting the tombstone would break the promise that a deleted ID stays deleted.
 
 **Test.** `RestorationTest.refusesTombstoneOfAnotherDocument`; `keepsDeletionOfRestoredDocument` holds the other case.

@@ -20,9 +20,16 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Opens the data directories and a backup that release 0.1.0 wrote. Never regenerate a fixture to make this pass. */
+/** Opens the data directories and a backup that earlier releases wrote. Never regenerate a fixture to make this pass. */
 class StoredFormatTest {
     private static final Path FIXTURE = Path.of("src", "test", "resources", "format-1.zip");
+
+    /**
+     * A cluster of 0.3.0 and the backup that it was restored from. On sequencers 2 and 3, the documents "frozen", "marked" and
+     * "deleted" have heads with {@code seq=0}.
+     */
+    private static final Path LOST_HEADS_FIXTURE = FIXTURE.resolveSibling("lost-heads.zip");
+
     private static final int SHARD_COUNT = 2;
     private static final List<String> DATA_PATHS =
             List.of("created", "backup", "coordinator-1", "sequencer-1", "sequencer-2", "sequencer-3");
@@ -38,6 +45,12 @@ class StoredFormatTest {
         try (var cluster = new TestCluster(directory, 1, SHARD_COUNT, StoredFormatTest::replaceStoredAddresses)) {
             assertFixtureContent(cluster);
             assertThat(cluster.readText("journaled")).isEqualTo("not yet applied\n");
+            assertThat(cluster.sendRequest("GET", "contract/authors", "").status())
+                    .isEqualTo(200);
+            assertThat(cluster.sendRequest("GET", "absent/authors", "").status())
+                    .isEqualTo(404);
+            assertThat(cluster.sendRequest("GET", "deleted/authors", "").status())
+                    .isEqualTo(410);
             cluster.runAdmin("verify").assertSuccess("VERIFIED: 4 documents");
         }
     }
@@ -67,6 +80,48 @@ class StoredFormatTest {
         try (var cluster = new TestCluster(directory, 1, SHARD_COUNT)) {
             cluster.runAdmin("restore", directory.resolve("backup").toString()).assertSuccess("Restored 3 documents");
             assertFixtureContent(cluster);
+        }
+    }
+
+    @Test
+    void clusterAtEarlierLevelRefusesLaterBackup() throws Exception {
+        extractFixture(
+                DATA_PATHS.stream().filter(path -> !path.equals("backup")).toList());
+        extractFixture(LOST_HEADS_FIXTURE, List.of("backup"));
+
+        try (var cluster = new TestCluster(directory, 1, SHARD_COUNT, StoredFormatTest::replaceStoredAddresses)) {
+            cluster.runAdmin("restore", directory.resolve("backup").toString())
+                    .assertFailure("The backup needs featureLevel=3, but the cluster has featureLevel=1");
+        }
+    }
+
+    @Test
+    void servesRestoredDocumentsWhoseHeadsWereLost() throws Exception {
+        extractFixture(LOST_HEADS_FIXTURE, DATA_PATHS);
+        try (var cluster = new TestCluster(directory, 1, SHARD_COUNT, StoredFormatTest::replaceStoredAddresses)) {
+            cluster.runAdmin("verify").assertSuccess("VERIFIED: 4 documents");
+            cluster.getCluster().stopNode("sequencer-1");
+
+            for (String documentId : List.of("frozen", "marked", "intact")) {
+                assertThat(cluster.readText(documentId)).isEqualTo(CONTRACT_TEXT);
+                assertThat(cluster.readText(documentId + "?seq=1")).isEqualTo("Pay 100\n");
+                assertThat(cluster.sendRequest("PUT", documentId, "").status()).isEqualTo(409);
+            }
+            assertThat(cluster.sendRequest("GET", "frozen/freeze", "")
+                            .body()
+                            .path("seq")
+                            .asLong())
+                    .isEqualTo(2);
+            assertThat(cluster.sendRequest("GET", "marked/conflicts", "").body().findValuesAsText("id"))
+                    .containsExactly("7");
+            assertThat(cluster.sendRequest("GET", "deleted", "").status()).isEqualTo(410);
+            cluster.submitEditWithGeneration("marked", "b", 1, 2, "[{\"insert\":\"Now \"}]");
+            cluster.runAdmin("restore", directory.resolve("backup").toString()).assertSuccess("Restored 4 documents");
+            assertThat(cluster.readText("marked")).isEqualTo("Now " + CONTRACT_TEXT);
+            cluster.runAdmin("backup", directory.resolve("later").toString()).assertSuccess("Backed up 4 documents");
+
+            cluster.startNodes("sequencer-1");
+            cluster.runAdmin("verify").assertSuccess("VERIFIED: 4 documents");
         }
     }
 
@@ -156,7 +211,11 @@ class StoredFormatTest {
     }
 
     private void extractFixture(List<String> paths) throws IOException {
-        try (FileSystem archive = FileSystems.newFileSystem(FIXTURE)) {
+        extractFixture(FIXTURE, paths);
+    }
+
+    private void extractFixture(Path fixture, List<String> paths) throws IOException {
+        try (FileSystem archive = FileSystems.newFileSystem(fixture)) {
             copyFiles(archive.getPath("/"), directory, paths);
         }
     }

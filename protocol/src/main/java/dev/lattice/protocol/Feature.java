@@ -28,6 +28,8 @@ public enum Feature {
     PRESENCE_LISTS(3),
     /** The owner logs the outcome of a write under its {@link RequestKey}. */
     REQUEST_KEYS(4),
+    /** An owner that has rebuilt a lost head logs that the document has a new generation. */
+    NONCE_RESETS(4),
     /** EDITS leaves the heartbeat interval as it is. */
     STABLE_HEARTBEAT_INTERVAL(3),
     /** A stored mark has the context of its deleted passage, and the readers of its wordings. */

@@ -9,6 +9,9 @@ public interface LinkListener {
     /** {@code frame} is valid only during the call. A {@code MalformedDataException} closes the link with {@link #onClose}. */
     void onFrame(Link link, ByteReader frame);
 
+    /** Bytes have arrived, which may be only a part of a frame. Simulated links deliver whole frames, and do not call this. */
+    default void onBytesReceived(Link link) {}
+
     /** The send buffer, which was full, has room again. */
     default void onWritable(Link link) {}
 

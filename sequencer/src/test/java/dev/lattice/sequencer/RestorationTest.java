@@ -2,17 +2,24 @@ package dev.lattice.sequencer;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.lattice.log.EntryApplier;
 import dev.lattice.ot.Delta;
 import dev.lattice.protocol.Entry;
 import dev.lattice.protocol.ErrorCode;
 import dev.lattice.protocol.codec.ByteReader;
+import dev.lattice.protocol.codec.ByteWriter;
 import dev.lattice.protocol.codec.DeltaCodec;
 import dev.lattice.protocol.link.DocumentRequest;
+import dev.lattice.runtime.storage.KeyValueStore;
+import dev.lattice.runtime.storage.WriteBatch;
 import dev.lattice.sequencer.admin.AdminRequest;
 import dev.lattice.sequencer.store.DocumentHead;
+import dev.lattice.sequencer.store.DocumentReader;
 import dev.lattice.sequencer.store.DocumentValue;
 import dev.lattice.sequencer.store.LogRecord;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -72,6 +79,36 @@ class RestorationTest {
         assertThat(sendPart()).isEqualTo(false);
         assertThat(FakeGateway.getErrorCode(gateway.call(DOCUMENT_ID, new DocumentRequest.ReadContent(0))))
                 .isEqualTo(ErrorCode.DOCUMENT_DELETED);
+    }
+
+    @Test
+    void ownerWithLostHeadMakesItsGenerationThatOfIntactReplicas() {
+        sendPart();
+        applyEntries();
+        KeyValueStore store = fixture.disk.getStore();
+        DocumentHead intactHead = new DocumentReader(store, 0, DOCUMENT_ID, List.of()).readHead();
+        byte[] metadataKey = new ByteWriter()
+                .writeRaw(EntryApplier.createKeyPrefix(0))
+                .writeRaw((DOCUMENT_ID + "\0m").getBytes(StandardCharsets.UTF_8))
+                .toByteArray();
+        // Format 1, an absent head and an initial snapshot schedule.
+        store.write(new WriteBatch().put(metadataKey, Arrays.copyOf(new byte[] {1}, 16)), true);
+        fixture.clusterLevel.raiseTo(3);
+        long generation = gateway.readContent(DOCUMENT_ID, 0).generation();
+        assertThat(fixture.log.getRecordCount()).isEqualTo(1);
+
+        fixture.clusterLevel.raiseTo(4);
+        fixture.log.appliesEntries = false;
+        assertThat(gateway.readText(DOCUMENT_ID)).isEqualTo("restored\n");
+        fixture.runForMillis(100);
+        LogRecord reset =
+                LogRecord.decode(fixture.log.listUnappliedEntries(0).get(0).payload());
+        applyEntries();
+
+        assertThat(intactHead.applyRecord(reset).computeGeneration(FakeLog.CONFIG.clusterId(), 0))
+                .isEqualTo(generation);
+        assertThat(gateway.readContent(DOCUMENT_ID, 0).generation()).isEqualTo(generation);
+        assertThat(fixture.log.getRecordCount()).isEqualTo(2);
     }
 
     /** Returns whether the part was appended, or an error code. */

@@ -7,6 +7,7 @@ import dev.lattice.ot.Delta;
 import dev.lattice.protocol.Entry;
 import dev.lattice.protocol.codec.DeltaCodec;
 import dev.lattice.sequencer.store.LogRecord;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -55,6 +56,18 @@ class StandbyTest {
         fixture.log.resetCount++;
 
         assertThat(countSnapshotReadsOfTakeover()).isOne();
+    }
+
+    @Test
+    void reportsBadBlockToLog() {
+        fixture.log.appliesEntries = true;
+        fixture.runForMillis(1000);
+        fixture.log.appliesEntries = false;
+        IntStream.range(0, 20).forEach(index -> fixture.disk.corruptStore());
+
+        replicateEdits(300);
+
+        assertThat(fixture.log.corruptionReportCount).isOne();
     }
 
     private void replicateEdits(int editCount) {

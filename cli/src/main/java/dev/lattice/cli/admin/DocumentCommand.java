@@ -1,5 +1,6 @@
 package dev.lattice.cli.admin;
 
+import dev.lattice.cli.backup.RequestFailedException;
 import dev.lattice.cli.backup.SequencerConnection;
 import dev.lattice.coordination.zookeeper.AdminException;
 import dev.lattice.coordination.zookeeper.ClusterAdmin;
@@ -54,7 +55,8 @@ final class DocumentCommand implements Callable<Integer> {
             throw new IllegalArgumentException("documentId='" + documentId + "' is not a valid document ID");
         }
         Ensemble ensemble = cluster.loadEnsemble();
-        try (var admin = new ClusterAdmin(ensemble)) {
+        try (var admin = new ClusterAdmin(ensemble);
+                var loop = new NettyEventLoop("inspection")) {
             ClusterConfig config = admin.readConfig();
             int shard = ClusterConfig.getShard(documentId, config.shardCount());
             ShardRecord record = Objects.requireNonNull(
@@ -63,33 +65,52 @@ final class DocumentCommand implements Callable<Integer> {
             System.out.println("Owner: " + (record.owner().isEmpty() ? "none" : record.owner()));
             System.out.println("Shard: " + shard + ", epoch " + record.epoch());
             System.out.println("Replicas: " + String.join(", ", record.replicas()));
-            ByteReader result = inspectDocument(ensemble, config, record, admin.readTable(MetadataTable.NODES));
+            var network = new NettyNetwork(loop, ensemble.credentials());
+            network.getClusterIdentity().tryBind(config.clusterId());
+            Map<String, Versioned<NodeRecord>> nodes = admin.readTable(MetadataTable.NODES);
+            Function<String, SequencerConnection> connectToNode = nodeId -> new SequencerConnection(
+                    loop, network, Objects.requireNonNull(nodes.get(nodeId)).value());
+            ByteReader result = inspectDocument(record, connectToNode);
             printActivity(result.readList(list -> DocumentActivity.readFrom(list.readDelimited())));
             List<String> silentGateways = result.readList(ByteReader::readString);
             if (!silentGateways.isEmpty()) {
                 System.out.println("\nIncomplete: no answer from " + String.join(", ", silentGateways));
             }
+            System.out.println("\nDocument: " + readStatus(record.owner(), connectToNode));
         }
         return 0;
     }
 
+    private String readStatus(String ownerId, Function<String, SequencerConnection> connectToNode)
+            throws InterruptedException {
+        if (ownerId.isEmpty()) {
+            return "unknown, because its shard has no owner";
+        }
+        try (var owner = connectToNode.apply(ownerId)) {
+            return "exists, at seq="
+                    + owner.sendRequest(new AdminRequest.ReadSeq(documentId)).readVarint();
+        } catch (RequestFailedException failure) {
+            return switch (failure.getCode()) {
+                case DOCUMENT_NOT_FOUND -> "does not exist";
+                case DOCUMENT_DELETED -> "deleted";
+                default -> "unknown. " + failure.getMessage();
+            };
+        } catch (IllegalStateException failure) {
+            return "unknown. " + failure.getMessage();
+        }
+    }
+
     /** Any sequencer can ask the gateways, and the owner may be the cause of the inquiry. */
-    private ByteReader inspectDocument(
-            Ensemble ensemble, ClusterConfig config, ShardRecord shard, Map<String, Versioned<NodeRecord>> nodes)
+    private ByteReader inspectDocument(ShardRecord shard, Function<String, SequencerConnection> connectToNode)
             throws InterruptedException {
         List<String> nodeIds = shard.replicas().stream()
                 .sorted(Comparator.comparing(nodeId -> nodeId.equals(shard.owner())))
                 .toList();
-        try (var loop = new NettyEventLoop("inspection")) {
-            var network = new NettyNetwork(loop, ensemble.credentials());
-            network.getClusterIdentity().tryBind(config.clusterId());
-            for (String nodeId : nodeIds) {
-                NodeRecord node = Objects.requireNonNull(nodes.get(nodeId)).value();
-                try (var connection = new SequencerConnection(loop, network, node)) {
-                    return connection.sendRequest(new AdminRequest.InspectDocument(documentId, maxAge.toMillis()));
-                } catch (IllegalStateException failure) {
-                    System.err.println(failure.getMessage());
-                }
+        for (String nodeId : nodeIds) {
+            try (var connection = connectToNode.apply(nodeId)) {
+                return connection.sendRequest(new AdminRequest.InspectDocument(documentId, maxAge.toMillis()));
+            } catch (IllegalStateException failure) {
+                System.err.println(failure.getMessage());
             }
         }
         throw new AdminException("No replica answers. Each is down, or runs a release before 0.3.0.");

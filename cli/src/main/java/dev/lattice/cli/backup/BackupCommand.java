@@ -3,12 +3,13 @@ package dev.lattice.cli.backup;
 import dev.lattice.protocol.cluster.ClusterConfig;
 import dev.lattice.protocol.cluster.MetadataTable;
 import dev.lattice.protocol.cluster.Revocation;
+import dev.lattice.protocol.cluster.ShardRecord;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Instant;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.Callable;
 import java.util.stream.Stream;
@@ -31,23 +32,20 @@ public final class BackupCommand implements Callable<Integer> {
     public Integer call() throws IOException, InterruptedException {
         try (var cluster = new ClusterAccess(options)) {
             ClusterConfig config = cluster.readConfig();
-            createEmptyDirectory();
+            if (cluster.isRestoreIncomplete()) {
+                throw new IllegalStateException("The cluster's restore is incomplete. Repeat it before a backup.");
+            }
+            BackupManifest.reserveDirectory(directory);
             Instant startedAt = Instant.now();
             List<Long> commitIndexes = cluster.readCommitIndexes(config.shardCount());
-            List<ShardFile.Summary> files =
-                    cluster.processShards("Backing up", config.shardCount(), cluster.retryTask(shard -> {
-                        try (SequencerConnection owner = cluster.connectToOwner(shard)) {
-                            return new ShardFile(directory, shard)
-                                    .writeDocuments(
-                                            new ReplicaReader(owner, shard, commitIndexes.get(shard)),
-                                            cluster::countDocument);
-                        }
-                    }));
+            List<ShardFile.Summary> files = cluster.processShards(
+                    "Backing up", config.shardCount(), shard -> backUpShard(cluster, shard, commitIndexes.get(shard)));
             List<Revocation> revocations = cluster.getAdmin().readTable(MetadataTable.REVOCATIONS).values().stream()
                     .flatMap(bucket -> bucket.value().listRevocations().stream())
                     .toList();
             var manifest = new BackupManifest(
-                    BackupManifest.FORMAT_VERSION,
+                    // The level may have risen during the backup.
+                    BackupManifest.getFormatVersion(cluster.readConfig().featureLevel()),
                     UUID.randomUUID().toString(),
                     config.clusterId(),
                     startedAt.toString(),
@@ -64,13 +62,26 @@ public final class BackupCommand implements Callable<Integer> {
         return 0;
     }
 
-    private void createEmptyDirectory() throws IOException {
-        Files.createDirectories(
-                directory, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
-        try (Stream<Path> files = Files.list(directory)) {
-            if (files.findAny().isPresent()) {
-                throw new IllegalArgumentException(directory + " is not empty");
-            }
-        }
+    /** Reads the owner's replica, or another one if that is unreadable. */
+    private ShardFile.Summary backUpShard(ClusterAccess cluster, int shard, long minIndex)
+            throws IOException, InterruptedException {
+        Map<String, String> readErrorsByNode = new LinkedHashMap<>();
+        return cluster.retryTask(unused -> {
+                    ShardRecord record = cluster.getRecord(shard);
+                    String sourceId = Stream.concat(Stream.of(record.owner()), record.replicas().stream())
+                            .filter(nodeId -> !readErrorsByNode.containsKey(nodeId))
+                            .findFirst()
+                            .orElseThrow(() -> new IllegalStateException(String.join("\n", readErrorsByNode.values())));
+                    try (SequencerConnection source = cluster.connectToNode(sourceId)) {
+                        return new ShardFile(directory, shard)
+                                .writeDocuments(new ReplicaReader(source, shard, minIndex), cluster::countDocument);
+                    } catch (UnreadableReplicaException failure) {
+                        String message = String.valueOf(failure.getMessage());
+                        System.err.println(message);
+                        readErrorsByNode.put(sourceId, message);
+                        throw new RetryableException(message);
+                    }
+                })
+                .processShard(shard);
     }
 }

@@ -2,17 +2,23 @@ package dev.lattice.cli.backup;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import dev.lattice.protocol.FeatureLevel;
 import dev.lattice.protocol.cluster.Revocation;
 import dev.lattice.runtime.disk.FileOperations;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * Describes a backup directory. It is written last, so its presence means that the backup is complete.
  *
+ * @param formatVersion also gives the feature level that the stored values need; see {@link #getFormatVersion}
  * @param startedAt the backup holds every edit that was acknowledged before this time
  * @param shards the file of each shard, in order
  */
@@ -23,15 +29,50 @@ record BackupManifest(
         String startedAt,
         List<Revocation> revocations,
         List<ShardFile.Summary> shards) {
-    static final int FORMAT_VERSION = 2;
+    private static final int FORMAT_VERSION = getFormatVersion(FeatureLevel.HIGHEST);
 
     private static final String FILE_NAME = "manifest.json";
+    private static final String TEMPORARY_FILE_NAME = FILE_NAME + ".tmp";
+    private static final String CHECKSUM_FILE_NAME = "manifest.sha256";
     private static final ObjectMapper JSON = new ObjectMapper();
+
+    /** Format 1 holds values up to feature level 2, format 2 up to level 3, and each later level has its own format. */
+    static int getFormatVersion(int featureLevel) {
+        return Math.max(2, featureLevel - 1);
+    }
+
+    int getRequiredFeatureLevel() {
+        return formatVersion + 1;
+    }
+
+    /** Creates {@code directory} or takes an empty one. The manifest's temporary file excludes any concurrent backup. */
+    static void reserveDirectory(Path directory) throws IOException {
+        Files.createDirectories(
+                directory, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+        Path temporaryFile = directory.resolve(TEMPORARY_FILE_NAME);
+        try {
+            Files.createFile(temporaryFile);
+        } catch (FileAlreadyExistsException exception) {
+            throw new IllegalArgumentException(directory + " is not empty: another backup has begun there", exception);
+        }
+        try (Stream<Path> files = Files.list(directory)) {
+            if (files.count() > 1) {
+                Files.delete(temporaryFile);
+                throw new IllegalArgumentException(directory + " is not empty");
+            }
+        }
+    }
 
     static BackupManifest readManifest(Path directory) throws IOException {
         Path file = directory.resolve(FILE_NAME);
         if (!Files.exists(file)) {
             throw new IllegalArgumentException(file + " does not exist, so " + directory + " is not a complete backup");
+        }
+        // Releases through 0.3.0 wrote no checksum.
+        Path checksumFile = directory.resolve(CHECKSUM_FILE_NAME);
+        if (Files.exists(checksumFile)
+                && !Files.readString(checksumFile, StandardCharsets.ISO_8859_1).equals(ShardFile.computeSha256(file))) {
+            throw new IllegalArgumentException(file + " is damaged: its SHA-256 differs from " + checksumFile);
         }
         JsonNode manifest = JSON.readTree(file.toFile());
         int version = manifest.path("formatVersion").asInt();
@@ -43,9 +84,11 @@ record BackupManifest(
     }
 
     void writeManifest(Path directory) throws IOException {
-        Path temporaryFile = directory.resolve(FILE_NAME + ".tmp");
+        Path temporaryFile = directory.resolve(TEMPORARY_FILE_NAME);
         JSON.writerWithDefaultPrettyPrinter().writeValue(temporaryFile.toFile(), this);
         FileOperations.syncPath(temporaryFile);
+        FileOperations.syncPath(
+                Files.writeString(directory.resolve(CHECKSUM_FILE_NAME), ShardFile.computeSha256(temporaryFile)));
         FileOperations.syncPath(directory);
         Files.move(temporaryFile, directory.resolve(FILE_NAME), StandardCopyOption.ATOMIC_MOVE);
         FileOperations.syncPath(directory);

@@ -72,6 +72,12 @@ final class ClusterAccess implements AutoCloseable {
         return config;
     }
 
+    /** Returns whether a restore is running or was interrupted, so that documents may be missing. */
+    boolean isRestoreIncomplete() {
+        return admin.readTable(MetadataTable.RESTORES).values().stream()
+                .anyMatch(restore -> restore.value().incomplete());
+    }
+
     SequencerConnection connectToOwner(int shard) {
         return connectToNode(getRecord(shard).owner());
     }
@@ -106,18 +112,24 @@ final class ClusterAccess implements AutoCloseable {
 
     /** Returns a task that repeats {@code task} after each {@link RetryableException}, until the retry timeout. */
     <T> ShardTask<T> retryTask(ShardTask<T> task) {
+        return retryTask(task, options.retryTimeout);
+    }
+
+    /** Only failed requests and the delays after them count toward {@code timeout}, however long the transfers take. */
+    static <T> ShardTask<T> retryTask(ShardTask<T> task, Duration timeout) {
         return shard -> {
-            long firstFailureNanos = 0;
-            for (int attempt = 1; ; attempt++) {
+            Duration waitTime = Duration.ZERO;
+            while (true) {
                 try {
                     return task.processShard(shard);
                 } catch (RetryableException failure) {
-                    firstFailureNanos = attempt == 1 ? System.nanoTime() : firstFailureNanos;
-                    if (System.nanoTime() - firstFailureNanos >= options.retryTimeout.toNanos()) {
+                    waitTime = waitTime.plus(failure.getWaitTime());
+                    if (waitTime.compareTo(timeout) >= 0) {
                         throw new IllegalStateException(
                                 "Giving up on shard=" + shard + ". " + failure.getMessage(), failure);
                     }
                     Thread.sleep(RETRY_DELAY.toMillis());
+                    waitTime = waitTime.plus(RETRY_DELAY);
                 }
             }
         };

@@ -1,5 +1,6 @@
 package dev.lattice.cli.backup;
 
+import dev.lattice.protocol.ErrorCode;
 import dev.lattice.protocol.cluster.ClusterConfig;
 import dev.lattice.runtime.storage.KeyValueReader.KeyValue;
 import dev.lattice.sequencer.admin.AdminRequest;
@@ -19,6 +20,7 @@ final class DocumentRestorer implements AutoCloseable {
     private final int shardCount;
     private final Map<String, SequencerConnection> connections = new HashMap<>();
     private final List<KeyValue> partValues = new ArrayList<>();
+    private final List<String> skippedIds = new ArrayList<>();
     private long partBytes;
     private String documentId = "";
     private long nonce;
@@ -31,7 +33,8 @@ final class DocumentRestorer implements AutoCloseable {
         this.shardCount = shardCount;
     }
 
-    void restoreFile(ShardFile file) throws IOException, InterruptedException {
+    /** Returns the IDs that it has skipped because other documents have them. */
+    List<String> restoreFile(ShardFile file) throws IOException, InterruptedException {
         // A document's first part needs its nonce, which follows its history.
         var nonces = new ArrayDeque<Long>();
         file.readValues(value -> value.decodeHead().ifPresent(head -> nonces.add(head.nonce())));
@@ -49,6 +52,7 @@ final class DocumentRestorer implements AutoCloseable {
             partBytes += value.countBytes();
         });
         commitPart(true);
+        return skippedIds;
     }
 
     /** Each part must commit before the next is appended. */
@@ -78,6 +82,12 @@ final class DocumentRestorer implements AutoCloseable {
         } catch (RetryableException failure) {
             close();
             throw failure;
+        } catch (RequestFailedException failure) {
+            if (failure.getCode() != ErrorCode.DOCUMENT_EXISTS) {
+                throw failure;
+            }
+            skippedIds.add(documentId);
+            return false;
         }
     }
 }

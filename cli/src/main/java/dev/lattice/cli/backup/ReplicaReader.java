@@ -2,6 +2,7 @@ package dev.lattice.cli.backup;
 
 import dev.lattice.log.LogEntry;
 import dev.lattice.log.storage.EntryBatch;
+import dev.lattice.protocol.codec.ByteReader;
 import dev.lattice.sequencer.admin.AdminRequest;
 import dev.lattice.sequencer.store.DocumentValue;
 import dev.lattice.sequencer.store.LogRecord;
@@ -16,17 +17,19 @@ import org.jspecify.annotations.Nullable;
 /** Reads the documents of one replica, in ID order, as they were at one log position. */
 final class ReplicaReader {
     private final SequencerConnection connection;
+    private final int shard;
     private final long appliedIndex;
     private final ArrayDeque<DocumentValue> values = new ArrayDeque<>();
     private String lastDocumentId = "";
+    private String lastReceivedDocumentId = "";
     private boolean exhausted;
 
     /** Throws a {@link RetryableException} unless the replica has applied {@code minIndex}, which takes a few seconds. */
     ReplicaReader(SequencerConnection connection, int shard, long minIndex) throws InterruptedException {
         this.connection = connection;
-        this.appliedIndex = connection
-                .sendRequest(new AdminRequest.OpenSnapshot(shard, minIndex))
-                .readVarint();
+        this.shard = shard;
+        this.appliedIndex =
+                sendRead(new AdminRequest.OpenSnapshot(shard, minIndex)).readVarint();
     }
 
     String getNodeId() {
@@ -41,10 +44,10 @@ final class ReplicaReader {
     @Nullable
     String peekDocumentId() throws InterruptedException {
         if (values.isEmpty() && !exhausted) {
-            values.addAll(connection
-                    .sendRequest(new AdminRequest.ReadValues())
+            values.addAll(sendRead(new AdminRequest.ReadValues())
                     .readList(reader -> DocumentValue.fromStored(StoredDocument.readValue(reader))));
             exhausted = values.isEmpty();
+            lastReceivedDocumentId = exhausted ? "" : values.getLast().documentId();
         }
         return exhausted ? null : values.element().documentId();
     }
@@ -67,7 +70,7 @@ final class ReplicaReader {
             boolean isUnfinished = !value.documentId().equals(lastDocumentId)
                     && (value.isContentPart()
                             || value.decodeHead()
-                                    .filter(head -> !head.exists() && !head.stopped())
+                                    .filter(head -> !head.exists() && !head.stopped() && !head.deleted())
                                     .isPresent());
             if (!isUnfinished) {
                 lastDocumentId = value.documentId();
@@ -81,7 +84,7 @@ final class ReplicaReader {
     NavigableMap<String, List<LogEntry>> readLog(long afterIndex) throws InterruptedException {
         NavigableMap<String, List<LogEntry>> entriesByDocument = new TreeMap<>();
         for (long index = afterIndex; index < appliedIndex; ) {
-            EntryBatch batch = EntryBatch.readFrom(connection.sendRequest(new AdminRequest.ReadLog(index)));
+            EntryBatch batch = EntryBatch.readFrom(sendRead(new AdminRequest.ReadLog(index)));
             for (LogEntry entry : batch.getUserEntries()) {
                 entriesByDocument
                         .computeIfAbsent(
@@ -91,5 +94,15 @@ final class ReplicaReader {
             index = batch.getLastIndex();
         }
         return entriesByDocument;
+    }
+
+    private ByteReader sendRead(AdminRequest request) throws InterruptedException {
+        try {
+            return connection.sendRequest(request);
+        } catch (RequestFailedException failure) {
+            String location = lastReceivedDocumentId.isEmpty() ? "" : " at or after document " + lastReceivedDocumentId;
+            throw new UnreadableReplicaException(
+                    getNodeId(), "Shard " + shard + " is unreadable" + location + ". " + failure.getMessage(), failure);
+        }
     }
 }

@@ -28,6 +28,11 @@ public final class RestoreCommand implements Callable<Integer> {
         BackupManifest manifest = BackupManifest.readManifest(directory);
         try (var cluster = new ClusterAccess(options)) {
             ClusterConfig config = cluster.readConfig();
+            if (config.featureLevel() < manifest.getRequiredFeatureLevel()) {
+                throw new IllegalArgumentException(
+                        "The backup needs featureLevel=%d, but the cluster has featureLevel=%d. Raise it, or restore into a new cluster."
+                                .formatted(manifest.getRequiredFeatureLevel(), config.featureLevel()));
+            }
             cluster.processShards("Checking files", manifest.shards().size(), shard -> {
                 new ShardFile(directory, shard).verifyChecksum(manifest.shards().get(shard));
                 return true;
@@ -35,17 +40,29 @@ public final class RestoreCommand implements Callable<Integer> {
             reserveCluster(cluster, config, manifest);
             cluster.getAdmin().markShardsRestored();
             manifest.revocations().forEach(cluster.getAdmin()::storeRevocation);
-            cluster.processShards("Restoring", manifest.shards().size(), shard -> {
-                try (var writer = new DocumentRestorer(cluster, config.shardCount())) {
-                    writer.restoreFile(new ShardFile(directory, shard));
-                }
-                return true;
-            });
+            List<List<String>> skippedIds =
+                    cluster.processShards("Restoring", manifest.shards().size(), shard -> {
+                        try (var writer = new DocumentRestorer(cluster, config.shardCount())) {
+                            return writer.restoreFile(new ShardFile(directory, shard));
+                        }
+                    });
             // A restored document can be opened once its owner has applied it.
             readFirstDocumentIds(cluster, config, "Waiting for the owners");
+            cluster.getAdmin()
+                    .putRecord(
+                            MetadataTable.RESTORES, RestoreRecord.KEY, new RestoreRecord(manifest.backupId(), false));
+            requireNoSkippedDocument(skippedIds.stream().flatMap(List::stream).toList());
         }
         System.out.printf("Restored %d documents as of %s.%n", manifest.countDocuments(), manifest.startedAt());
         return 0;
+    }
+
+    private static void requireNoSkippedDocument(List<String> documentIds) {
+        if (!documentIds.isEmpty()) {
+            throw new IllegalStateException(
+                    "Restored all documents but " + documentIds
+                            + ", each of which was created during the restore. To get them, restore into a new cluster before its gateways start.");
+        }
     }
 
     /** Records that this backup is being restored, unless the cluster holds anything else. */
@@ -54,7 +71,7 @@ public final class RestoreCommand implements Callable<Integer> {
         if (config.clusterId() == manifest.clusterId()) {
             throw new IllegalArgumentException("The backup was taken from this cluster. Restore it into a new one.");
         }
-        var record = new RestoreRecord(manifest.backupId());
+        var record = new RestoreRecord(manifest.backupId(), true);
         if (!cluster.getAdmin().readTable(MetadataTable.RESTORES).containsKey(RestoreRecord.KEY)) {
             List<String> documentIds = readFirstDocumentIds(cluster, config, "Checking the cluster");
             if (!documentIds.isEmpty()) {
@@ -63,7 +80,7 @@ public final class RestoreCommand implements Callable<Integer> {
             }
         }
         RestoreRecord stored = cluster.getAdmin().putRecordIfAbsent(MetadataTable.RESTORES, RestoreRecord.KEY, record);
-        if (!stored.equals(record)) {
+        if (!stored.backupId().equals(record.backupId())) {
             throw new IllegalArgumentException("The cluster holds another backup, with backupId=" + stored.backupId()
                     + ". Restore into a new one.");
         }

@@ -14,16 +14,22 @@ import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /** A blocking admin link to one sequencer, for one thread. */
 public final class SequencerConnection implements AutoCloseable {
-    private static final Duration RESPONSE_TIMEOUT = Duration.ofSeconds(15);
+    private static final Duration POLL_INTERVAL = Duration.ofSeconds(1);
+    private static final int MAX_IDLE_POLL_COUNT = 15;
     private static final byte[] CLOSED = {};
 
     private final EventLoop loop;
     private final String nodeId;
     private final Throttle throttle;
+    private final Duration pollInterval;
     private final Link link;
+
+    /** Confined to the event loop. */
+    private long readCount;
     /** Holds one response, and the closure after it. */
     private final BlockingQueue<byte[]> responses = new ArrayBlockingQueue<>(2);
 
@@ -33,10 +39,20 @@ public final class SequencerConnection implements AutoCloseable {
     }
 
     SequencerConnection(EventLoop loop, Network network, NodeRecord node, Throttle throttle) {
+        this(loop, network, node, throttle, POLL_INTERVAL);
+    }
+
+    SequencerConnection(EventLoop loop, Network network, NodeRecord node, Throttle throttle, Duration pollInterval) {
+        this.pollInterval = pollInterval;
         this.loop = loop;
         this.nodeId = node.nodeId();
         this.throttle = throttle;
         var listener = new LinkListener() {
+            @Override
+            public void onBytesReceived(Link source) {
+                readCount++;
+            }
+
             @Override
             public void onFrame(Link source, ByteReader frame) {
                 responses.add(frame.readRaw(frame.getRemainingBytes()));
@@ -60,9 +76,11 @@ public final class SequencerConnection implements AutoCloseable {
     public ByteReader sendRequest(AdminRequest request) throws InterruptedException {
         byte[] frame = request.toBytes();
         loop.execute(() -> link.send(writer -> writer.writeRaw(frame)));
-        byte[] response = responses.poll(RESPONSE_TIMEOUT.toNanos(), TimeUnit.NANOSECONDS);
+        long startNanos = System.nanoTime();
+        byte[] response = waitForResponse();
+        Duration waitTime = Duration.ofNanos(System.nanoTime() - startNanos);
         if (response == null || response.length == 0) {
-            throw new RetryableException("Sequencer " + nodeId + " does not answer");
+            throw new RetryableException("Sequencer " + nodeId + " does not answer", waitTime);
         }
         throttle.waitForBytes((long) frame.length + response.length);
         var reader = new ByteReader(response);
@@ -72,12 +90,29 @@ public final class SequencerConnection implements AutoCloseable {
         var failure = (DocumentResponse.Failure) DocumentResponse.readFrom(reader);
         String message = "Sequencer " + nodeId + ": " + failure.message();
         throw failure.code().isRetryable() && failure.code() != ErrorCode.INTERNAL_ERROR
-                ? new RetryableException(message)
-                : new IllegalStateException(message);
+                ? new RetryableException(message, waitTime)
+                : new RequestFailedException(message, failure.code());
     }
 
     @Override
     public void close() {
         loop.execute(link::close);
+    }
+
+    /** Returns null once the link has been idle for the timeout. On a slow link, one large value takes longer than that. */
+    private byte @Nullable [] waitForResponse() throws InterruptedException {
+        long previousTrafficCount = -1;
+        for (int idlePollCount = 0; idlePollCount < MAX_IDLE_POLL_COUNT; ) {
+            byte[] response = responses.poll(pollInterval.toNanos(), TimeUnit.NANOSECONDS);
+            if (response != null) {
+                return response;
+            }
+            long trafficCount = CompletableFuture.supplyAsync(
+                            () -> readCount + link.countSegments().sentCount(), loop::execute)
+                    .join();
+            idlePollCount = trafficCount == previousTrafficCount ? idlePollCount + 1 : 1;
+            previousTrafficCount = trafficCount;
+        }
+        return null;
     }
 }

@@ -49,16 +49,20 @@ record ShardFile(Path path) {
         try (var output = new DataOutputStream(
                 new BufferedOutputStream(new GZIPOutputStream(Files.newOutputStream(path), BUFFER_BYTES)))) {
             String documentId = "";
+            boolean hasHead = true;
             for (DocumentValue value = replica.readNextValue(); value != null; value = replica.readNextValue()) {
                 if (value.isRestoringMarker()) {
                     throw new IllegalStateException(
                             "Cannot back up document " + value.documentId() + ": its restore is incomplete");
                 }
                 if (!value.documentId().equals(documentId)) {
+                    requireHead(documentId, hasHead);
+                    hasHead = false;
                     documentId = value.documentId();
                     documentCount++;
                     onDocumentWritten.run();
                 }
+                hasHead |= value.decodeHead().isPresent();
                 byte[] encoded = new ByteWriter()
                         .writeString(documentId)
                         .writeList(List.of(value.value()), StoredDocument::writeValue)
@@ -66,14 +70,23 @@ record ShardFile(Path path) {
                 output.writeInt(encoded.length);
                 output.write(encoded);
             }
+            requireHead(documentId, hasHead);
             output.writeInt(0);
         }
         FileOperations.syncPath(path);
-        return new Summary(documentCount, Files.size(path), computeSha256());
+        return new Summary(documentCount, Files.size(path), computeSha256(path));
+    }
+
+    /** A file with a document that lacks its head could not be restored. */
+    private static void requireHead(String documentId, boolean hasHead) {
+        if (!hasHead) {
+            throw new IllegalStateException(
+                    "Cannot back up document " + documentId + ": it has no head; run 'lattice admin verify'");
+        }
     }
 
     void verifyChecksum(Summary expected) throws IOException {
-        if (!Files.exists(path) || !computeSha256().equals(expected.sha256())) {
+        if (!Files.exists(path) || !computeSha256(path).equals(expected.sha256())) {
             throw new IllegalArgumentException(path + " is missing or damaged: expected sha256=" + expected.sha256());
         }
     }
@@ -105,7 +118,7 @@ record ShardFile(Path path) {
         return value;
     }
 
-    private String computeSha256() throws IOException {
+    static String computeSha256(Path path) throws IOException {
         try (var file = Files.newInputStream(path)) {
             var input = new DigestInputStream(file, Sha256.createDigest());
             input.transferTo(OutputStream.nullOutputStream());

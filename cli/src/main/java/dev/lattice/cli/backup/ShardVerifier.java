@@ -15,7 +15,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,7 +27,7 @@ import org.jspecify.annotations.Nullable;
 final class ShardVerifier {
     private static final int MAX_PROBLEM_COUNT = 100;
 
-    /** The first problems of a shard, each of which names its document. */
+    /** The first problems of a shard, each of which names its document or replica. */
     record Result(long documentCount, List<String> problems) {}
 
     private final ClusterAccess cluster;
@@ -36,11 +38,34 @@ final class ShardVerifier {
         this.cluster = cluster;
     }
 
+    /** Reports each unreadable replica, and compares the others. */
     static Result verifyShard(ClusterAccess cluster, int shard, long minIndex)
             throws IOException, InterruptedException {
+        Map<String, String> readErrorsByNode = new LinkedHashMap<>();
+        while (true) {
+            try {
+                Result result = cluster.retryTask(
+                                unused -> verifyReplicas(cluster, shard, minIndex, readErrorsByNode.keySet()))
+                        .processShard(shard);
+                return new Result(
+                        result.documentCount(),
+                        Stream.concat(readErrorsByNode.values().stream(), result.problems().stream())
+                                .toList());
+            } catch (UnreadableReplicaException failure) {
+                readErrorsByNode.put(failure.getNodeId(), failure.getMessage());
+            }
+        }
+    }
+
+    private static Result verifyReplicas(ClusterAccess cluster, int shard, long minIndex, Set<String> skippedNodeIds)
+            throws IOException, InterruptedException {
         List<SequencerConnection> connections = cluster.getRecord(shard).replicas().stream()
+                .filter(nodeId -> !skippedNodeIds.contains(nodeId))
                 .map(cluster::connectToNode)
                 .toList();
+        if (connections.isEmpty()) {
+            return new Result(0, List.of());
+        }
         try {
             var verifier = new ShardVerifier(cluster);
             for (SequencerConnection connection : connections) {
@@ -80,15 +105,19 @@ final class ShardVerifier {
     /** Returns false if the replicas have at most the parts of an unfinished creation under {@code documentId}. */
     private boolean compareDocument(String documentId, List<LogEntry> recentEntries)
             throws IOException, InterruptedException {
-        Map<DocumentAudit, List<String>> nodesByAudit = new LinkedHashMap<>();
+        Map<String, DocumentAudit> auditsByNode = new LinkedHashMap<>();
         for (ReplicaReader replica : replicas) {
             try (var spillFile = new SpillFile()) {
                 auditDocument(replica, replica.readDocument(documentId, spillFile::storeValue), recentEntries)
-                        .ifPresent(audit -> nodesByAudit
-                                .computeIfAbsent(audit, key -> new ArrayList<>())
-                                .add(replica.getNodeId()));
+                        .ifPresent(audit -> auditsByNode.put(replica.getNodeId(), audit));
             }
         }
+        if (auditsByNode.values().stream().anyMatch(audit -> audit.head().isNonceUnknown())) {
+            auditsByNode.replaceAll((nodeId, audit) -> audit.keepRebuiltFields());
+        }
+        Map<DocumentAudit, List<String>> nodesByAudit = new LinkedHashMap<>();
+        auditsByNode.forEach((nodeId, audit) ->
+                nodesByAudit.computeIfAbsent(audit, key -> new ArrayList<>()).add(nodeId));
         if (nodesByAudit.size() > 1) {
             addProblem(
                     documentId,

@@ -1,6 +1,7 @@
 package dev.lattice.cli.backup;
 
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
@@ -9,7 +10,7 @@ import picocli.CommandLine.Mixin;
 @Command(
         name = "verify",
         description =
-                "Compares the replicas of every document, and each snapshot with a replay of the history. Changes nothing.")
+                "Compares the replicas of every document, and each snapshot with a replay of the history. Changes no document.")
 public final class VerifyCommand implements Callable<Integer> {
     @Mixin
     private TransferOptions options;
@@ -17,16 +18,19 @@ public final class VerifyCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException, InterruptedException {
         List<ShardVerifier.Result> results;
+        List<String> problems = new ArrayList<>();
         try (var cluster = new ClusterAccess(options)) {
             int shardCount = cluster.readConfig().shardCount();
+            if (cluster.isRestoreIncomplete()) {
+                problems.add("The cluster's restore is incomplete, so documents may be missing. Repeat it.");
+            }
             List<Long> commitIndexes = cluster.readCommitIndexes(shardCount);
             results = cluster.processShards(
                     "Verifying",
                     shardCount,
                     cluster.retryTask(shard -> ShardVerifier.verifyShard(cluster, shard, commitIndexes.get(shard))));
         }
-        List<String> problems =
-                results.stream().flatMap(result -> result.problems().stream()).toList();
+        results.forEach(result -> problems.addAll(result.problems()));
         problems.forEach(System.out::println);
         System.out.printf(
                 "%s: %d documents, %d problems.%n",

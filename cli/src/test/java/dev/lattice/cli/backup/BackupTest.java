@@ -341,13 +341,15 @@ class BackupTest {
                 .redirectOutput(ProcessBuilder.Redirect.DISCARD)
                 .start();
         try {
-            while (restore.isAlive() && target.runAdmin("verify").exitCode() == 0) {
+            while (restore.isAlive()
+                    && !target.runAdmin("verify").output().contains("Document large: its restore is incomplete")) {
                 Thread.sleep(100);
             }
         } finally {
             restore.destroyForcibly().waitFor();
         }
         target.runAdmin("verify").assertFailure("Document large: its restore is incomplete");
+        target.runAdmin("backup", backup + "-2").assertFailure("The cluster's restore is incomplete");
     }
 
     private static void assertRestoredPrefix(TestCluster source, TestCluster target, String documentId, long minSeq)

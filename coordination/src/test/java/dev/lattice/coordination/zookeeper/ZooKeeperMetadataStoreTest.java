@@ -101,7 +101,7 @@ class ZooKeeperMetadataStoreTest {
     void readsTableWhoseRecordsTogetherExceedOneMegabyte() {
         try (var ensemble = new TestEnsemble(directory, 1, null).createQuorum()) {
             BlockingMetadataStore store = ensemble.openStore();
-            var record = new RestoreRecord("x".repeat(100_000));
+            var record = new RestoreRecord("x".repeat(100_000), false);
             for (int index = 0; index < 20; index++) {
                 assertThat(store.compareAndSet(MetadataTable.RESTORES, "key-" + index, ABSENT, record))
                         .isEqualTo(Outcome.APPLIED);

@@ -121,7 +121,9 @@ final class HistoryRoutes {
         CompletableFuture<List<Author>> page = call.isEnabled(Feature.AUTHOR_NAMES)
                 ? call.requestOwner(new DocumentRequest.ListAuthors(afterUser), DocumentResponse.Authors.class)
                         .thenApply(DocumentResponse.Authors::authors)
-                : CompletableFuture.completedFuture(List.of());
+                // No names are stored, but the document may be absent or deleted.
+                : call.requestOwner(new DocumentRequest.ReadPlacement(), DocumentResponse.Placement.class)
+                        .thenApply(placement -> List.of());
         return page.thenApply(authors -> ApiResponse.createJson(200, json -> {
             json.writePOJOField("authors", authors);
             json.writeBooleanField("hasMore", authors.size() == Author.PAGE_SIZE);

@@ -1,7 +1,10 @@
 package dev.lattice.protocol.cluster;
 
-/** Names the backup that is being restored into this cluster, so that only that restore may continue. */
-public record RestoreRecord(String backupId) {
+/** Names the backup that is being restored into this cluster, so that only that restore may continue.
+ *
+ * @param incomplete whether no run has reached the end of the backup yet
+ */
+public record RestoreRecord(String backupId, boolean incomplete) {
     /** The only key of {@link MetadataTable#RESTORES}. */
     public static final String KEY = "restore";
 }

@@ -125,6 +125,9 @@ final class NettyLink extends ChannelInboundHandlerAdapter implements Link {
         } finally {
             bytes.release();
         }
+        if (!closed) {
+            listener.onBytesReceived(this);
+        }
         try {
             ByteReader frame;
             while (!closed && (frame = input.pollFrame(maxFrameBytes)) != null) {

@@ -21,6 +21,7 @@ public sealed interface AdminRequest extends TypedMessage {
             case RestorePart.TYPE -> new RestorePart(fields.readInt64(), fields.readBytes());
             case InspectDocument.TYPE -> new InspectDocument(fields.readString(), fields.readVarint());
             case CountGateways.TYPE -> new CountGateways();
+            case ReadSeq.TYPE -> new ReadSeq(fields.readString());
             default -> throw new MalformedDataException("Unknown message type=" + type);
         };
     }
@@ -113,6 +114,21 @@ public sealed interface AdminRequest extends TypedMessage {
         @Override
         public void writeFields(ByteWriter writer) {
             writer.writeString(documentId).writeVarint(maxAgeMillis);
+        }
+    }
+
+    /** Asks the owner for a document's last committed number, and fails as a read of it would. Result: a varint. */
+    record ReadSeq(String documentId) implements AdminRequest {
+        static final int TYPE = 7;
+
+        @Override
+        public int getType() {
+            return TYPE;
+        }
+
+        @Override
+        public void writeFields(ByteWriter writer) {
+            writer.writeString(documentId);
         }
     }
 

@@ -12,6 +12,7 @@ import dev.lattice.protocol.link.DocumentResponse.Failure;
 import dev.lattice.runtime.EventLoop;
 import dev.lattice.runtime.Link;
 import dev.lattice.runtime.LinkListener;
+import dev.lattice.runtime.storage.StorageException;
 import dev.lattice.sequencer.link.GatewayRoster;
 import dev.lattice.sequencer.shard.DocumentLog;
 import dev.lattice.sequencer.shard.Failures;
@@ -43,6 +44,8 @@ public final class AdminSession implements LinkListener {
     /** Belongs to the background task while {@code busy}. */
     private @Nullable ShardSnapshot snapshot;
 
+    private int snapshotShard;
+    private long snapshotResetCount;
     private boolean busy;
     private boolean closed;
 
@@ -82,7 +85,19 @@ public final class AdminSession implements LinkListener {
                     (answers, silentIds) ->
                             sendResponse(encodeResult(writer -> writer.writeList(answers, ByteWriter::writeDelimited)
                                     .writeList(silentIds, ByteWriter::writeString))));
+        } else if (request instanceof AdminRequest.ReadSeq read) {
+            busy = true;
+            shards.openExistingDocument(
+                    read.documentId(),
+                    document -> sendResponse(encodeResult(writer -> writer.writeVarint(document.getCommittedSeq()))),
+                    this::sendFailure);
         } else if (request instanceof AdminRequest.OpenSnapshot open) {
+            if (open.shard() >= shards.getShardCount()) {
+                throw new MalformedDataException(
+                        "shard=" + open.shard() + " must be below shardCount=" + shards.getShardCount());
+            }
+            snapshotShard = open.shard();
+            snapshotResetCount = log.getResetCount(snapshotShard);
             runInBackground(() -> openSnapshot(open));
         } else if (request instanceof AdminRequest.ReadValues) {
             ShardSnapshot source = requireSnapshot();
@@ -148,14 +163,11 @@ public final class AdminSession implements LinkListener {
     private void restorePart(DocumentLog document, long nonce, LogRecord.Restoration part) {
         DocumentHead head = document.getCommittedHead();
         // A tombstone keeps its nonce, so a repeated restore does not undo the deletion of a restored document.
-        if (!head.equals(DocumentHead.ABSENT) && head.nonce() == nonce) {
+        if (!head.equals(DocumentHead.ABSENT) && (head.nonce() == nonce || head.isNonceUnknown())) {
             sendResponse(encodeResult(writer -> writer.writeBoolean(false)));
         } else if (!head.equals(DocumentHead.ABSENT) || document.getAssignedSeq() > 0) {
-            sendFailure(
-                    Failures.createPermanent(
-                            ErrorCode.DOCUMENT_EXISTS,
-                            "Document " + part.documentId()
-                                    + " was created during the restore. Restore into a new cluster, with its gateways stopped."));
+            sendFailure(Failures.createPermanent(
+                    ErrorCode.DOCUMENT_EXISTS, "Document " + part.documentId() + " was created during the restore"));
         } else if (!document.canAppendRestoration()) {
             sendFailure(Failures.createBacklogFull());
         } else {
@@ -169,6 +181,11 @@ public final class AdminSession implements LinkListener {
         busy = true;
         environment.readExecutor().submit(createResponse, this::sendResponse, exception -> {
             LOGGER.error("Cannot read the store for an admin command", exception);
+            if (exception instanceof StorageException failure
+                    && failure.isCorruption()
+                    && log.getResetCount(snapshotShard) == snapshotResetCount) {
+                log.reportCorruption(snapshotShard);
+            }
             sendFailure(new Failure(ErrorCode.INTERNAL_ERROR, "Cannot read the store: " + exception.getMessage(), 0));
         });
     }

@@ -4,9 +4,11 @@ import dev.lattice.log.LogEntry;
 import dev.lattice.log.LogEnvironment;
 import dev.lattice.log.ReplicatedLog;
 import dev.lattice.protocol.ErrorCode;
+import dev.lattice.protocol.Feature;
 import dev.lattice.protocol.Limits;
 import dev.lattice.protocol.cluster.ClusterConfig;
 import dev.lattice.protocol.link.DocumentResponse.Failure;
+import dev.lattice.runtime.ClusterLevel;
 import dev.lattice.runtime.EventLoop;
 import dev.lattice.runtime.budget.MemoryBudget;
 import dev.lattice.runtime.budget.TaskQueue;
@@ -36,6 +38,7 @@ public final class ServedShards {
     final StandbyDocuments standbyDocuments;
     final MemoryBudget budget;
     final StallMeter stalls;
+    private final ClusterLevel clusterLevel;
     private final Map<TaskClass, TaskQueue> taskQueues = new EnumMap<>(TaskClass.class);
     private final @Nullable ServedShard[] shards;
 
@@ -49,6 +52,7 @@ public final class ServedShards {
             SequencerMetrics metrics) {
         this.loop = environment.loop();
         this.store = environment.store();
+        this.clusterLevel = environment.getClusterLevel();
         this.log = log;
         this.metrics = metrics;
         this.config = config;
@@ -68,6 +72,10 @@ public final class ServedShards {
         stalls.start();
         standbyDocuments = new StandbyDocuments(this, config.shardCount(), settings);
         standbyDocuments.scheduleRefresh();
+    }
+
+    public int getShardCount() {
+        return shards.length;
     }
 
     public MemoryBudget getBudget() {
@@ -182,10 +190,21 @@ public final class ServedShards {
                                     resumeIfPossible(document);
                                     onFailure.accept(Failures.createStopped(documentId));
                                 } else {
+                                    resetLostNonce(document);
                                     onOpened.accept(document);
                                 }
                             },
                             onFailure);
+        }
+    }
+
+    /** Keeps a later owner from returning to the document's earlier generation. */
+    private void resetLostNonce(DocumentLog document) {
+        if (document.getCommittedHead().needsNonceReset()
+                && clusterLevel.isEnabled(Feature.NONCE_RESETS)
+                && document.getUncommittedCount() == 0
+                && document.canAppend()) {
+            document.appendRecord(new LogRecord.NonceReset(document.getDocumentId()));
         }
     }
 

@@ -3,11 +3,13 @@ package dev.lattice.sequencer.shard;
 import dev.lattice.log.LogEntry;
 import dev.lattice.runtime.budget.Job;
 import dev.lattice.runtime.storage.KeyValueStore;
+import dev.lattice.runtime.storage.StorageException;
 import dev.lattice.sequencer.SequencerSettings;
 import dev.lattice.sequencer.store.DocumentHead;
 import dev.lattice.sequencer.store.DocumentReader;
 import dev.lattice.sequencer.store.DocumentVersion;
 import dev.lattice.sequencer.store.LogRecord;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -81,12 +83,15 @@ final class StandbyDocuments {
             scheduleRefresh();
             return;
         }
+        var pendingBacklogs = new ArrayDeque<>(backlogs);
         var refreshed = new HashMap<>(standbys);
         node.getTaskQueue(TaskClass.HISTORY)
                 .addTask(
                         Job.createUnmetered(Job.NO_USER),
                         () -> {
-                            backlogs.forEach(backlog -> refreshShard(backlog, refreshed, nowNanos));
+                            for (; !pendingBacklogs.isEmpty(); pendingBacklogs.remove()) {
+                                refreshShard(pendingBacklogs.element(), refreshed, nowNanos);
+                            }
                             return refreshed;
                         },
                         result -> {
@@ -94,11 +99,21 @@ final class StandbyDocuments {
                             scheduleRefresh();
                         },
                         exception -> {
-                            // A copy may be replacing the stored state. An owner reports any damage when it loads the
-                            // document.
-                            LOGGER.debug("Cannot refresh the standby documents", exception);
+                            handleRefreshFailure(pendingBacklogs.element(), exception);
                             scheduleRefresh();
                         });
+    }
+
+    private void handleRefreshFailure(Backlog backlog, RuntimeException exception) {
+        if (exception instanceof StorageException failure
+                && failure.isCorruption()
+                && node.log.getResetCount(backlog.shard()) == backlog.resetCount()) {
+            LOGGER.error("Cannot read a standby document of shard={}", backlog.shard(), exception);
+            node.log.reportCorruption(backlog.shard());
+        } else {
+            // A copy may be replacing the stored state.
+            LOGGER.debug("Cannot refresh the standby documents", exception);
+        }
     }
 
     private List<Backlog> collectBusyBacklogs() {

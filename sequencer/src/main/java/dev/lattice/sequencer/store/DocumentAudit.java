@@ -39,6 +39,10 @@ public record DocumentAudit(DocumentHead head, String historyDigest, String valu
         } else if (document.streamValues().count() > 1) {
             throw new MalformedDataException("The document is deleted, but has values besides its tombstone");
         }
+        var keys = new DocumentKeys(StoredDocument.SHARD, document.getDocumentId());
+        if (document.findLast(keys.createHistoryKey(head.seq() + 1), keys.createHistoryKey(Long.MAX_VALUE)) != null) {
+            throw new MalformedDataException("The history continues after the head's seq=" + head.seq());
+        }
         if (!replay.snapshotSeqs.isEmpty()) {
             throw new MalformedDataException(
                     "The snapshot at seq=" + replay.snapshotSeqs.first() + " is not in the history");
@@ -52,6 +56,11 @@ public record DocumentAudit(DocumentHead head, String historyDigest, String valu
                 head,
                 HexFormat.of().formatHex(replay.digest.digest()),
                 HexFormat.of().formatHex(valuesDigest.digest()));
+    }
+
+    /** Returns the part of this audit that a replica with a rebuilt head shares; see {@link LostMetadata}. */
+    public DocumentAudit keepRebuiltFields() {
+        return new DocumentAudit(head.keepRebuiltFields(), historyDigest, valuesDigest);
     }
 
     private static final class Replay implements DocumentReader.EntryVisitor {

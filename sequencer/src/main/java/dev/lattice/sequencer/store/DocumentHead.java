@@ -28,6 +28,12 @@ public record DocumentHead(
     public static final DocumentHead ABSENT =
             new DocumentHead(0, 0, null, false, ConflictState.INITIAL, Schema.INITIAL_VERSION, false);
 
+    /** The nonce of a head that this replica has rebuilt; see {@link LostMetadata}. Other replicas may have the original. */
+    static final long LOST_NONCE = 0;
+
+    /** The nonce on every replica after a {@link LogRecord.NonceReset}. It gives the same generation as a lost one. */
+    private static final long RESET_NONCE = Long.MIN_VALUE;
+
     private static final long MAX_GENERATION = (1L << 53) - 1;
     private static final int DELETED_FLAG = 1;
     private static final int CONFLICTS_FLAG = 2;
@@ -58,10 +64,26 @@ public record DocumentHead(
         return seq > 0;
     }
 
+    /** Returns whether this is a document or a tombstone that lacks its original nonce. */
+    public boolean isNonceUnknown() {
+        return (exists() || deleted) && (nonce == LOST_NONCE || nonce == RESET_NONCE);
+    }
+
+    /** Returns whether other replicas may compute another generation. */
+    public boolean needsNonceReset() {
+        return exists() && nonce == LOST_NONCE;
+    }
+
+    /** Returns the part of this head that is the same after a rebuild. */
+    DocumentHead keepRebuiltFields() {
+        return new DocumentHead(
+                RESET_NONCE, deleted ? 1 : seq, freeze, deleted, ConflictState.INITIAL, schemaVersion, stopped);
+    }
+
     /** Returns a number from 1 to 2^53 - 1 that changes when the document is re-created, restored into a new cluster, or continued by a forced recovery of its shard. */
     public long computeGeneration(long clusterId, long recoveryEpoch) {
         long originHash = (clusterId + recoveryEpoch) * 0x9E3779B97F4A7C15L;
-        return Math.floorMod(nonce ^ originHash, MAX_GENERATION) + 1;
+        return Math.floorMod((isNonceUnknown() ? RESET_NONCE : nonce) ^ originHash, MAX_GENERATION) + 1;
     }
 
     /** Returns the head after {@code record}. A record that this head already reflects changes nothing. */
@@ -71,6 +93,9 @@ public record DocumentHead(
         }
         if (stopped || record instanceof LogRecord.Uninterpretable) {
             return withStopped(!deleted);
+        }
+        if (record instanceof LogRecord.NonceReset) {
+            return new DocumentHead(RESET_NONCE, seq, freeze, deleted, conflicts, schemaVersion, false);
         }
         if (record instanceof LogRecord.Freeze freezeRecord && !deleted) {
             return new DocumentHead(nonce, seq, freezeRecord.stamp(), false, conflicts, schemaVersion, false);

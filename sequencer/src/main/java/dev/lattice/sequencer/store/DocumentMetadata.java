@@ -13,7 +13,8 @@ record DocumentMetadata(DocumentHead head, SnapshotSchedule schedule) implements
             return new DocumentMetadata(DocumentHead.ABSENT, SnapshotSchedule.INITIAL);
         }
         ByteReader reader = StoredFormat.openValue(value);
-        return new DocumentMetadata(DocumentHead.readFrom(reader), SnapshotSchedule.readFrom(reader));
+        var stored = new DocumentMetadata(DocumentHead.readFrom(reader), SnapshotSchedule.readFrom(reader));
+        return stored.head.exists() ? stored : LostMetadata.rebuildIfLost(stored, store, keys);
     }
 
     /** Returns whether the store holds parts of a creation that has not finished. */

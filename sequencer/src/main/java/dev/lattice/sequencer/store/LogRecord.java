@@ -69,6 +69,7 @@ public sealed interface LogRecord {
             case ContentPart.KIND ->
                 new ContentPart(documentId, reader.readInt64(), reader.readVarint32(), reader.readBytes());
             case UploadExpiry.KIND -> new UploadExpiry(documentId);
+            case NonceReset.KIND -> new NonceReset(documentId);
             default -> throw new MalformedDataException("Unknown log record kind=" + kind);
         };
     }
@@ -282,6 +283,16 @@ public sealed interface LogRecord {
     /** The last record of a document. It replaces all stored values by a tombstone. */
     record Deletion(String documentId) implements LogRecord {
         private static final int KIND = 6;
+
+        @Override
+        public byte[] encode() {
+            return startRecord(KIND, documentId, 0).toByteArray();
+        }
+    }
+
+    /** Gives every replica the generation of an owner that has lost the document's nonce; see {@link LostMetadata}. */
+    record NonceReset(String documentId) implements LogRecord {
+        private static final int KIND = 40;
 
         @Override
         public byte[] encode() {

@@ -149,7 +149,9 @@ class BatchPartitionTest {
         DocumentHead head = stored.readHead();
         assertThat(stored.isRestoring()).as(context).isFalse();
         assertThat(head.seq()).as(context).isEqualTo(model.expectedTexts.size());
-        assertThat(head.nonce()).as(context).isEqualTo(model.expectedTexts.isEmpty() ? 0 : model.nonce);
+        assertThat(head.nonce())
+                .as(context)
+                .isEqualTo(model.expectedTexts.isEmpty() ? 0 : model.isNonceReset ? Long.MIN_VALUE : model.nonce);
         assertThat(head.deleted()).as(context).isEqualTo(model.isDeleted);
         if (!model.isDeleted) {
             assertThat(head.freeze() != null).as(context).isEqualTo(model.isFrozen);

@@ -30,6 +30,7 @@ final class RandomDocumentLog {
     boolean isFrozen;
     boolean isDeleted;
     boolean isStopped;
+    boolean isNonceReset;
     private final SplittableRandom random;
     private long seq;
     private long originalsSeq;
@@ -84,7 +85,9 @@ final class RandomDocumentLog {
                 records.add(LogRecord.decode(payload));
                 isStopped = true;
             } else if (kind >= 36 || isFrozen) {
-                records.add(createUnnumberedRecord());
+                LogRecord record = createUnnumberedRecord();
+                records.add(record);
+                isNonceReset |= record instanceof LogRecord.NonceReset && !isStopped;
             } else if (kind == 2) {
                 byte[] delta = DeltaCodec.encode(Delta.insertAt(0, "x", Attributes.of("bold", true)));
                 // The attribute becomes "bolt", which no release knows.
@@ -130,7 +133,7 @@ final class RandomDocumentLog {
     private LogRecord createUnnumberedRecord() {
         long versionSeq = random.nextLong(seq) + 1;
         int id = random.nextInt(3) + 1;
-        return switch (random.nextInt(9)) {
+        return switch (random.nextInt(10)) {
             case 0 -> new LogRecord.AuthorName(documentId, new Author("user", "Name " + id));
             case 1 -> new LogRecord.VersionName(documentId, versionSeq, id == 1 ? "" : "Draft " + id);
             case 2 ->
@@ -142,6 +145,7 @@ final class RandomDocumentLog {
             case 5 -> new LogRecord.UploadExpiry(documentId);
             case 6 -> createRefusal();
             case 7 -> new LogRecord.VersionName(documentId, versionSeq, "Keyed", new RequestKey(0, random.nextLong()));
+            case 8 -> new LogRecord.NonceReset(documentId);
             default ->
                 new LogRecord.ClientClosure(
                         documentId,

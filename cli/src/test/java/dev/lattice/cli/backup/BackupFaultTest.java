@@ -1,0 +1,140 @@
+package dev.lattice.cli.backup;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.lattice.cli.CommandResult;
+import dev.lattice.cli.TestCluster;
+import dev.lattice.coordination.zookeeper.ClusterAdmin;
+import dev.lattice.coordination.zookeeper.Ensemble;
+import dev.lattice.log.EntryApplier;
+import dev.lattice.log.rocksdb.RocksDbStore;
+import dev.lattice.protocol.cluster.MetadataTable;
+import dev.lattice.protocol.cluster.RestoreRecord;
+import dev.lattice.protocol.codec.ByteWriter;
+import dev.lattice.runtime.storage.WriteBatch;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.Base64;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.TimeUnit;
+import java.util.regex.Pattern;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Backup, restore and verification on real processes, when a replica or the target is not as it should be. */
+class BackupFaultTest {
+    @TempDir
+    Path directory;
+
+    @Test
+    void backupAndVerificationSurviveBadBlock() throws Exception {
+        var bytes = new byte[90_000];
+        new Random(1).nextBytes(bytes);
+        String text = Base64.getEncoder().encodeToString(bytes);
+        String backup = directory.resolve("backup").toString();
+        try (var source = new TestCluster(directory.resolve("source"), 1, 1)) {
+            source.createDocument("contract", "{\"text\":\"" + text + "\"}");
+            String owner = damageOwner(source, text);
+
+            CommandResult result = source.runAdmin("backup", backup);
+
+            result.assertSuccess("Backed up 1 documents");
+            assertThat(result.output()).contains("Shard 0 is unreadable", "Sequencer " + owner);
+        }
+        try (var target = new TestCluster(directory.resolve("target"), 1, 1)) {
+            target.runAdmin("restore", backup).assertSuccess("Restored 1 documents");
+            String owner = damageOwner(target, text);
+
+            CommandResult result = target.runAdmin("verify");
+
+            result.assertFailure("FAILED: 1 documents, 1 problems");
+            assertThat(result.output()).contains("Shard 0 is unreadable", "Sequencer " + owner);
+        }
+    }
+
+    @Test
+    void restoreWritesOtherDocumentsAndFailsForIdThatWasTaken() throws Exception {
+        String backup = directory.resolve("backup").toString();
+        try (var source = new TestCluster(directory.resolve("source"), 1, 1)) {
+            source.createDocument("first", "{\"text\":\"1\"}");
+            source.createDocument("second", "{\"text\":\"2\"}");
+            source.runAdmin("backup", backup).assertSuccess("Backed up 2 documents");
+        }
+        try (var target = new TestCluster(directory.resolve("target"), 1, 1);
+                var admin = new ClusterAdmin(Ensemble.parse(
+                        "127.0.0.1:" + (target.getCluster().getSpec().basePort() + 80), null))) {
+            // What a restore leaves if it is interrupted before its first document.
+            admin.putRecord(
+                    MetadataTable.RESTORES,
+                    RestoreRecord.KEY,
+                    new RestoreRecord(
+                            BackupManifest.readManifest(Path.of(backup)).backupId(), true));
+            target.runAdmin("verify").assertFailure("restore is incomplete");
+            target.runAdmin("backup", backup + "-2").assertFailure("restore is incomplete");
+            target.runAdmin("document", "first").assertSuccess("Document: does not exist");
+            target.createDocument("first", "");
+            target.runAdmin("document", "first").assertSuccess("Document: exists, at seq=1");
+            target.sendRequest("DELETE", "first?generation=" + target.readGeneration("first"), "");
+            target.runAdmin("document", "first").assertSuccess("Document: deleted");
+
+            target.runAdmin("restore", backup).assertFailure("Restored all documents but [first]");
+
+            assertThat(target.readText("second")).isEqualTo("2\n");
+            target.runAdmin("backup", backup + "-2").assertSuccess("Backed up 2 documents");
+        }
+    }
+
+    @Test
+    void backupFailsAtDocumentWithoutHead() throws Exception {
+        byte[] key = new ByteWriter()
+                .writeRaw(EntryApplier.createKeyPrefix(0))
+                .writeRaw("orphan\0c".getBytes(StandardCharsets.UTF_8))
+                .toByteArray();
+        try (var cluster = new TestCluster(directory, 1, 1)) {
+            cluster.getCluster().stop();
+            for (String nodeId : List.of("sequencer-1", "sequencer-2", "sequencer-3")) {
+                try (var store = RocksDbStore.open(directory.resolve(nodeId + "/replicas/store"))) {
+                    store.write(new WriteBatch().put(key, new byte[] {1}), true);
+                }
+            }
+            cluster.getCluster().start();
+
+            cluster.runAdmin("backup", directory.resolve("backup").toString()).assertFailure("orphan: it has no head");
+        }
+    }
+
+    /** Waits until the owner has flushed {@code text} to a table file, flips a bit of it there, and returns the owner. */
+    private static String damageOwner(TestCluster cluster, String text) throws Exception {
+        String owner = Pattern.compile("Owner: (\\S+)")
+                .matcher(cluster.runAdmin("document", "other").output())
+                .results()
+                .findFirst()
+                .orElseThrow()
+                .group(1);
+        Path storeDirectory = cluster.getCluster().getDataDirectory().resolve(owner + "/replicas/store");
+        long deadlineNanos = System.nanoTime() + TimeUnit.MINUTES.toNanos(2);
+        while (System.nanoTime() < deadlineNanos) {
+            try (var tables = Files.newDirectoryStream(storeDirectory, "*.sst")) {
+                for (Path table : tables) {
+                    // The retained log has the text too, under an earlier key.
+                    String content = Files.readString(table, StandardCharsets.ISO_8859_1);
+                    String sample = text.substring(60_000, 60_024);
+                    int offset = content.lastIndexOf(sample);
+                    if (offset > content.indexOf(sample)) {
+                        try (var channel = FileChannel.open(table, StandardOpenOption.WRITE)) {
+                            channel.write(ByteBuffer.wrap(new byte[] {(byte) (content.charAt(offset) ^ 1)}), offset);
+                        }
+                        return owner;
+                    }
+                }
+            }
+            Thread.sleep(100);
+        }
+        throw new AssertionError("No table file in " + storeDirectory + " holds the text");
+    }
+}

@@ -1,0 +1,30 @@
+package dev.lattice.sequencer;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.lattice.protocol.ErrorCode;
+import dev.lattice.protocol.codec.ByteReader;
+import dev.lattice.sequencer.admin.AdminRequest;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class AdminReadTest {
+    @Test
+    void reportsBadBlockToLogUnlessReplicaWasReplacedSince() {
+        var fixture = new SequencerFixture();
+        var admin = new FakeAdminClient(fixture);
+        fixture.gateway.createDocument("damaged", "ab\n");
+        fixture.runForMillis(1000);
+        IntStream.range(0, 20).forEach(index -> fixture.disk.corruptStore());
+        admin.sendRequest(new AdminRequest.OpenSnapshot(0, 0), ByteReader::readVarint);
+
+        assertThat(admin.sendRequest(new AdminRequest.ReadValues(), ByteReader::readVarint))
+                .isEqualTo(ErrorCode.INTERNAL_ERROR);
+        assertThat(fixture.log.corruptionReportCount).isOne();
+
+        fixture.log.resetCount++;
+        assertThat(admin.sendRequest(new AdminRequest.ReadValues(), ByteReader::readVarint))
+                .isEqualTo(ErrorCode.INTERNAL_ERROR);
+        assertThat(fixture.log.corruptionReportCount).isOne();
+    }
+}
