@@ -202,6 +202,7 @@ export class LiveDocument extends Emitter<Api.DocumentEvents> implements Api.Lat
       `anchor=${anchor} and head=${head} must be integers from 0 to the length ${length}`,
     );
     if (this.error !== null) return;
+    this.#state.hasSelection = true;
     this.#selection.setSelection(anchor, head);
     this.#editor.watcher.setSelection(anchor, head);
   }

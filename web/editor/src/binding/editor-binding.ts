@@ -18,6 +18,7 @@ import { PointerTracker } from "./pointer-tracker.js";
 import { ReadOnlyGuard } from "./read-only-guard.js";
 import { CATCHES_UP, createRemoteTransaction } from "./remote-transaction.js";
 import { RenderBuffer } from "./render-buffer.js";
+import { preserveVisibleText } from "./scroll-anchor.js";
 import { convertTransformToDelta } from "./transaction-to-delta.js";
 import { findCaretAfterUndo } from "./undo-caret.js";
 import { isTyping, UndoGrouping } from "./undo-grouping.js";
@@ -137,9 +138,11 @@ export class EditorBinding {
       if (!view.hasFocus()) return true;
       return event.inputType === "historyUndo" ? undo() : redo();
     };
+    const compositionend = () => this.#undoGrouping.handleCompositionEnd();
+    const compositionstart = () => this.#undoGrouping.handleCompositionStart();
     return [
       keymap({ "Mod-z": undo, "Mod-Shift-z": redo, "Mod-y": redo }),
-      new Plugin({ props: { handleDOMEvents: { beforeinput } } }),
+      new Plugin({ props: { handleDOMEvents: { beforeinput, compositionstart, compositionend } } }),
     ];
   }
 
@@ -243,9 +246,10 @@ export class EditorBinding {
     this.#forgetUndisplayedChanges();
     if (delta.ops.length === 0) return;
     const transaction = createRemoteTransaction(this.view.state, delta, (index) => this.#followsOwnTyping(index));
-    this.#applyWithoutSubmitting(transaction.setMeta(CATCHES_UP, !this.view.composing));
-    // The SDK keeps the published selection before remote inserts, so it must hear of a caret that moved after one.
-    if (this.view.state.selection.empty) this.#publishSelection();
+    transaction.setMeta(CATCHES_UP, !this.view.composing);
+    preserveVisibleText(this.view, transaction, () => this.#applyWithoutSubmitting(transaction));
+    // The SDK keeps the published selection before remote inserts, so it must hear of an end that moved after one.
+    this.#publishSelection();
   }
 
   #forgetUndisplayedChanges(): void {

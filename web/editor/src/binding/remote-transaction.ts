@@ -1,6 +1,6 @@
 import type { Delta } from "@lattice-docs/client";
 import { AllSelection, type EditorState, TextSelection, type Transaction } from "prosemirror-state";
-import { convertIndexToPosition, convertPositionToIndex } from "./conversion.js";
+import { convertIndexToPosition, convertPositionToIndex, isLineStart } from "./conversion.js";
 import { applyDelta } from "./delta-to-transaction.js";
 
 /** The key of metadata that is true on a remote transaction after which the view has the SDK's copy and no composition. */
@@ -25,8 +25,12 @@ export function createRemoteTransaction(
     // A selection does not grow to include an insert at either end. A caret stays before an insert only to continue
     // its own run. Any other moves after it, or its next key would land inside the other user's run.
     const indexBeforeInsert = mapPosition(selection.to, true);
-    const toIndex =
-      !selection.empty || followsOwnTyping(indexBeforeInsert) ? indexBeforeInsert : mapPosition(selection.to, false);
+    const indexAfterInsert = mapPosition(selection.to, false);
+    // Whole lines are inserted above the caret's line, even if its own Enter began that line.
+    const staysBefore =
+      followsOwnTyping(indexBeforeInsert) &&
+      !(isLineStart(transaction.doc, indexBeforeInsert) && isLineStart(transaction.doc, indexAfterInsert));
+    const toIndex = !selection.empty || staysBefore ? indexBeforeInsert : indexAfterInsert;
     const to = convertIndexToPosition(transaction.doc, toIndex);
     const from = selection.empty
       ? to

@@ -48,3 +48,15 @@ test("a composition survives paragraphs inserted and deleted around it", async (
 
   await scenario.expectConvergence(editor, "two\nab你好cd\nx\ny\nthree\n");
 });
+
+test("one undo reverts a composition over a selection of several lines", async ({ scenario }) => {
+  const { editor } = await scenario.start("The Seller\nRisk passes\n");
+  await editor.select(4, 16);
+  await editor.compose("ni");
+  await editor.commitComposition("你");
+  await scenario.expectConvergence(editor, "The 你passes\n");
+
+  await editor.press("Mod+z");
+
+  await scenario.expectConvergence(editor, "The Seller\nRisk passes\n");
+});

@@ -1,0 +1,56 @@
+import { Delta } from "@lattice-docs/client";
+import { expect } from "vitest";
+import { POLL_OPTIONS } from "../support/editor-window.js";
+import { test } from "../support/scenario.js";
+
+test("after its own Enter, a caret stays with its line when another user adds one above", async ({ scenario }) => {
+  const { editor, remote } = await scenario.start("The Seller\nEnd\n");
+  await editor.select(0);
+  await editor.type("Heading");
+  await editor.press("Enter");
+  await expect.poll(() => remote.getText(), POLL_OPTIONS).toBe("Heading\nThe Seller\nEnd\n");
+  await remote.submit(new Delta().retain("Heading\n".length).insert("Clause\n"));
+  await editor.waitForText("Heading\nClause\nThe Seller\nEnd\n");
+
+  await editor.type("Now ");
+
+  await scenario.expectConvergence(editor, "Heading\nClause\nNow The Seller\nEnd\n");
+});
+
+test("other users see a selection without the text that is typed at its start", async ({ scenario }) => {
+  const { editor, remote } = await scenario.start("shall deliver goods\n");
+  const getSelection = () => remote.getParticipants().find(({ user }) => user === "alice")?.selection;
+  await editor.select(6, 13);
+  await expect.poll(getSelection, POLL_OPTIONS).toEqual({ anchor: 6, head: 13 });
+
+  await remote.submit(new Delta().retain(6).insert("not "));
+
+  await expect.poll(getSelection, POLL_OPTIONS).toEqual({ anchor: 10, head: 17 });
+});
+
+test("a line stays in position while others add and delete lines just above the window", async ({ scenario }) => {
+  const lineLength = "line 0000\n".length;
+  const lines = Array.from({ length: 400 }, (_, index) => `line ${String(index).padStart(4, "0")}\n`);
+  const { editor, remote } = await scenario.start(lines.join(""));
+  const measureTop = (scrolls: boolean) =>
+    editor.page.evaluate(async (scrolls) => {
+      const { children } = document.querySelector(".lattice-document")!;
+      const line = [...children].find(({ textContent }) => textContent === "line 0200")!;
+      for (let frameCount = 0; frameCount < 6; frameCount++) {
+        if (scrolls && frameCount < 3) line.scrollIntoView();
+        await new Promise(requestAnimationFrame);
+      }
+      return line.getBoundingClientRect().top;
+    }, scrolls);
+  const initialTop = await measureTop(true);
+
+  for (const edit of [
+    new Delta().retain(195 * lineLength).insert("new line.\n".repeat(5)),
+    new Delta().retain(170 * lineLength).delete(25 * lineLength),
+    new Delta().retain(175 * lineLength).insert("new line.\n".repeat(40)),
+  ]) {
+    await remote.submit(edit);
+    await editor.waitForText(remote.getText());
+    expect(Math.abs((await measureTop(false)) - initialTop)).toBeLessThan(2);
+  }
+});
