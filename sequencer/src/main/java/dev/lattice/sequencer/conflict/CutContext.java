@@ -10,7 +10,7 @@ import java.util.List;
 final class CutContext {
     private static final int CONTEXT_WORD_COUNT = 3;
 
-    /** Text of this length, or a whole line, is recognized without the words around it, which only one of the sides may have cut. */
+    /** Text of this length is recognized without the words around it, which only one of the sides may have cut. */
     private static final int MIN_DISTINCT_LENGTH = 32;
 
     /** A mark without wordings stores no longer text. */
@@ -30,8 +30,7 @@ final class CutContext {
             if (!needsContext(base, first)) {
                 int start = base.skipSpaces(first.start(), first.end());
                 int end = base.findBoundary(Math.min(first.end(), start + MAX_UNWORDED_LENGTH), start);
-                // The other side's list has this overlap with its context.
-                if (!needsContext(base, first.swapSides())) {
+                if (isDistinct(base, first)) {
                     contexts.add(new Passage(start, base.skipSpaces(end, start), List.of()));
                 }
                 continue;
@@ -63,12 +62,22 @@ final class CutContext {
     }
 
     private static boolean needsContext(DocumentText base, Overlap overlap) {
+        return overlap.coversChange() && !overlap.coversRemoval() && !isDistinct(base, overlap);
+    }
+
+    /** Returns whether {@code overlap} is unlikely to recur by chance: it is long, or a sentence of more than three words. */
+    private static boolean isDistinct(DocumentText base, Overlap overlap) {
         int start = base.skipSpaces(overlap.start(), overlap.end());
         int end = base.skipSpaces(overlap.end(), start);
-        boolean isLine = base.isLineStart(start) && base.charAt(end) == '\n';
-        return overlap.coversChange()
-                && !overlap.coversRemoval()
-                && end - start < (isLine ? WordAlignment.MIN_MOVED_LENGTH : MIN_DISTINCT_LENGTH);
+        if (end - start >= MIN_DISTINCT_LENGTH) {
+            return true;
+        }
+        int previousEnd = base.skipSpaces(start, 0);
+        return skipWords(base, start, end) < end
+                && (base.isLineStart(start)
+                        || previousEnd == 0
+                        || DocumentText.isSentenceEnd(base.charAt(previousEnd - 1)))
+                && (base.charAt(end) == '\n' || DocumentText.isSentenceEnd(base.charAt(end - 1)));
     }
 
     private static boolean joinsContext(DocumentText base, Overlap overlap, int contextEnd) {

@@ -56,7 +56,11 @@ record Move(Overlap overlap, Copy copy) {
             }
             List<Move> moves = new ArrayList<>();
             for (Copy copy : listCopies(mover, start, overlap.end())) {
-                moves.add(new Move(overlap, includeSpaces(copy, overlap)));
+                Copy extended = includeSpaces(copy, overlap);
+                // A phrase counts only if it has the whole change.
+                if (!extended.isPhrase() || extended.isCertain()) {
+                    moves.add(new Move(overlap, extended));
+                }
             }
             return moves;
         }
@@ -80,11 +84,12 @@ record Move(Overlap overlap, Copy copy) {
         boolean revertsHalfOfMove(Passage passage, Side side, Side mover) {
             if (passage.listChanges(mover).stream()
                     .flatMap(this::streamInsertedCopies)
-                    .anyMatch(copy -> copy.isMoved() && !side.changesRange(copy.start(), copy.end()))) {
+                    .anyMatch(copy ->
+                            copy.isMoved() && !copy.isPhrase() && !side.changesRange(copy.start(), copy.end()))) {
                 return true;
             }
             return listCopies(mover, passage.start(), passage.end()).stream()
-                    .filter(Copy::isMoved)
+                    .filter(copy -> copy.isMoved() && !copy.isPhrase())
                     .anyMatch(copy -> !side.changesRange(copy.start(), copy.end()));
         }
 

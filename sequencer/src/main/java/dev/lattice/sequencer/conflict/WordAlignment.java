@@ -21,9 +21,18 @@ final class WordAlignment {
      * {@code [start, end)} of the base is {@code [sideStart, sideEnd)} of the side, which may have revised its inner words.
      *
      * @param isMoved whether {@code target} is another passage than the one that lost the text
+     * @param isPhrase whether only a few words link it to that passage, which unrelated clauses can share
      * @param isCertain whether both of its ends are known, so that a wording can replace it
      */
-    record Copy(int start, int end, int sideStart, int sideEnd, Passage target, boolean isMoved, boolean isCertain) {
+    record Copy(
+            int start,
+            int end,
+            int sideStart,
+            int sideEnd,
+            Passage target,
+            boolean isMoved,
+            boolean isPhrase,
+            boolean isCertain) {
         /** Includes the {@link Move} that holds it. */
         private static final int HEAP_BYTES = 128;
 
@@ -35,6 +44,7 @@ final class WordAlignment {
                     sideEnd + endOffset,
                     target,
                     isMoved,
+                    isPhrase,
                     isCertain && areEndsKnown);
         }
     }
@@ -44,7 +54,8 @@ final class WordAlignment {
     /** Shorter text recurs by chance. */
     static final int MIN_MOVED_LENGTH = 12;
 
-    private static final int MIN_MOVED_WORD_COUNT = 4;
+    private static final int MIN_PHRASE_WORD_COUNT = 4;
+    private static final int MIN_DISTINCT_WORD_COUNT = 8;
     private static final int[] SEED_TOKEN_COUNTS = {32, 8, 4, 2, 1};
     private static final int MAX_CANDIDATE_COUNT = 16;
     private static final int SEED_COST = 3;
@@ -57,6 +68,9 @@ final class WordAlignment {
     private final int[] matches;
 
     private final BitSet matchedInserts = new BitSet();
+
+    /** The removed tokens of short blocks in dissimilar sentences. */
+    private final BitSet phraseMatches = new BitSet();
 
     /** The removed tokens that were matched only because their passage has an equal inserted one. */
     private final BitSet weakMatches = new BitSet();
@@ -108,13 +122,15 @@ final class WordAlignment {
     private Copy createCopy(int first, int last) {
         meter.addBytes(Copy.HEAP_BYTES);
         Passage target = inserted.getSentence(matches[first]).passage();
+        boolean isMoved = target.start() != removed.getSentence(first).passage().start();
         return new Copy(
                 removed.getStart(first),
                 removed.getEnd(last),
                 inserted.getStart(matches[first]),
                 inserted.getEnd(matches[last]),
                 target,
-                target.start() != removed.getSentence(first).passage().start(),
+                isMoved,
+                isMoved && phraseMatches.nextClearBit(first) > last,
                 !weakMatches.get(first) && !weakMatches.get(last));
     }
 
@@ -173,7 +189,11 @@ final class WordAlignment {
             int index = nearestIndex + (attempt % 2 == 0 ? attempt / 2 : -1 - attempt / 2);
             if (hasKey(seeds, index, key)) {
                 Block block = extendBlock((int) seeds[index], insertedToken);
-                if (block.tokenCount() >= seedTokenCount && isSignificant(block)) {
+                if (block.tokenCount() >= seedTokenCount && isSignificant(block, MIN_PHRASE_WORD_COUNT)) {
+                    phraseMatches.set(
+                            block.removedToken(),
+                            block.removedToken() + block.tokenCount(),
+                            !isSignificant(block, MIN_DISTINCT_WORD_COUNT));
                     for (int offset = 0; offset < block.tokenCount(); offset++) {
                         addMatch(block.removedToken() + offset, block.insertedToken() + offset);
                     }
@@ -270,14 +290,14 @@ final class WordAlignment {
         matchedInserts.set(insertedToken);
     }
 
-    /** Returns whether {@code block} is unlikely to be equal by chance. */
-    private boolean isSignificant(Block block) {
+    /** Returns whether {@code block} has {@code minWordCount} words, is a whole sentence, or is in similar sentences. */
+    private boolean isSignificant(Block block, int minWordCount) {
         int first = block.removedToken();
         int endToken = first + block.tokenCount();
         Sentence source = removed.getSentence(first + block.tokenCount() / 2);
         Sentence target = inserted.getSentence(block.insertedToken() + block.tokenCount() / 2);
         return (removed.getEnd(endToken - 1) - removed.getStart(first) >= MIN_MOVED_LENGTH
-                        && (removed.countWords(first, endToken) >= MIN_MOVED_WORD_COUNT
+                        && (removed.countWords(first, endToken) >= minWordCount
                                 || block.tokenCount() >= Math.min(source.getTokenCount(), target.getTokenCount())))
                 || areSimilar(removed.listSortedWordHashes(source), inserted.listSortedWordHashes(target));
     }
