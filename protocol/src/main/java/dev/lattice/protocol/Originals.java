@@ -9,12 +9,33 @@ import java.util.List;
 /**
  * The originals that one edit carries from its gateway to the log.
  *
- * @param encoded concatenated {@link Original}s, not yet validated
+ * @param encoded concatenated {@link Original}s, not yet validated. Those after a separator are provisional
  * @param firstReadableSeq the earliest version that the edit's user has shown it may read
  */
 public record Originals(byte[] encoded, long firstReadableSeq) {
     public static final long NO_READABLE_SEQ = Long.MAX_VALUE;
     public static final Originals NONE = new Originals(new byte[0], NO_READABLE_SEQ);
+
+    /** No original starts with this byte, because its {@code baseSeq} is positive. */
+    private static final int SEPARATOR = 0;
+
+    /** Returns {@code encoded} followed by {@code provisional}, or alone if both would exceed the limit. */
+    public static byte[] appendProvisional(byte[] encoded, byte[] provisional) {
+        return provisional.length == 0 || encoded.length + provisional.length >= Limits.MAX_ORIGINALS_BYTES
+                ? encoded
+                : new ByteWriter()
+                        .writeRaw(encoded)
+                        .writeByte(SEPARATOR)
+                        .writeRaw(provisional)
+                        .toByteArray();
+    }
+
+    /** Returns whether a separator was next in {@code encoded}, which must have a byte left. */
+    public static boolean skipSeparator(ByteReader encoded) {
+        boolean isSeparator = encoded.getBuffer()[encoded.getPosition()] == SEPARATOR;
+        encoded.skipBytes(isSeparator ? 1 : 0);
+        return isSeparator;
+    }
 
     /** Returns the original of an edit that its sender has not transformed. Only its format changes can exceed the limit, and are then omitted. */
     public static byte[] encodeEdit(long clientSeq, long baseSeq, Delta delta) {
@@ -33,12 +54,23 @@ public record Originals(byte[] encoded, long firstReadableSeq) {
         return fields.hasRemaining() ? new Originals(fields.readBytes(), fields.readInt64()) : NONE;
     }
 
+    public Originals withProvisional(Original original) {
+        return new Originals(appendProvisional(encoded, original.toBytes()), firstReadableSeq);
+    }
+
     public boolean isEmpty() {
         return encoded.length == 0;
     }
 
     /** Writes nothing if there are none, which costs a keystroke no byte. */
     public ByteWriter writeAppended(ByteWriter writer) {
-        return isEmpty() ? writer : writer.writeBytes(encoded).writeInt64(firstReadableSeq);
+        return isEmpty() ? writer : writeForOwner(writer);
+    }
+
+    /** Like {@link #writeAppended}, but also writes a {@code firstReadableSeq} alone, for the owner's provisional original. */
+    public ByteWriter writeForOwner(ByteWriter writer) {
+        return isEmpty() && firstReadableSeq == NO_READABLE_SEQ
+                ? writer
+                : writer.writeBytes(encoded).writeInt64(firstReadableSeq);
     }
 }

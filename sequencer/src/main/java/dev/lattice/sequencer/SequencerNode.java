@@ -87,7 +87,8 @@ public final class SequencerNode {
         public void onClusterJoined(ClusterConfig config) {
             var metrics = new SequencerMetrics(environment.metrics());
             var shards = new ServedShards(environment, log, config, settings, metrics);
-            var activeDocuments = new ActiveDocuments(environment.loop(), settings, environment.metrics());
+            var activeDocuments = new ActiveDocuments(
+                    environment.loop(), settings, environment.getClusterLevel(), environment.metrics());
             var directory = new ShardDirectory(environment, log, config, shards);
             var context = new ServiceContext(
                     environment.nodeId(),

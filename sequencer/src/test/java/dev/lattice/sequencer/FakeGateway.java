@@ -109,8 +109,16 @@ final class FakeGateway {
     }
 
     void submitBytes(String clientId, long clientSeq, long baseSeq, byte[] delta) {
+        submitBytes(clientId, clientSeq, baseSeq, delta, Originals.NONE);
+    }
+
+    void submitEdit(String clientId, long clientSeq, long baseSeq, Delta delta, byte[] originals) {
+        submitBytes(clientId, clientSeq, baseSeq, DeltaCodec.encode(delta), new Originals(originals, 1));
+    }
+
+    private void submitBytes(String clientId, long clientSeq, long baseSeq, byte[] delta, Originals originals) {
         sendMessage(new GatewayMessage.Submit(
-                nextSubscriptionId, 1, "user", clientId, clientSeq, baseSeq, 7, delta, false, Originals.NONE));
+                nextSubscriptionId, 1, "user", clientId, clientSeq, baseSeq, 7, delta, false, originals));
     }
 
     <T extends OwnerMessage> List<T> listMessages(Class<T> type) {

@@ -23,6 +23,7 @@ final class EditForwarder {
     private final UserQuotas.Quota quota;
     private final String user;
     private final String clientId;
+    private Originals emptyOriginals = Originals.NONE;
     private long refusedAttempt = -1;
     private long refusedUntilNanos;
 
@@ -82,7 +83,7 @@ final class EditForwarder {
 
     private boolean submitEdit(ClientMessage.Submit submit) {
         if (submit.originalsBytes() == 0) {
-            return subscription.submitEdit(session.getConnectionId(), user, clientId, submit, Originals.NONE);
+            return subscription.submitEdit(session.getConnectionId(), user, clientId, submit, getEmptyOriginals());
         }
         byte[] bytes = submit.delta();
         int deltaBytes = bytes.length - submit.originalsBytes();
@@ -95,6 +96,15 @@ final class EditForwarder {
                         ? new Originals(
                                 Arrays.copyOfRange(bytes, deltaBytes, bytes.length), session.findFirstReadableSeq())
                         : Originals.NONE);
+    }
+
+    /** Verifies the resume token only once. A version that the user could read on this connection is no secret later. */
+    private Originals getEmptyOriginals() {
+        if (emptyOriginals.firstReadableSeq() == Originals.NO_READABLE_SEQ
+                && context.clusterLevel().isEnabled(Feature.PROVISIONAL_ORIGINALS)) {
+            emptyOriginals = new Originals(Originals.NONE.encoded(), session.findFirstReadableSeq());
+        }
+        return emptyOriginals;
     }
 
     private static void requireValidSize(int totalBytes, int originalsBytes) {

@@ -182,7 +182,7 @@ public sealed interface GatewayMessage extends TypedMessage {
                     .writeVarint(attempt)
                     .writeBytes(delta)
                     .writeBoolean(continuation);
-            originals.writeAppended(writer);
+            originals.writeForOwner(writer);
         }
     }
 

@@ -75,14 +75,14 @@ final class BatchReplay {
         transformedOutlines = new ArrayList<>(outlines);
     }
 
-    /** The result is empty unless the original transforms to entries of its client through {@code maxSeq}. */
-    Optional<Batch> replayEntries(DocumentReader reader, long maxSeq) {
+    /** The result is empty unless the original transforms to entries of its client through {@code maxSeq}. Of one that {@code isProvisional}, the batch has only the edits that are logged by then. */
+    Optional<Batch> replayEntries(DocumentReader reader, long maxSeq, boolean isProvisional) {
         if (outlines.isEmpty() || original.baseSeq() < 1 || original.baseSeq() >= maxSeq) {
             return Optional.empty();
         }
         meter.addCost(SEEK_COST);
         reader.visitEntries(original.baseSeq(), maxSeq, this::addEntry);
-        return loggedCount < outlines.size()
+        return loggedCount < outlines.size() && !(isProvisional && lastSeq == maxSeq)
                 ? Optional.empty()
                 : Optional.of(new Batch(
                         client,

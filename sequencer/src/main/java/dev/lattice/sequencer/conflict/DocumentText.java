@@ -41,16 +41,6 @@ final class DocumentText implements CharSequence {
         return SENTENCE_ENDS.indexOf(codePoint) >= 0;
     }
 
-    /** Returns the first index at which {@code text} has {@code words}, if that is at word boundaries, or -1. */
-    static int indexOfWords(String text, String words) {
-        int index = text.indexOf(words);
-        return index >= 0
-                        && WordBoundaries.isBoundary(text, index)
-                        && WordBoundaries.isBoundary(text, index + words.length())
-                ? index
-                : -1;
-    }
-
     Document getContent() {
         return content;
     }

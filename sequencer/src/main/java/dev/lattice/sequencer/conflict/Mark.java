@@ -478,16 +478,6 @@ final class Mark {
     private void followPassage(PassageSearch search, @Nullable TextChange deletion, Predicate<Match> isUnmarked) {
         CutPassage passage = search.cut();
         String marked = markedText;
-        if (isRestricted
-                && passage.occurrenceCount() == 0
-                && !passage.hasContext()
-                && search.entry().user.equals(users.get(0))) {
-            // The text is from a base that this user may not read, so only its length may decide.
-            if (search.entry().inserts.stream().anyMatch(insert -> insert.text().length() > passage.length())) {
-                moveMark(passage, search.coverInserts(), "", true);
-            }
-            return;
-        }
         Match match;
         try {
             match = search.findText(passage.text(), start, deletion != null);

@@ -5,12 +5,14 @@ import dev.lattice.ot.InvalidDeltaException;
 import dev.lattice.ot.Schema;
 import dev.lattice.protocol.Conflict;
 import dev.lattice.protocol.Original;
+import dev.lattice.protocol.Originals;
 import dev.lattice.protocol.codec.ByteReader;
 import dev.lattice.protocol.codec.DeltaCodec;
 import dev.lattice.protocol.codec.MalformedDataException;
 import dev.lattice.runtime.budget.CostMeter;
 import dev.lattice.sequencer.conflict.BatchReplay.Batch;
 import dev.lattice.sequencer.conflict.WordComparison.Finding;
+import dev.lattice.sequencer.store.ClientRecord;
 import dev.lattice.sequencer.store.DocumentReader;
 import dev.lattice.sequencer.store.DocumentVersion;
 import dev.lattice.sequencer.store.PendingCheck;
@@ -56,12 +58,24 @@ public final class OriginalChecker {
             byte[] encoded = check.originals().encoded();
             meter.addBytes((long) HEAP_BYTES_PER_ORIGINAL_BYTE * encoded.length);
             long heldBytes = meter.getByteCount();
+            boolean isProvisional = false;
+            boolean isEditChecked = false;
             for (var originals = new ByteReader(encoded); originals.hasRemaining(); ) {
                 if (marks.size() > MarkTable.MAX_OPEN_COUNT) {
                     marks.add(createUncheckedMark(check, random.nextLong()));
                     break;
                 }
-                Batch batch = readBatch(reader, check, originals, meter).orElse(null);
+                if (Originals.skipSeparator(originals)) {
+                    // The client's next edit carries an original too, unless that client has seen the merge.
+                    if (isEditChecked || (!isProvisional && hasLaterEdit(reader, check))) {
+                        break;
+                    }
+                    isProvisional = true;
+                    continue;
+                }
+                Batch batch = readBatch(reader, check, originals, isProvisional, meter)
+                        .orElse(null);
+                isEditChecked |= batch != null && batch.lastSeq() == check.seq();
                 if (batch == null) {
                     ignoredCount++;
                 } else if (WordComparison.hasNearChanges(batch)) {
@@ -69,7 +83,13 @@ public final class OriginalChecker {
                     var comparison =
                             new WordComparison(batch, loadBase(reader, batch.baseSeq(), meter), isRestricted, meter);
                     for (Finding finding : limitFindings(comparison.findConflicts(reader))) {
-                        marks.add(createMark(createId(random), batch, finding, isRestricted, countWordingBytes(marks)));
+                        marks.add(createMark(
+                                createId(random),
+                                batch,
+                                finding,
+                                isRestricted,
+                                isProvisional,
+                                countWordingBytes(marks)));
                     }
                 }
                 meter.releaseBytes(meter.getByteCount() - heldBytes);
@@ -80,8 +100,13 @@ public final class OriginalChecker {
         return new Result(marks, ignoredCount);
     }
 
+    private static boolean hasLaterEdit(DocumentReader reader, PendingCheck check) {
+        ClientRecord unapplied = reader.readOverlayClients().get(check.client());
+        return (unapplied == null ? reader.readStoredClient(check.client()) : unapplied).lastSeq() > check.seq();
+    }
+
     private static Optional<Batch> readBatch(
-            DocumentReader reader, PendingCheck check, ByteReader originals, CostMeter meter) {
+            DocumentReader reader, PendingCheck check, ByteReader originals, boolean isProvisional, CostMeter meter) {
         BatchReplay replay;
         try {
             replay = new BatchReplay(check.client(), Original.readFrom(originals), meter);
@@ -89,7 +114,7 @@ public final class OriginalChecker {
             originals.skipBytes(originals.getRemainingBytes());
             return Optional.empty();
         }
-        return replay.replayEntries(reader, check.seq());
+        return replay.replayEntries(reader, check.seq(), isProvisional);
     }
 
     private Document loadBase(DocumentReader reader, long seq, CostMeter meter) {
@@ -126,7 +151,7 @@ public final class OriginalChecker {
     }
 
     private static StoredMark createMark(
-            long id, Batch batch, Finding finding, boolean isRestricted, long usedWordingBytes) {
+            long id, Batch batch, Finding finding, boolean isRestricted, boolean isProvisional, long usedWordingBytes) {
         String text = finding.text();
         boolean hasWordings = usedWordingBytes <= MAX_WORDING_BYTES;
         var conflict = new Conflict(
@@ -139,7 +164,9 @@ public final class OriginalChecker {
                         .filter(wording -> hasWordings)
                         .map(wording -> new Conflict.Wording(wording.user(), DeltaCodec.encode(wording.content())))
                         .toList());
-        return new StoredMark(conflict, isRestricted, finding.isOpen(), finding.isOpen() ? text : null, text);
+        return new StoredMark(conflict, isRestricted, finding.isOpen(), finding.isOpen() ? text : null, text)
+                .withDetails(
+                        new StoredMark.Details(finding.readerCount(), isProvisional, false, batch.lastSeq(), null));
     }
 
     private static long countWordingBytes(List<StoredMark> marks) {

@@ -80,7 +80,7 @@ record PassageSearch(CutPassage cut, EntryChanges entry) {
         }
     }
 
-    /** Describes a passage whose context is not known. Any longer insert with {@code text} as whole words has it. */
+    /** Describes a passage whose context is not known. Any paste with {@code text} as whole words has it. */
     static CutPassage describeText(String text) {
         return new CutPassage(true, text, text.length(), "", "", 0, 0, -1);
     }
@@ -278,7 +278,7 @@ record PassageSearch(CutPassage cut, EntryChanges entry) {
                 return false;
             }
             return cut.occurrenceCount() == 0
-                    ? insert.text().length() > text.length()
+                    ? insert.text().length() > text.length() || text.length() >= MIN_PASTE_LENGTH
                     : text.length() >= MIN_PASTE_LENGTH && insert.text().strip().equals(text.strip());
         }
 

@@ -42,7 +42,13 @@ final class ActiveDocument implements DocumentLog.Listener {
         this.loop = loop;
         this.settings = settings;
         sequencer = new DocumentSequencer(
-                log, loop, settings, cache.getWaitingBytes(), cache.getLoopShares(), this::updateHeapBytes);
+                log,
+                loop,
+                settings,
+                cache.clusterLevel,
+                cache.getWaitingBytes(),
+                cache.getLoopShares(),
+                this::updateHeapBytes);
         lastCommitAtNanos = loop.getNanoTime();
         seqAtLastLoadSample = log.getAssignedSeq();
         trimTimer = loop.schedule(TRIM_INTERVAL_NANOS, this::trimState);

@@ -1,6 +1,7 @@
 package dev.lattice.sequencer.document;
 
 import dev.lattice.ot.Document;
+import dev.lattice.runtime.ClusterLevel;
 import dev.lattice.runtime.EventLoop;
 import dev.lattice.sequencer.SequencerSettings;
 import dev.lattice.sequencer.shard.DocumentLog;
@@ -28,6 +29,7 @@ public final class ActiveDocuments {
 
     private static final long EVICTION_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
+    final ClusterLevel clusterLevel;
     private final EventLoop loop;
     private final SequencerSettings settings;
     private final ByteBudget waitingBytes;
@@ -36,7 +38,9 @@ public final class ActiveDocuments {
     private long heapBytes;
     private boolean evictionScheduled;
 
-    public ActiveDocuments(EventLoop loop, SequencerSettings settings, MeterRegistry registry) {
+    public ActiveDocuments(
+            EventLoop loop, SequencerSettings settings, ClusterLevel clusterLevel, MeterRegistry registry) {
+        this.clusterLevel = clusterLevel;
         this.loop = loop;
         this.settings = settings;
         this.waitingBytes = new ByteBudget(settings.maxWaitingBytes());
@@ -84,6 +88,12 @@ public final class ActiveDocuments {
     public @Nullable Document copyContent(DocumentLog log) {
         ActiveDocument document = documents.get(log);
         return document == null ? null : document.sequencer.copyContent();
+    }
+
+    /** Returns whether a client may be about to report an original or a mark for an edit that is logged. */
+    public boolean expectsReport(DocumentLog log) {
+        ActiveDocument document = documents.get(log);
+        return document != null && document.sequencer.expectsReport();
     }
 
     /** Visits each document that was edited since the last call. */

@@ -2,6 +2,7 @@ package dev.lattice.sequencer.document;
 
 import dev.lattice.ot.Delta;
 import dev.lattice.ot.PendingEdit;
+import dev.lattice.protocol.Original;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -49,6 +50,21 @@ record Bridge(long baseSeq, List<PendingEdit> edits) {
         var nextEdits = new ArrayList<>(recentEntries.transformEdits(edits, baseSeq, nextBaseSeq));
         nextEdits.add(edit);
         return new Bridge(nextBaseSeq, nextEdits);
+    }
+
+    /** Returns whether {@code transformed}, the last edit at the head, lacks a deletion that another client made too. */
+    boolean hasLostDeletion(Delta transformed) {
+        return transformed.getLengthChange()
+                > edits.get(edits.size() - 1).delta().getLengthChange();
+    }
+
+    Original toOriginal(long lastClientSeq) {
+        return new Original(
+                baseSeq,
+                lastClientSeq + 1 - edits.size(),
+                edits.stream()
+                        .map(edit -> Original.Edit.fromDelta(edit.continuation(), edit.delta()))
+                        .toList());
     }
 
     /** Returns the last edit as it applies to the head, at which all earlier ones must be logged. */

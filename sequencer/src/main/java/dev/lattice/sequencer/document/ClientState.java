@@ -21,6 +21,9 @@ final class ClientState {
     /** The {@link DocumentLog#getRecordPosition} from which the stored row equals {@link #record}. */
     long recordPosition;
 
+    /** The client's edits get provisional originals until it has seen this entry. */
+    long overlapSeq;
+
     long lastUsedAtNanos;
     boolean isRebasing;
 

@@ -5,6 +5,7 @@ import dev.lattice.protocol.ErrorCode;
 import dev.lattice.protocol.Limits;
 import dev.lattice.protocol.RestoreClientId;
 import dev.lattice.protocol.link.DocumentResponse.Failure;
+import dev.lattice.runtime.ClusterLevel;
 import dev.lattice.runtime.EventLoop;
 import dev.lattice.runtime.budget.Job;
 import dev.lattice.sequencer.SequencerSettings;
@@ -47,6 +48,7 @@ final class DocumentSequencer {
     private final Runnable onGrowth;
     private final ClientTable clients = new ClientTable();
     private final RecentEntries recentEntries;
+    private final ProvisionalOriginals provisionalOriginals;
     private @Nullable BufferedDocument content;
     private boolean paused = true;
     private boolean draining;
@@ -60,6 +62,7 @@ final class DocumentSequencer {
             DocumentLog log,
             EventLoop loop,
             SequencerSettings settings,
+            ClusterLevel clusterLevel,
             ByteBudget waitingBytes,
             LoopShares loopShares,
             Runnable onGrowth) {
@@ -71,6 +74,12 @@ final class DocumentSequencer {
         this.loopShares = loopShares;
         this.onGrowth = onGrowth;
         this.recentEntries = new RecentEntries(log.getAssignedSeq(), settings.maxTransformEntries());
+        this.provisionalOriginals = new ProvisionalOriginals(recentEntries, clusterLevel, loop.getNanoTime());
+    }
+
+    /** See {@link ProvisionalOriginals#expectsReport}. */
+    boolean expectsReport() {
+        return provisionalOriginals.expectsReport(loop.getNanoTime());
     }
 
     /**
@@ -305,7 +314,8 @@ final class DocumentSequencer {
                     seq,
                     accepted.entry(),
                     accepted.delta().getSchemaVersion(),
-                    submission.selectOriginals(seq)));
+                    provisionalOriginals.selectOriginals(
+                            submission, client, accepted.bridge(), accepted.delta(), loop.getNanoTime())));
             content = accepted.content();
             if (RestoreClientId.isRestore(submission.client().clientId())) {
                 lastRestoreSeq = seq;
@@ -332,7 +342,7 @@ final class DocumentSequencer {
             refuseEdit(submission, Submission.Refusal.BASE_TOO_OLD);
         } else {
             client.isRebasing = true;
-            rebaser.rebaseEdit(submission, client, rebased -> {
+            rebaser.rebaseEdit(submission, client, provisionalOriginals.isEnabled(), rebased -> {
                 client.isRebasing = false;
                 if (rebased != null) {
                     client.waitingSubmissions.add(0, rebased);

@@ -1,12 +1,15 @@
 package dev.lattice.sequencer.document;
 
 import dev.lattice.protocol.Limits;
+import dev.lattice.protocol.Original;
 import dev.lattice.protocol.Originals;
 import dev.lattice.protocol.RestoreClientId;
+import dev.lattice.protocol.codec.DeltaCodec;
 import dev.lattice.protocol.link.DocumentResponse.Failure;
 import dev.lattice.runtime.budget.Job;
 import dev.lattice.sequencer.store.ClientKey;
 import dev.lattice.sequencer.store.ClientRecord;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,10 +42,23 @@ public record Submission(
         this(client, clientSeq, baseSeq, delta, continuation, pipelined, originals, 0, listener);
     }
 
-    /** Returns this edit after a rebase to {@code newBaseSeq}. */
-    Submission withBase(long newBaseSeq, byte[] newDelta) {
+    /** Returns this edit after a rebase to {@code newBaseSeq}. A stream's edit is late then, so it may get a provisional original. */
+    Submission withBase(long newBaseSeq, byte[] newDelta, boolean addsOriginal) {
+        // An invalid edit comes back as the same array.
+        Originals newOriginals = addsOriginal && pipelined && rebaseCount == 0 && newDelta != delta
+                ? originals.withProvisional(new Original(
+                        baseSeq, clientSeq, List.of(Original.Edit.fromDelta(continuation, DeltaCodec.decode(delta)))))
+                : originals;
         return new Submission(
-                client, clientSeq, newBaseSeq, newDelta, continuation, pipelined, originals, rebaseCount + 1, listener);
+                client,
+                clientSeq,
+                newBaseSeq,
+                newDelta,
+                continuation,
+                pipelined,
+                newOriginals,
+                rebaseCount + 1,
+                listener);
     }
 
     /** Returns what to log with this edit as entry {@code seq}. A request that no entry has overtaken needs no check. */

@@ -74,7 +74,8 @@ record ConflictRequest(ServiceContext context, DocumentLog document, Responder r
 
     /** Runs {@code action} at a moment at which the document has no open conflict through its last appended entry, or fails. */
     void requireNoConflicts(Runnable action) {
-        if (context.conflictWorkers().isFreeOfConflicts(document)) {
+        if (context.conflictWorkers().isFreeOfConflicts(document)
+                && !context.activeDocuments().expectsReport(document)) {
             action.run();
             return;
         }
@@ -87,7 +88,8 @@ record ConflictRequest(ServiceContext context, DocumentLog document, Responder r
                                 .formatted(table.countOpenMarks())));
             } else if (respond.job().isCancelled()) {
                 respond.accept(Failures.createOverloaded("the request was cancelled while it waited for checks"));
-            } else if (context.conflictWorkers().getWorker(document).isCurrent()) {
+            } else if (context.conflictWorkers().getWorker(document).isCurrent()
+                    && !context.activeDocuments().expectsReport(document)) {
                 action.run();
             } else if (context.loop().getNanoTime() < deadlineNanos) {
                 return false;

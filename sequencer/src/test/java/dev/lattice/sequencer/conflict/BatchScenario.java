@@ -95,8 +95,9 @@ final class BatchScenario {
         originalEdits.add(Original.Edit.fromDelta(false, edit));
     }
 
+    /** User "me" makes it from another client. */
     void logRemoteEdit(String user, Delta edit) {
-        appendEntry(user, 1, edit);
+        appendEntry(user, user.equals("me") ? 0 : 1, edit);
         Delta change = edit;
         for (int index = 0; index < pendingEdits.size(); index++) {
             Delta pending = pendingEdits.get(index);
@@ -145,6 +146,7 @@ final class BatchScenario {
     }
 
     private byte[] encodeEntry(String user, long clientSeq, Delta edit) {
-        return new Entry(user, user, clientSeq, timeMillis, DeltaCodec.encode(edit)).toBytes();
+        return new Entry(user, clientSeq == 0 ? "other" : user, clientSeq, timeMillis, DeltaCodec.encode(edit))
+                .toBytes();
     }
 }

@@ -173,11 +173,11 @@ class MarkPersistenceTest {
         assertThat(fixture.listConflicts("").get(0).wordings()).isEmpty();
     }
 
-    @ParameterizedTest
-    @CsvSource({"We pay 411 net", "We pay 412 net"})
-    void confirmsNoGuessAtCutTextOfAnUnprovenBase(String guess) {
-        addMarks(List.of(new StoredMark(new Conflict(7, 1, 4, 4, USERS, List.of()), true, false, null, "pay 411")));
-        fixture.logEdit("bob", Delta.insertAt(0, guess + " "));
+    @Test
+    void reopensTextThatBothDeletedWhenExactlyThatIsPasted() {
+        addMarks(List.of(
+                new StoredMark(new Conflict(7, 1, 4, 4, USERS, List.of()), false, false, null, "We pay all fees")));
+        fixture.logEdit("bob", Delta.insertAt(0, "We pay all fees"));
 
         assertThat(listRanges()).containsExactly("0-15");
     }

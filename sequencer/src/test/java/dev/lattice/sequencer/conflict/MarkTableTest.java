@@ -77,11 +77,11 @@ class MarkTableTest {
     }
 
     @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void showsNoDeletedTextToAUserWhoArrivedAfterItsDeletion(boolean storesDetails) {
+    @CsvSource({"partner, true, true", "partner, false, true", "me, true, true", "me, false, false"})
+    void showsNoDeletedTextToAUserWhoArrivedAfterItsDeletion(String deleter, boolean storesDetails, boolean isShown) {
         scenario = new BatchScenario("A\nWe might accept 41 if pressed\nB\n");
         scenario.addLocalEdit(BatchScenario.parseEdit("A\nWe [might>may]"));
-        scenario.logRemoteEdit("partner", BatchScenario.parseEdit("A\n[We might accept 41 if pressed>]"));
+        scenario.logRemoteEdit(deleter, BatchScenario.parseEdit("A\n[We might accept 41 if pressed>]"));
         scenario.logRemoteEdit("guest", Delta.insertAt(2, "Hello"));
         scenario.logLocalEdit();
         updateTable(scenario.findMarks().stream()
@@ -89,12 +89,12 @@ class MarkTableTest {
                 .toList());
 
         assertThat(table.listConflicts("").get(0).users()).contains("guest");
-        assertThat(List.of("", "me", "partner", "guest"))
+        assertThat(List.of("", "me", deleter, "guest"))
                 .map(user -> BatchScenario.listWordings(
                                 table.listConflicts(user).get(0))
                         .toString()
                         .contains("41"))
-                .containsExactly(true, true, true, false);
+                .containsExactly(true, isShown, isShown, false);
     }
 
     @ParameterizedTest
