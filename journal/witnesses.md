@@ -10,7 +10,7 @@ its `seq` reused. Only C, which is dead, had seen anything newer.
 | Option | Why not |
 |---|---|
 | Never trust the marker | A crash with one replica down would stop the shard until that one returns. Later adopted as well: see [storage-4](bugs/storage-4.md) |
-| Wait for the coordinators before a commit without one replica | It puts them on the edit path |
+| Wait for the coordinators before a commit without one replica | It puts them on the edit path. Later adopted as well |
 | Publish every position periodically, and watch the table | Writes in a healthy cluster, each read by every node, and a window of a whole period |
 | Reports on replication frames, published only when needed, and read on each new link (chosen) | See the window in docs/guarantees.md |
 

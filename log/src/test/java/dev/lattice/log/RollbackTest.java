@@ -10,6 +10,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A machine returns to a snapshot that includes its crash marker. Node 0 owns the shard, and node 2 lacks the entries. */
 class RollbackTest {
@@ -59,24 +60,24 @@ class RollbackTest {
         assertThat(cluster.getHistory(0).getEntryCount()).isEqualTo(4);
     }
 
-    /** No witness is left: the coordinators were down during the commit, and its other replica is dead. */
-    @ParameterizedTest
-    @ValueSource(ints = {0, 1})
-    void restartFromSnapshotLosesNothingWithoutAnyWitness(int restoredIndex) {
-        TestNode restored = cluster.getNode(restoredIndex);
+    /** Its idle writes pass the witnessed counter, and its crash marker agrees with its disk. */
+    @Test
+    void followerThatCrashesAfterUnnoticedRollbackDoesNotCount() {
+        TestNode restored = cluster.getNode(1);
         lagging.stopAndWait();
-        cluster.getCoordinator().setAvailable(false);
-        Runnable restoreSnapshot = restored.saveDiskAndMarker();
+        Runnable restoreSnapshot = restored.saveMachine();
         cluster.commitEntries(0, 1);
         cluster.getNodes().forEach(TestNode::kill);
+        cluster.getCoordinator().setAvailable(false);
+        restoreSnapshot.run();
         cluster.runFor(Duration.ofSeconds(10));
+        restored.kill();
         cluster.getCoordinator().setAvailable(true);
 
-        restoreSnapshot.run();
         restored.start();
         lagging.start();
 
-        assertShardWaitsFor(cluster.getNode(1 - restoredIndex));
+        assertShardWaitsFor(cluster.getNode(0));
     }
 
     /** The owner appends before it can notice anything, so its counters pass the witnessed ones again. */
@@ -100,6 +101,96 @@ class RollbackTest {
         cluster.waitUntil("the exit", () -> restored.getRestartCount() == 1);
         cluster.getNetwork().healPartitions();
         assertShardWaitsFor(dead);
+    }
+
+    /** The other holder of the entry dies in the event that commits it. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void resumedProcessIsExposedAlthoughItsWitnessDiesAtTheCommit(int restoredIndex) {
+        TestNode restored = cluster.getNode(restoredIndex);
+        TestNode dead = cluster.getNode(1 - restoredIndex);
+        cluster.isolateNode(lagging);
+        Runnable restoreSnapshot = restored.saveMachine();
+        assertThat(cluster.getNode(0).getUser().tryAppend(0, 20)).isPresent();
+        assertThat(cluster.getSimulation()
+                        .runUntil(() -> cluster.getHistory(0).getEntryCount() == 1, Duration.ofSeconds(1)))
+                .isTrue();
+        restored.kill();
+        dead.kill();
+        cluster.runFor(Duration.ofSeconds(10));
+
+        restoreSnapshot.run();
+        restored.enableSupervisor();
+        cluster.getNetwork().healPartitions();
+
+        assertShardWaitsFor(dead);
+    }
+
+    @Test
+    void commitWaitsWhileOneReplicaAndCoordinatorsAreDown() {
+        lagging.stopAndWait();
+        cluster.getCoordinator().setAvailable(false);
+
+        appendEntries(cluster.getNode(0), 1);
+        cluster.runFor(Duration.ofSeconds(15));
+
+        assertThat(cluster.getHistory(0).getEntryCount()).isZero();
+        cluster.getCoordinator().setAvailable(true);
+        cluster.waitUntil("the commit", () -> cluster.getHistory(0).getEntryCount() == 1);
+    }
+
+    @Test
+    void ownerThatIsCutOffFromOneReplicaAndCoordinatorsIsReplaced() {
+        cluster.startLoad(Duration.ofMillis(20));
+
+        cluster.partitionNodes(cluster.getNode(0), lagging);
+        cluster.getNetwork().partitionHosts("node-0", SimulatedCoordinator.HOST);
+
+        assertThat(cluster.measureLongestPause(Duration.ofSeconds(20))).isLessThan(Duration.ofSeconds(8));
+    }
+
+    @Test
+    void resumedOwnerSendsNothingWhileCoordinatorsAndItsWitnessAreDown() {
+        TestNode owner = cluster.getNode(0);
+        cluster.isolateNode(lagging);
+        Runnable restoreSnapshot = owner.saveMachine();
+        cluster.commitEntries(0, 1);
+        owner.kill();
+        cluster.getNode(1).kill();
+        cluster.getCoordinator().setAvailable(false);
+        cluster.runFor(Duration.ofSeconds(10));
+
+        restoreSnapshot.run();
+        owner.enableSupervisor();
+        appendEntries(owner, 1);
+        cluster.getNetwork().healPartitions();
+        cluster.runFor(Duration.ofSeconds(30));
+
+        assertThat(lagging.readDisk().replicas().get(0).tail().getLastIndex()).isEqualTo(1);
+        cluster.getCoordinator().setAvailable(true);
+        assertShardWaitsFor(cluster.getNode(1));
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "The owner keeps another entry at the position of a committed one",
+            withExceptions = AssertionError.class)
+    void resumedOwnerThatCrashesBeforeItReachesAnyNodeKeepsNothingThatItWroteMeanwhile() {
+        TestNode owner = cluster.getNode(0);
+        Runnable restoreSnapshot = owner.saveMachine();
+        cluster.commitEntries(0, 1);
+        cluster.isolateNode(owner);
+        cluster.getCoordinator().setAvailable(false);
+        restoreSnapshot.run();
+        appendEntries(owner, 50);
+        cluster.getNodes().forEach(TestNode::kill);
+
+        cluster.getNetwork().healPartitions();
+        cluster.getCoordinator().setAvailable(true);
+        owner.enableSupervisor();
+        cluster.getNodes().forEach(TestNode::start);
+
+        cluster.assertReplicasConverge();
     }
 
     /** Every replica has the entry, so nobody has told the coordinators. A second entry at its index would look equal. */
@@ -158,7 +249,7 @@ class RollbackTest {
         cluster.runFor(Duration.ofSeconds(2));
         long publicationCount = countPublications();
         cluster.runFor(Duration.ofSeconds(5));
-        assertThat(countPublications() - publicationCount).isBetween(49L, 51L);
+        assertThat(countPublications() - publicationCount).isBetween(200L, 251L);
     }
 
     @Test

@@ -11,12 +11,9 @@ import java.util.random.RandomGenerator;
 
 /**
  * Returns a sequencer's machine to a snapshot, after it has committed edits with one peer while the other was out. The
- * steps are scripted, because a rollback is only promised to be noticed once the coordinators could be told.
+ * steps are scripted, because a resumed process is only promised to be noticed on a new link.
  */
 final class RollbackSchedule {
-    /** Two ticks in which a silent replica is noticed, and the write to the coordinators. */
-    private static final Duration WITNESS_WINDOW = Duration.ofMillis(230);
-
     private static final Duration MAX_GAP = Duration.ofSeconds(4);
     private static final Duration STEP_TIMEOUT = Duration.ofSeconds(10);
 
@@ -57,7 +54,6 @@ final class RollbackSchedule {
         run.runFor(Duration.ofMillis(50));
         long seq = history.getCommittedSeq();
         run.waitUntil("a commit without one replica", STEP_TIMEOUT, () -> history.getCommittedSeq() > seq);
-        run.runFor(WITNESS_WINDOW);
         runForGap();
 
         restored.kill();

@@ -28,14 +28,13 @@ final class Ownership {
     private final List<FollowerProgress> followers = new ArrayList<>();
     private final List<Voter> voters;
     private final List<Voter> nextVoters;
-    private final List<Voter> members;
+    private final List<Voter> otherMembers;
+    private final PartialCommits partialCommits;
     private final EpochConfirmations confirmations;
     private final long epochStartIndex;
     private final long startNanos;
     private final AppendRate appendRate;
     private long flushedIndex;
-    private long reviewedCommitIndex;
-    private long witnessedCommitIndex;
     private boolean serving;
     private boolean stopped;
 
@@ -53,7 +52,11 @@ final class Ownership {
         setLearners(List.of());
         this.voters = record.replicas().stream().map(this::getVoter).toList();
         this.nextVoters = record.nextReplicas().stream().map(this::getVoter).toList();
-        this.members = Quorum.listMembers(record).stream().map(this::getVoter).toList();
+        this.otherMembers = Quorum.listMembers(record).stream()
+                .map(this::getVoter)
+                .filter(voter -> voter != localVoter)
+                .toList();
+        this.partialCommits = new PartialCommits(services, this::confirmEpoch, this::advanceCommitIndex);
         services.scheduler().markDirty(shard);
     }
 
@@ -62,7 +65,12 @@ final class Ownership {
     }
 
     boolean hasQuorum() {
-        return serving && getQuorumValue(Voter::getAvailability) > 0;
+        return serving && getQuorumValue(Voter::getAvailability) > 0 && !lacksWitness();
+    }
+
+    /** Returns whether entries cannot commit, because neither the last follower nor the coordinators answer. */
+    boolean lacksWitness() {
+        return partialCommits.hasPublicationTimedOut() && getLowestValue(Voter::getAvailability) == 0;
     }
 
     long getEntriesPerSecond() {
@@ -137,7 +145,7 @@ final class Ownership {
     /** Handles timeouts, and returns whether a later review is needed. */
     boolean review() {
         appendRate.sampleRate(services.getNanos(), replica.getTail().getLastIndex());
-        boolean pending = reviewPartialCommit();
+        boolean pending = partialCommits.isPublishing();
         for (FollowerProgress follower : followers) {
             pending |= follower.review();
         }
@@ -194,44 +202,31 @@ final class Ownership {
     private void advanceCommitIndex() {
         long quorumIndex = getQuorumValue(Voter::getCountedIndex);
         // An earlier epoch's entry can be on a quorum and still be replaced, until an entry of this epoch follows it.
-        if (quorumIndex < epochStartIndex || (serving && quorumIndex <= replica.getCommitIndex())) {
+        if (stopped || quorumIndex < epochStartIndex || (serving && quorumIndex <= replica.getCommitIndex())) {
             return;
         }
-        replica.advanceCommitIndex(quorumIndex);
-        if (getLowestValue(Voter::getAvailability) == 0) {
-            reportPartialCommit();
-        }
         services.scheduler().activateShard(shard);
+        long commitIndex = partialCommits.admitEntries(
+                quorumIndex, getLowestValue(Voter::getMatchIndex), getLowestValue(Voter::getAvailability) > 0);
+        if (commitIndex < epochStartIndex || (serving && commitIndex <= replica.getCommitIndex())) {
+            return;
+        }
+        replica.advanceCommitIndex(commitIndex);
         if (serving) {
-            services.listener().onCommitted(shard, quorumIndex);
+            services.listener().onCommitted(shard, commitIndex);
             return;
         }
         serving = true;
         LogTail tail = replica.getTail();
-        EntryBatch unapplied = tail.readBatch(tail.getBase().index(), quorumIndex, Long.MAX_VALUE);
+        EntryBatch unapplied = tail.readBatch(tail.getBase().index(), commitIndex, Long.MAX_VALUE);
         services.listener().onServingStarted(shard, record.epoch(), unapplied.getUserEntries());
     }
 
-    /** Reports a commit that a reachable replica has lacked since the last review. Returns whether one may follow. */
-    private boolean reviewPartialCommit() {
-        long replicatedIndex = getLowestValue(Voter::getCountedIndex);
-        if (Math.max(replicatedIndex, witnessedCommitIndex) < reviewedCommitIndex) {
-            reportPartialCommit();
-        }
-        reviewedCommitIndex = serving ? replica.getCommitIndex() : 0;
-        return Math.max(replicatedIndex, witnessedCommitIndex) < reviewedCommitIndex;
-    }
-
-    private void reportPartialCommit() {
-        witnessedCommitIndex = replica.getCommitIndex();
-        services.network().getWitness().handlePartialCommit();
-    }
-
-    /** Returns the lowest value among the members. Called for every commit. */
+    /** Returns the lowest value among the other members. Called for every commit. */
     private long getLowestValue(ToLongFunction<Voter> getValue) {
         long value = Long.MAX_VALUE;
-        for (int index = 0; index < members.size(); index++) {
-            value = Math.min(value, getValue.applyAsLong(members.get(index)));
+        for (int index = 0; index < otherMembers.size(); index++) {
+            value = Math.min(value, getValue.applyAsLong(otherMembers.get(index)));
         }
         return value;
     }

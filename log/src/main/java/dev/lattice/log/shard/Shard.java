@@ -201,9 +201,10 @@ final class Shard {
     }
 
     private boolean reviewRole(ShardRecord record) {
-        // Without a quorum the owner stops renewing, so that replicas which still hear it can replace it.
-        boolean quorumReachable = services.isQuorumReachable(record);
-        services.leases().setRenewedEpoch(shard, quorumReachable ? record.epoch() : 0);
+        // An owner that cannot commit stops renewing, so that replicas which still hear it can replace it.
+        boolean canCommit = services.isQuorumReachable(record)
+                && (owner == null || !owner.ownership().lacksWitness());
+        services.leases().setRenewedEpoch(shard, canCommit ? record.epoch() : 0);
         if (takeover != null && takeover.hasTimedOut()) {
             resignRole();
         } else if (takeover != null) {

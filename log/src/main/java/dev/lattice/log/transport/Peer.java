@@ -28,6 +28,9 @@ public final class Peer {
     private long nextConnectNanos;
     private long lastHeardNanos;
     private long lastHeartbeatNanos;
+    private long lastReplyNanos;
+    private long firstReplyNanos;
+    private @Nullable Runnable suspendedHandshake;
     private long reachableSinceNanos;
     private long eligibleSinceNanos;
     private LatencyMeter heartbeatMeter = new LatencyMeter();
@@ -180,6 +183,28 @@ public final class Peer {
         sendQueuedRequests();
     }
 
+    long getLastReplyNanos() {
+        return lastReplyNanos;
+    }
+
+    /**
+     * Finishes a handshake for which the coordinators did not answer, if every witness has replied since it began. One
+     * of them would have exposed a rollback of this node.
+     */
+    void resumeHandshake(long oldestReplyNanos) {
+        Runnable handshake = suspendedHandshake;
+        if (handshake != null && oldestReplyNanos >= firstReplyNanos) {
+            suspendedHandshake = null;
+            handshake.run();
+        }
+    }
+
+    /** Gives the peer the observations that its handshake had to do without. */
+    void handleLateRefresh() {
+        sendRequest(new PeerRequest.Observations(witness.listObservations(getNodeId())));
+        resumeHandshake(Long.MAX_VALUE);
+    }
+
     void closeLink() {
         if (link == null) {
             return;
@@ -251,10 +276,18 @@ public final class Peer {
         }
 
         private void handleHeartbeatReply(Link frameLink, PeerResponse.HeartbeatReply reply) {
+            lastReplyNanos = context.clock().getNanos();
             if (connected) {
                 setStatus(true, reply.eligibleOwner());
             } else if (lastReply == null) {
-                witness.refreshObservations(() -> finishHandshake(frameLink));
+                firstReplyNanos = lastReplyNanos;
+                witness.refreshObservations(() -> {
+                    if (witness.hasRefreshFailed()) {
+                        suspendedHandshake = () -> finishHandshake(frameLink);
+                    } else {
+                        finishHandshake(frameLink);
+                    }
+                });
             }
             lastReply = reply;
         }

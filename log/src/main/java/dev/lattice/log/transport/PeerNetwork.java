@@ -40,6 +40,7 @@ public final class PeerNetwork {
     }
 
     public void start(GroupCommit groupCommit) {
+        witness.setLateRefreshListener(() -> listPeers().forEach(Peer::handleLateRefresh));
         context.environment().network().listen(Network.Service.REPLICATION, link -> {
             var inboundLink = new InboundLink(context, this, groupCommit, listener, link, shardCount);
             acceptedLinks.add(inboundLink);
@@ -107,6 +108,14 @@ public final class PeerNetwork {
         for (Peer peer : listPeers()) {
             peer.handleTick(
                     leaseSet, !otherCellNodeIds.contains(peer.getNodeId()) || sharesShard.test(peer.getNodeId()));
+        }
+        if (witness.hasRefreshFailed()) {
+            long oldestReplyNanos = peers.values().stream()
+                    .filter(peer -> sharesShard.test(peer.getNodeId()))
+                    .mapToLong(Peer::getLastReplyNanos)
+                    .min()
+                    .orElse(Long.MAX_VALUE);
+            listPeers().forEach(peer -> peer.resumeHandshake(oldestReplyNanos));
         }
         if (!reachedByPeers && (!peers.isEmpty() || !context.isWithinLeaseTimeout(startNanos))) {
             reachedByPeers = peers.values().stream()

@@ -17,20 +17,21 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
 
 /**
  * Remembers how far each node's journal has come, outside that node's machine, which a snapshot can roll back whole.
  *
  * <ul>
  *   <li>Each frame with entries or acknowledgements carries a {@link Report}.
- *   <li>A node publishes its observations to the coordinators when it commits without a replica, or loses a link.
- *   <li>A new link carries no request until its opener has read the coordinators, and each end has told the other what
+ *   <li>A node publishes its observations to the coordinators before it commits without a replica, and when it loses a link.
+ *   <li>A new link carries no request until its opener has read the coordinators or heard from all its peers, and each end has told the other what
  *       was observed of it.
  * </ul>
  */
 public final class Witness {
-    /** Publications beyond this many at once are limited to one per tick. */
-    private static final int MAX_PUBLICATION_BURST = 8;
+    /** Bounds the writes to the coordinators while a replica is down. */
+    private static final long PUBLICATION_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
     private final NodeContext context;
     private final GroupCommit groupCommit;
@@ -40,20 +41,34 @@ public final class Witness {
     private final Map<String, Map<String, Observation>> observations = new TreeMap<>();
 
     private final Set<String> linkedNodeIds = new HashSet<>();
+    private final List<Runnable> publicationCallbacks = new ArrayList<>();
+    private Runnable lateRefreshListener = () -> {};
     private List<Runnable> refreshCallbacks = new ArrayList<>();
     private int recordVersion = MetadataStore.ABSENT;
-    private int publicationCredit = MAX_PUBLICATION_BURST;
+    private long nextPublicationNanos;
     private boolean unpublished;
     private boolean publicationDue;
     private boolean publishing;
     private boolean refreshDue;
     private boolean refreshing;
+    private boolean refreshFailed;
     private boolean closed;
 
     public Witness(NodeContext context, GroupCommit groupCommit, RollbackDetector detector) {
         this.context = context;
         this.groupCommit = groupCommit;
         this.detector = detector;
+        this.nextPublicationNanos = context.getLoop().getNanoTime();
+    }
+
+    /** {@code listener} runs at the first successful read after a failed one, before any further publication. */
+    public void setLateRefreshListener(Runnable listener) {
+        lateRefreshListener = listener;
+    }
+
+    /** Returns whether the latest read of the coordinators has failed. */
+    public boolean hasRefreshFailed() {
+        return refreshFailed;
     }
 
     public RollbackDetector getDetector() {
@@ -91,8 +106,8 @@ public final class Witness {
     }
 
     /**
-     * Reads the coordinators, then runs {@code callback}. It also runs if they do not answer, because editing must
-     * continue without them; the read is then repeated in the background.
+     * Reads the coordinators, then runs {@code callback}. It also runs if they do not answer, which {@link
+     * #hasRefreshFailed} shows; the read is then repeated in the background.
      */
     public void refreshObservations(Runnable callback) {
         refreshCallbacks.add(callback);
@@ -100,9 +115,10 @@ public final class Witness {
         startDueRefresh();
     }
 
-    /** Tells the coordinators, without waiting for them, where the replicas are that hold a commit which one lacks. */
-    public void handlePartialCommit() {
-        learnObservations(createReport(context.getNodeId()));
+    /** Runs {@code callback} once the coordinators have stored the present positions of this node and its peers. */
+    public void publishObservations(Runnable callback) {
+        publicationCallbacks.add(callback);
+        unpublished = true;
         requestPublication();
     }
 
@@ -124,9 +140,7 @@ public final class Witness {
     }
 
     public void handleTick() {
-        publicationCredit = Math.min(publicationCredit + 1, MAX_PUBLICATION_BURST);
         startDueRefresh();
-        startDuePublication();
     }
 
     public void close() {
@@ -163,9 +177,14 @@ public final class Witness {
         }
         if (records.isPresent()) {
             learnRecords(records.get());
+            if (refreshFailed) {
+                refreshFailed = false;
+                lateRefreshListener.run();
+            }
             startDueRefresh();
             startDuePublication();
         } else {
+            refreshFailed = true;
             refreshDue = true;
             callbacks.addAll(takeRefreshCallbacks());
         }
@@ -182,18 +201,25 @@ public final class Witness {
         if (unpublished && !publicationDue) {
             publicationDue = true;
             // A frame's report follows its acknowledgements.
-            context.getLoop().execute(this::startDuePublication);
+            schedulePublication();
         }
     }
 
+    private void schedulePublication() {
+        long delayNanos = nextPublicationNanos - context.getLoop().getNanoTime();
+        context.getLoop().schedule(Math.max(0, delayNanos), this::startDuePublication);
+    }
+
     private void startDuePublication() {
-        if (!publicationDue || publishing || publicationCredit == 0 || closed) {
+        if (!publicationDue || publishing || refreshFailed || closed) {
             return;
         }
+        learnObservations(createReport(context.getNodeId()));
         publicationDue = false;
         unpublished = false;
         publishing = true;
-        publicationCredit--;
+        nextPublicationNanos = context.getLoop().getNanoTime() + PUBLICATION_INTERVAL_NANOS;
+        int callbackCount = publicationCallbacks.size();
         context.incrementCounter(LogCounter.WITNESS_PUBLICATIONS, 1);
         String nodeId = context.getNodeId();
         var record = new WitnessRecord(observations.values().stream()
@@ -208,17 +234,22 @@ public final class Witness {
                         nodeId,
                         version,
                         record,
-                        outcome -> finishPublication(version, outcome));
+                        outcome -> finishPublication(version, callbackCount, outcome));
     }
 
-    private void finishPublication(int version, MetadataStore.Outcome outcome) {
+    private void finishPublication(int version, int callbackCount, MetadataStore.Outcome outcome) {
         Runnable continuePublishing = () -> {
             publishing = false;
-            startDuePublication();
+            if (publicationDue) {
+                schedulePublication();
+            }
         };
         if (outcome == MetadataStore.Outcome.APPLIED) {
             recordVersion = Math.max(recordVersion, version + 1);
+            List<Runnable> callbacks = List.copyOf(publicationCallbacks.subList(0, callbackCount));
+            publicationCallbacks.subList(0, callbackCount).clear();
             continuePublishing.run();
+            callbacks.forEach(Runnable::run);
         } else {
             // The version is learned again, even if it is lower after a forced recovery of the coordinators.
             recordVersion = MetadataStore.ABSENT;
