@@ -17,7 +17,8 @@ import picocli.CommandLine.Option;
 
 @Command(
         name = "coordinator",
-        description = "Runs one coordinator: it stores epochs and placement, and is on the edit path only while a replica is missing.")
+        description =
+                "Runs one coordinator: it stores epochs and placement, and is on the edit path only while a replica is missing.")
 public final class CoordinatorCommand implements Callable<Integer> {
     @Mixin
     private NodeOptions options;
