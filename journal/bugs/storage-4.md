@@ -23,3 +23,12 @@
 
 - If a sequencer crashes while another replica is down, each shard that is left without an owner waits for that replica, for an empty replacement or for `force-recover`.
 - A shard commits nothing while one replica and the coordinators are both unreachable. After 6 s of that, its owner gives up the lease, in case only it is cut off.
+- A commit waits for the slower follower instead of the faster one. While a replica is down, it waits for the coordinators, to which each affected owner writes up to 50 times a second instead of 10.
+
+| Keystroke to another screen, in ms | Before: p50, p99, longest | After |
+|---|---|---|
+| Healthy | 3, 17, 34 | 4, 22, 42 |
+| The 12 s after a sequencer and the leading coordinator are paused | 4, 1,273, 1,820 | 28, 1,965, 2,121 |
+| Afterwards, with both still paused | 4, 19, 34 | 24, 52, 80 |
+
+One run each, side by side on a shared machine of 32 cores at a load average of 50 to 85, with 48 typists in 24 documents. The coordinators' load in a large cluster that has lost a zone was not measured.

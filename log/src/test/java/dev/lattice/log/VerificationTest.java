@@ -245,6 +245,32 @@ class VerificationTest {
     }
 
     @Test
+    void keepsLastCopyOfEntriesThatTwoOldDisksHaveLost() {
+        SimulatedDisk followerBackup = follower.createBackup();
+        SimulatedDisk laggingBackup = lagging.createBackup();
+        cluster.commitEntries(0, 3);
+        cluster.runFor(Duration.ofSeconds(3));
+        cluster.getNodes().forEach(TestNode::cutPower);
+        follower.restoreDisk(followerBackup);
+        lagging.restoreDisk(laggingBackup);
+        SimulatedDisk lastCopy = owner.createBackup();
+        owner.eraseDisk();
+        cluster.getHistory(0).clear();
+        cluster.setPlan(0, follower, cluster.getNodes());
+        cluster.getNodes().forEach(TestNode::start);
+        cluster.waitUntil("the takeover", cluster::isSettled);
+
+        owner.restoreDisk(lastCopy);
+        owner.start();
+        cluster.runFor(Duration.ofSeconds(5));
+        cluster.commitEntries(0, 5);
+        cluster.runFor(Duration.ofSeconds(15));
+
+        assertThat(owner.readStoredEntries(0)).hasSize(3);
+        assertThat(owner.isVerified()).isFalse();
+    }
+
+    @Test
     void refusesDiskOfAnotherNode() {
         follower.restoreDisk(owner.createBackup());
         follower.start();

@@ -8,6 +8,7 @@ import dev.lattice.runtime.ClusterIdentity;
 import dev.lattice.runtime.EventLoop;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -35,15 +36,16 @@ final class MemberSupervisor implements AutoCloseable {
     private static final long STEADY_POLL_MILLIS = 250;
     private static final Duration STARTING_PERIOD = Duration.ofSeconds(10);
     private static final Duration JOIN_TIMEOUT = Duration.ofSeconds(5);
+    private static final Duration ELECTION_TIMEOUT = Duration.ofSeconds(2);
     private static final Duration PURGE_INTERVAL = Duration.ofMinutes(10);
 
-    private final Ensemble ensemble;
     private final MemberAddress self;
     private final MemberDisk disk;
     private final ControlClient controlClient;
     private final EventLoop loop;
     private final Thread thread = new Thread(this::runUntilClosed, "coordinator-supervisor");
     private final CountDownLatch closeSignal = new CountDownLatch(1);
+    private volatile Ensemble ensemble;
     private volatile MemberReport report;
     private volatile Set<MemberAddress> lostMembers = Set.of();
     private @Nullable EmbeddedZooKeeper server;
@@ -118,6 +120,7 @@ final class MemberSupervisor implements AutoCloseable {
                     startServerIfSafe();
                 } else {
                     checkServer();
+                    adoptReplacementIfNeeded();
                 }
             } while (!closeSignal.await(getPollIntervalMillis(), TimeUnit.MILLISECONDS));
         } catch (IOException | InterruptedException exception) {
@@ -202,6 +205,26 @@ final class MemberSupervisor implements AutoCloseable {
             stopServer(runningServer, "its server stopped without a leader");
         } else if (report.state().isServing()) {
             setReport(State.ELECTING, null, "it lost its quorum");
+        }
+    }
+
+    /** A replacement at a new address can win an election, and this member would then try its old address for good. */
+    private void adoptReplacementIfNeeded() throws IOException, InterruptedException {
+        if (report.state() != State.ELECTING || !hasElapsed(stateStartNanos, ELECTION_TIMEOUT)) {
+            return;
+        }
+        Optional<List<MemberAddress>> members = MemberReplacement.findNewMembers(controlClient, report);
+        synchronized (this) {
+            if (members.isPresent() && members.get().contains(self) && server != null) {
+                LOGGER.warn(
+                        "Coordinator {} continues with coordinators={}; give it that list at its next start",
+                        self,
+                        members.get());
+                ensemble = new Ensemble(members.get(), ensemble.credentials());
+                server.stop();
+                server = new EmbeddedZooKeeper(ensemble, self, disk.getDatabaseDirectory());
+                setReport(State.ELECTING, null, "a member has a new address");
+            }
         }
     }
 

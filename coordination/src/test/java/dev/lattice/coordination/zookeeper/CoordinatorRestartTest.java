@@ -143,6 +143,25 @@ class CoordinatorRestartTest {
         }
     }
 
+    /** The replacement has the highest server ID, so it wins a tie. */
+    @Test
+    void memberWithOldListFollowsReplacementAtNewAddress() throws IOException {
+        try (var ensemble = new TestEnsemble(directory, 3, null).createQuorum()) {
+            ensemble.stopMembers(2);
+            ensemble.writeNode("saved");
+            discardDisk(ensemble, 2);
+            ensemble.assignNewAddress(2);
+            ensemble.startMembers(2);
+            ensemble.waitUntilReady();
+            int leaderIndex = ensemble.findLeader();
+
+            ensemble.stopMembers(leaderIndex);
+            ensemble.startMembers(leaderIndex);
+
+            assertEveryMemberServes(ensemble, "saved");
+        }
+    }
+
     @Test
     void recoversFromOneSurvivorOnlyWhenForced() throws IOException {
         try (var ensemble = new TestEnsemble(directory, 3, null).createQuorum();

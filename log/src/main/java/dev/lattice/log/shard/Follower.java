@@ -103,7 +103,7 @@ final class Follower {
         }
         catchingUp = true;
         if (catchUp.diverged()) {
-            replica.requireCopy();
+            services.transfers().handleDivergence(replica);
         }
         services.transfers()
                 .startCatchUp(

@@ -69,7 +69,7 @@ public final class ShardHost {
                 storage,
                 directory,
                 network,
-                new Transfers(context, storage, network),
+                new Transfers(context, storage, network, this::getRecoveryEpoch),
                 new LeaseTable(context, directory, network, shardCount),
                 new NodeHealth(context, storage),
                 new ShardScheduler(context.getLoop(), storage.getGroupCommit(), shardCount, this::reviewShard),

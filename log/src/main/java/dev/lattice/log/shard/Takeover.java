@@ -125,7 +125,7 @@ final class Takeover {
             restart();
             if (sourceDamaged && !forced) {
                 unreadableNodeId = highest.nodeId();
-            } else if (outcome == TransferOutcome.COPY_REQUIRED) {
+            } else if (outcome == TransferOutcome.COPY_REQUIRED || outcome == TransferOutcome.DIVERGED) {
                 handOverShard(highest.nodeId());
             }
         });

@@ -49,10 +49,7 @@ final class EntryFetch extends Transfer {
             switch (replica.mergeEntries(page.batch())) {
                 case MERGED -> continueAfter(page);
                 case UNMATCHED -> finish(TransferOutcome.FAILED);
-                case DIVERGED -> {
-                    replica.requireCopy();
-                    finish(TransferOutcome.COPY_REQUIRED);
-                }
+                case DIVERGED -> finish(TransferOutcome.DIVERGED);
             }
         } else {
             finish(TransferOutcome.FAILED);

@@ -7,7 +7,9 @@ import dev.lattice.log.storage.NodeStorage;
 import dev.lattice.log.storage.Replica;
 import dev.lattice.log.transport.Peer;
 import dev.lattice.log.transport.PeerNetwork;
+import java.util.BitSet;
 import java.util.function.Consumer;
+import java.util.function.IntToLongFunction;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -25,8 +27,12 @@ public final class Transfers {
     private final TransferQueue catchUps = new TransferQueue(MAX_RUNNING_CATCH_UPS);
     private final TransferQueue copies = new TransferQueue(MAX_RUNNING_COPIES);
     private final @Nullable Transfer[] transfers;
+    private final IntToLongFunction getRecoveryEpoch;
+    private final BitSet divergedShards = new BitSet();
 
-    public Transfers(NodeContext context, NodeStorage storage, PeerNetwork network) {
+    public Transfers(
+            NodeContext context, NodeStorage storage, PeerNetwork network, IntToLongFunction getRecoveryEpoch) {
+        this.getRecoveryEpoch = getRecoveryEpoch;
         this.context = context;
         this.storage = storage;
         this.client = new TransferClient(context, network);
@@ -40,7 +46,7 @@ public final class Transfers {
      */
     public void startCatchUp(Replica replica, String sourceId, Runnable onCompleted) {
         int shard = replica.getShard();
-        if (transfers[shard] != null) {
+        if (transfers[shard] != null || (divergedShards.get(shard) && !isReplaceable(replica))) {
             return;
         }
         if (replica.getState().needsCopy()) {
@@ -53,6 +59,8 @@ public final class Transfers {
                 onCompleted.run();
             } else if (outcome == TransferOutcome.COPY_REQUIRED) {
                 startCopy(replica, sourceId, onCompleted);
+            } else if (outcome == TransferOutcome.DIVERGED) {
+                handleDivergence(replica);
             }
         });
         transfers[shard] = fetch;
@@ -66,10 +74,29 @@ public final class Transfers {
         cancelTransfer(shard);
         var fetch = new EntryFetch(storage, client, replica, sourceId, target, outcome -> {
             cancelTransfer(shard);
+            if (outcome == TransferOutcome.DIVERGED) {
+                handleDivergence(replica);
+            }
             onFinished.accept(outcome);
         });
         transfers[shard] = fetch;
         fetch.start();
+    }
+
+    /**
+     * Handles a peer's log that contradicts committed entries of {@code replica}. Unless a forced recovery has dropped
+     * them, this may be their last copy, so no transfer replaces it.
+     */
+    public void handleDivergence(Replica replica) {
+        if (isReplaceable(replica)) {
+            replica.requireCopy();
+        } else if (!divergedShards.get(replica.getShard())) {
+            divergedShards.set(replica.getShard());
+            LOGGER.error(
+                    "Keeping the diverged replica of shard={}: a peer lacks committed entries through commitIndex={}",
+                    replica.getShard(),
+                    replica.getCommitIndex());
+        }
     }
 
     public void cancelTransfer(int shard) {
@@ -94,8 +121,14 @@ public final class Transfers {
         client.handleTick();
     }
 
+    private boolean isReplaceable(Replica replica) {
+        return replica.getState().needsCopy()
+                || replica.createSummary().committed().epoch() < getRecoveryEpoch.applyAsLong(replica.getShard());
+    }
+
     private void startCopy(Replica replica, String sourceId, Runnable onCompleted) {
         int shard = replica.getShard();
+        divergedShards.clear(shard);
         var copy = new ShardCopy(storage, client, throttle, replica, sourceId, outcome -> {
             cancelTransfer(shard);
             if (outcome == TransferOutcome.COMPLETED) {
