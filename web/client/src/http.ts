@@ -1,6 +1,7 @@
-import { describeFetchFailure, LatticeError } from "./errors.js";
+import { describeFetchFailure, LatticeError, wrapError } from "./errors.js";
 import { requireArgument, type Settings } from "./settings.js";
 import type { RequestOptions } from "./types.js";
+import { Deferred } from "./util/deferred.js";
 import { getBackoffMillis, shuffleItems } from "./util/random.js";
 import { Timer } from "./util/timer.js";
 
@@ -10,6 +11,11 @@ const RETRYABLE_STATUSES = [429, 502, 503, 504];
 const ATTEMPT_SPECIFIC_STATUSES = [401, 403, 408, 429];
 /** Longer than an owner failover, so that only a frozen gateway reaches it. */
 const ATTEMPT_TIMEOUT_MILLIS = 12_000;
+/** `fetch` reports no progress of an upload, so a body gets the time that it needs on the slowest supported link. */
+const MIN_BYTES_PER_MILLISECOND = 3;
+/** A gateway ends a request whose transfer takes longer. */
+const MAX_TRANSFER_MILLIS = 120_000;
+const UNKNOWN_OUTCOME_MESSAGE = "An earlier attempt may have taken effect, and the last one was refused";
 
 /** The outcome of one attempt: a complete response or a network failure, and for how long its body made progress. */
 interface Attempt {
@@ -31,23 +37,32 @@ export async function sendRequest(
   const urls = shuffleItems(settings.urls);
   let deadlineMillis = performance.now() + settings.timeoutMillis;
   const isIdempotent = idempotent ?? IDEMPOTENT_METHODS.includes(method.toUpperCase());
-  const json = body === undefined ? undefined : JSON.stringify(body);
+  const json = body === undefined ? undefined : new TextEncoder().encode(JSON.stringify(body));
+  const uploadMillis = Math.min((json?.length ?? 0) / MIN_BYTES_PER_MILLISECOND, MAX_TRANSFER_MILLIS);
+  const maxDeadlineMillis = deadlineMillis + MAX_TRANSFER_MILLIS;
   const idempotencyKey = /^(GET|HEAD)$/i.test(method) ? null : crypto.getRandomValues(new Uint32Array(4)).join("-");
   let isOutcomeUnknown = false;
   for (let failureCount = 0; ; failureCount++) {
     const url = urls[failureCount % urls.length]! + path;
-    const headers = new Headers({ authorization: `Bearer ${await settings.getToken()}` });
+    const headers = await createHeaders(settings, deadlineMillis - performance.now(), signal).catch(
+      (error: unknown) => {
+        throw isOutcomeUnknown && !signal.aborted ? wrapError(error, "unavailable", UNKNOWN_OUTCOME_MESSAGE) : error;
+      },
+    );
     if (json !== undefined) headers.set("content-type", "application/json");
     if (idempotencyKey !== null) headers.set("idempotency-key", idempotencyKey);
     const timeoutMillis = Math.min(
       deadlineMillis - performance.now(),
       isIdempotent ? ATTEMPT_TIMEOUT_MILLIS : Infinity,
     );
+    const startMillis = performance.now();
     const { result, transferMillis, isFromApi } = await fetchResponse(
       url,
       { method, headers, body: json },
       signal,
       timeoutMillis,
+      // The first of several attempts leaves a frozen gateway early, whatever the size of its body.
+      isIdempotent && failureCount === 0 ? 0 : uploadMillis,
     );
     if (result instanceof Response && result.ok) {
       if (isFromApi || !path.startsWith("/v1/")) return result;
@@ -57,48 +72,80 @@ export async function sendRequest(
       );
     }
 
-    deadlineMillis += transferMillis;
+    if (!(result instanceof Response) && performance.now() - startMillis >= MAX_TRANSFER_MILLIS) {
+      throw wrapError(
+        result,
+        "unavailable",
+        `The transfer takes longer than the gateway's limit of ${MAX_TRANSFER_MILLIS} ms`,
+      );
+    }
+    deadlineMillis = Math.min(deadlineMillis + transferMillis, maxDeadlineMillis);
     const error = result instanceof Response ? await readProblem(url, result) : result;
     const isRetryable = !(result instanceof Response) || RETRYABLE_STATUSES.includes(result.status);
     const retryAfterSeconds = result instanceof Response ? Number(result.headers.get("retry-after")) || 0 : 0;
     const delayMillis = retryAfterSeconds * 1000 + getBackoffMillis(failureCount);
     if (!isIdempotent || !isRetryable || performance.now() + delayMillis >= deadlineMillis) {
       if (isOutcomeUnknown && result instanceof Response && ATTEMPT_SPECIFIC_STATUSES.includes(result.status)) {
-        const message = `An earlier attempt may have taken effect, and the last one was refused: ${error.message}`;
-        throw new LatticeError("unavailable", message, { cause: error });
+        throw wrapError(error, "unavailable", UNKNOWN_OUTCOME_MESSAGE);
       }
       throw error;
     }
     isOutcomeUnknown ||= idempotencyKey !== null && !(result instanceof Response && result.status < 500);
-    await waitForDelay(delayMillis, signal);
+    await waitForResult(new Promise<never>(() => undefined), delayMillis, signal);
   }
 }
 
-/** Throws as soon as `signal` aborts. */
-async function waitForDelay(delayMillis: number, signal: AbortSignal): Promise<void> {
-  signal.throwIfAborted();
-  await new Promise<void>((resolve) => {
-    const finishWait = () => {
-      clearTimeout(timerId);
-      signal.removeEventListener("abort", finishWait);
-      resolve();
-    };
-    const timerId = setTimeout(finishWait, delayMillis);
-    signal.addEventListener("abort", finishWait);
-  });
-  signal.throwIfAborted();
+async function createHeaders(settings: Settings, timeoutMillis: number, signal: AbortSignal): Promise<Headers> {
+  const token = await waitForResult(settings.getToken(), timeoutMillis, signal);
+  if (token === null) {
+    throw new LatticeError(
+      "token_unavailable",
+      `The token function has not returned within timeoutMillis=${settings.timeoutMillis}`,
+    );
+  }
+  try {
+    return new Headers({ authorization: `Bearer ${token}` });
+  } catch {
+    throw new LatticeError("invalid_token", "The token has a character that an HTTP header cannot hold");
+  }
 }
 
-/** `timeoutMillis` bounds the wait for the headers, and for each part of the body. Throws if `signal` aborts. */
+/** Resolves with null after `timeoutMillis`, and throws as soon as `signal` aborts. */
+async function waitForResult<Result>(
+  promise: Promise<Result>,
+  timeoutMillis: number,
+  signal: AbortSignal,
+): Promise<Result | null> {
+  const interruption = new Deferred<null>();
+  const interruptWait = () => interruption.resolve(null);
+  const timer = new Timer(interruptWait);
+  timer.setDelay(signal.aborted ? 0 : timeoutMillis);
+  signal.addEventListener("abort", interruptWait);
+  return Promise.race([promise, interruption.promise]).finally(() => {
+    timer.cancel();
+    signal.removeEventListener("abort", interruptWait);
+    throwIfAborted(signal);
+  });
+}
+
+function throwIfAborted({ aborted, reason }: { aborted: boolean; reason: unknown }): void {
+  if (aborted) throw reason instanceof LatticeError ? reason : wrapError(reason, "aborted", "The call was aborted");
+}
+
+/**
+ * `timeoutMillis` bounds the wait for each part of the body, and with `uploadMillis` that for the headers. Throws if
+ * `signal` aborts.
+ */
 async function fetchResponse(
   url: string,
   request: RequestInit,
   signal: AbortSignal,
   timeoutMillis: number,
+  uploadMillis: number,
 ): Promise<Attempt> {
   const timeout = new AbortController();
   const timer = new Timer(() => timeout.abort(new Error("timed out")));
-  timer.setDelay(timeoutMillis);
+  timer.setDelay(timeoutMillis + uploadMillis);
   let transferMillis = 0;
   try {
     const response = await fetch(url, { ...request, signal: AbortSignal.any([signal, timeout.signal]) });
@@ -115,7 +162,7 @@ async function fetchResponse(
     const result = new Response(parts.length > 0 ? new Blob(parts) : null, response);
     return { result, transferMillis, isFromApi: isApiResponse(response) };
   } catch (cause) {
-    signal.throwIfAborted();
+    throwIfAborted(signal);
     const message = describeFetchFailure(cause);
     const result = new LatticeError("unavailable", `The request to ${url} failed: ${message}`, { cause });
     return { result, transferMillis };

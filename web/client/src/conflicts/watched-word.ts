@@ -10,6 +10,7 @@ const INHERITED_FLAGS = [
   "hasOwnDeletion",
   "hasOtherDeletion",
   "hasLostContext",
+  "isDisplaced",
   "isConcurrent",
 ] as const;
 
@@ -45,6 +46,8 @@ export class WatchedWord implements Range {
   isJoinable = true;
   /** Whether another user has deleted what this user replaces, and the text beside it. */
   hasLostContext = false;
+  /** Whether another user has deleted the word that this user was typing, and text beside it. */
+  isDisplaced = false;
   /** Whether a mark has been stored for the word as it now reads. */
   isMarked = false;
   /** The length of the other users' text in the word. */
@@ -114,6 +117,7 @@ export class WatchedWord implements Range {
   hasCollided(readCopy: RangeReader, length: number): boolean {
     if (!this.isConcurrent && !this.isContinued) return false;
     if (this.hasOwnDeletion && (this.otherLength > 0 || this.hasOtherDeletion)) return true;
+    if (this.isDisplaced && this.isContinued && this.own.start < this.own.end) return true;
     const readText = (start: number, end: number) => getRunText(readCopy(Math.max(start, 0), Math.min(end, length)));
     const ownText = readText(this.own.start, this.own.end).trim();
     if (!hasWord(ownText)) return false;

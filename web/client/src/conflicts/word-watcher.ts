@@ -188,6 +188,8 @@ export class WordWatcher {
           hasSharedDeletion && word.hasOwnDeletion && from <= word.end && to >= word.start && to - from > deletedLength;
         if (text === "" && !removesContext && (to <= word.start || from >= word.end)) continue;
         word.hasLostContext ||= removesContext;
+        word.isDisplaced ||=
+          word === this.#words.at(-1) && word.isReplacedBy(hunk) && to - from > word.end - word.start;
         word.isMarked &&= !joinsText;
         word.otherUser = author.user;
         word.isTouched ||= joinsText || (from < word.end && to > word.start);

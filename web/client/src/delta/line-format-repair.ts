@@ -1,15 +1,14 @@
 // A line's format is stored on its newline, but its users expect it to stay with its text. When one of them splits or joins
 // lines while another formats, splits or joins them, transformation gives some text another line's newline and format.
+import { findPartitionIndex } from "../util/binary-search.js";
 import { Delta, type Attributes, type Op } from "./delta.js";
 import { Edit, getOpLength, type RangeReader } from "./edit.js";
 import { readEditedRange } from "./edited-range.js";
-import { getHunks } from "./hunks.js";
+import { getHunks, type Hunk } from "./hunks.js";
 import { getRunText } from "./runs.js";
 import { isLineAttribute } from "./schema.js";
 
 const SCAN_LENGTH = 1024;
-/** The index of a character in a version that lacks it. */
-const ABSENT = -2;
 
 export interface Content {
   readonly length: number;
@@ -147,59 +146,48 @@ export function readChangedLines(base: Content, edit: Edit): Op[] {
 
 /** The lines of an earlier version that hold a range of the merged content. Methods take merged indexes. */
 class Version {
-  readonly #firstIndex: number;
-  /** The index in this version of each character of the range. Index -1 stands for a newline before the first line. */
-  readonly #indexes: number[];
+  /** Of each edit, from the last to the first. */
+  readonly #hunkLists: Hunk[][];
   readonly #lines: Line[];
 
-  /** `edits` lead from `content` to the merged content. */
+  /** `edits` lead from `content` to the merged content. Index -1 stands for a newline before the first line. */
   constructor(content: Content, edits: readonly Edit[], range: { firstIndex: number; lastIndex: number }) {
-    const { firstIndex, lastIndex } = range;
-    const mergedIndexes = Array.from({ length: lastIndex - firstIndex + 1 }, (_, offset) => firstIndex + offset);
-    this.#firstIndex = firstIndex;
-    this.#indexes = edits.reduceRight(revertIndexes, mergedIndexes);
-    const present = this.#indexes.filter((index) => index !== ABSENT);
-    this.#lines = present.length === 0 ? [] : readLines(content, Math.max(present[0]!, 0), present.at(-1)! + 1);
+    this.#hunkLists = edits.map(getHunks).reverse();
+    const [first, last] = [this.#revertIndex(range.firstIndex), this.#revertIndex(range.lastIndex)];
+    this.#lines = readLines(content, Math.max(first.index, 0), last.index + 1);
   }
 
   hasCharacter(mergedIndex: number): boolean {
-    return this.#indexes[mergedIndex - this.#firstIndex] !== ABSENT;
+    return !this.#revertIndex(mergedIndex).isInserted;
   }
 
   findLineWith(mergedIndex: number): Line | undefined {
-    return this.#findLine(this.#indexes[mergedIndex - this.#firstIndex]!);
+    return this.#findLine(this.#revertIndex(mergedIndex).index);
   }
 
   findLineAfter(mergedIndex: number): Line | undefined {
-    return this.hasCharacter(mergedIndex)
-      ? this.#findLine(this.#indexes[mergedIndex - this.#firstIndex]! + 1)
-      : undefined;
+    const { index, isInserted } = this.#revertIndex(mergedIndex);
+    return isInserted ? undefined : this.#findLine(index + 1);
   }
 
   #findLine(index: number): Line | undefined {
-    let [low, high] = [0, this.#lines.length - 1];
-    while (low < high) {
-      const middle = (low + high) >> 1;
-      if (this.#lines[middle]!.newlineIndex < index) low = middle + 1;
-      else high = middle;
-    }
-    return this.#lines[low];
+    return (
+      this.#lines[findPartitionIndex(this.#lines, ({ newlineIndex }) => newlineIndex < index)] ?? this.#lines.at(-1)
+    );
   }
-}
 
-/** Maps the ascending `indexes` of characters from after `edit` to before it. An inserted character becomes `ABSENT`. */
-function revertIndexes(indexes: readonly number[], edit: Edit): number[] {
-  let [opIndex, opStart, shift] = [0, edit.index, 0];
-  return indexes.map((index) => {
-    if (index < edit.index) return index;
-    for (let op = edit.ops[opIndex]; op !== undefined; op = edit.ops[++opIndex]) {
-      const length = getOpLength(op);
-      if (op.delete === undefined && index < opStart + length) return op.insert === undefined ? index + shift : ABSENT;
-      if (op.delete === undefined) opStart += length;
-      if (op.retain === undefined) shift += op.delete ?? -length;
+  /** Returns the index of a character in this version, or the index at which it was inserted. */
+  #revertIndex(mergedIndex: number): { index: number; isInserted: boolean } {
+    let [index, isInserted] = [mergedIndex, false];
+    for (const hunks of this.#hunkLists) {
+      const hunk = hunks[findPartitionIndex(hunks, ({ resultIndex }) => resultIndex <= index) - 1];
+      if (hunk === undefined) continue;
+      const offset = index - hunk.resultIndex - hunk.text.length;
+      isInserted ||= offset < 0;
+      index = offset < 0 ? hunk.from : hunk.to + offset;
     }
-    return index + shift;
-  });
+    return { index, isInserted };
+  }
 }
 
 function applyEdits(content: Content, edits: readonly Edit[]): Content {

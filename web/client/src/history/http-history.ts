@@ -76,7 +76,8 @@ export class HttpHistory implements Api.DocumentHistory {
 
   async exportDocument(format: Api.ExportFormat, selector?: Api.VersionSelector): Promise<string> {
     const path = this.#formatPath("/export", { format, ...(selector && convertSelector(selector)) });
-    return (await this.#client.request(path)).text();
+    // Response.text() would drop a U+FEFF at the start of the document.
+    return new TextDecoder("utf-8", { ignoreBOM: true }).decode(await (await this.#client.request(path)).arrayBuffer());
   }
 
   #readJson<Body>(subpath: string, parameters: QueryParameters, signal?: AbortSignal): Promise<Body> {

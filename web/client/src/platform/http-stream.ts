@@ -5,8 +5,10 @@ import { encodePing, type EncodedMessage } from "../protocol/client-messages.js"
 import { FrameSplitter } from "./frame-splitter.js";
 import type { Socket, SocketListener } from "./platform.js";
 
-/** The gateway confirms the parts of an upload only once their request is complete. */
+const MIN_BATCH_BYTES = 16 << 10;
 const MAX_BATCH_BYTES = 64 << 10;
+/** The gateway confirms the parts of an upload only once their request is complete, which must precede their timeout. */
+const BATCH_MILLIS = 2000;
 const MAX_BATCH_MESSAGE_COUNT = 256;
 /** Enough to find one of a few gateways behind a load balancer that ignores the route. */
 const MAX_MISDIRECTED_COUNT = 32;
@@ -35,6 +37,8 @@ export class HttpStream implements Socket {
   /** Each request has its own signal, on which Node.js leaves a listener. */
   #currentRequest: AbortController | null = null;
   #requestIndex = 0;
+  /** What the link carries in `BATCH_MILLIS`, by the last large request. */
+  #batchBytes = MIN_BATCH_BYTES;
   #isSending = false;
 
   constructor(socketUrl: string, listener: SocketListener) {
@@ -82,7 +86,13 @@ export class HttpStream implements Socket {
   }
 
   async #sendQueue(): Promise<void> {
-    while (this.#queue.length > 0) await this.#postBatch(this.#takeBatch());
+    while (this.#queue.length > 0) {
+      const [body, startMillis] = [this.#takeBatch(), performance.now()];
+      await this.#postBatch(body);
+      if (body.length < MIN_BATCH_BYTES) continue;
+      const measuredBytes = (body.length * BATCH_MILLIS) / (performance.now() - startMillis);
+      this.#batchBytes = Math.min(Math.max(measuredBytes, MIN_BATCH_BYTES), MAX_BATCH_BYTES);
+    }
     this.#isSending = false;
   }
 
@@ -90,7 +100,7 @@ export class HttpStream implements Socket {
     const body = new ByteWriter().writeVarint(this.#requestIndex++);
     for (let count = 0, byteCount = 0; count < MAX_BATCH_MESSAGE_COUNT && this.#queue.length > 0; count++) {
       byteCount += this.#queue[0]!.length;
-      if (count > 0 && byteCount > MAX_BATCH_BYTES) break;
+      if (count > 0 && byteCount > this.#batchBytes) break;
       body.writeRaw(this.#queue.shift()!);
     }
     return body.toBytes();

@@ -16,6 +16,8 @@ export interface StoredEdits {
   readonly continuationFlags?: readonly boolean[];
   /** For each of `edits`, the encoded originals that travel with it. */
   readonly originals?: readonly Uint8Array[];
+  /** The encoded original that was not yet late, and so travels with no edit. */
+  readonly heldOriginal?: Uint8Array;
   /** The stored lines that `edits` split, join or format, with retains for all other content. */
   readonly baseLines?: readonly Op[];
   readonly rejections: readonly { code: string; message: string; edits: Op[][] }[];

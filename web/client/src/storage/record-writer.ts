@@ -117,6 +117,7 @@ export class RecordWriter {
       edits: pendingEdits.map(({ edit }) => edit.toOps()),
       continuationFlags: pendingEdits.map(({ isContinuation }) => isContinuation),
       originals: pendingEdits.map(({ originals }) => originals),
+      heldOriginal: this.#state.originals.encodeHeldOriginal(),
       baseLines: this.#source.readBaseLines(),
       rejections: rejections.map(({ code, message, deltas }) => ({
         code,

@@ -4,6 +4,9 @@ import { changesLines, computeLineFormatRepair } from "../delta/line-format-repa
 import { Rope } from "../rope/rope.js";
 import type { SyncState } from "../sync/sync-state.js";
 
+/** A repair takes time for each line in its range, and reads whole lines. */
+const PLACEHOLDER_LINE = "\n".padStart(4096);
+
 /** Accumulates the repair of line formats for the edits in a stored record, from the lines that were stored with them. */
 export class RecoveredLineFormats {
   /** Applies after the pending edits. */
@@ -14,8 +17,10 @@ export class RecoveredLineFormats {
 
   constructor(state: SyncState, baseLines: readonly Op[]) {
     this.#state = state;
-    // Empty lines stand for the omitted content, in which the record's edits change nothing.
-    this.#rope = new Rope(baseLines.map((op) => (op.retain ? { insert: "\n".repeat(getOpLength(op)) } : op)));
+    // Placeholders stand for the omitted content, in which the record's edits change nothing.
+    this.#rope = new Rope(
+      baseLines.map((op) => (op.retain ? { insert: "\n".padStart(getOpLength(op), PLACEHOLDER_LINE) } : op)),
+    );
   }
 
   prepareRemoteEntry(logged: Edit): void {

@@ -156,10 +156,15 @@ export class Recovery {
     let headSeqAtOpen: number | undefined;
     const lastEdit = state.pendingEdits.at(-1)!;
     const storedOriginalsBytes = lastEdit.originals.length;
+    if (record.heldOriginal) state.originals.attachOriginal(lastEdit, record.heldOriginal);
     const finishSession = (rejection: Rejection | null) => {
       // Stop at once: the log may hold later edits of this client, which the record does not know.
       session.stop(createClosedError());
       outcome.resolve(rejection);
+    };
+    const failSession = (error: LatticeError, edits: readonly Edit[]) => {
+      if (error.code === "closed" || TOKEN_ERROR_CODES.includes(error.code)) outcome.reject(error);
+      finishSession(createRejection(error.code, error.message, edits));
     };
     const session = new Session(this.#platform, this.#settings, this.#listener.id, state, {
       handleMessage(message) {
@@ -182,11 +187,8 @@ export class Recovery {
         if (state.seq > headSeqAtOpen! && !recorded.isEmpty) savedEdits.push(recorded);
         if (isLast) finishSession(null);
       },
-      handleRejection: ({ code, message }, edits) => finishSession(createRejection(code, message, edits)),
-      handleFailure(error) {
-        if (error.code === "closed" || TOKEN_ERROR_CODES.includes(error.code)) outcome.reject(error);
-        else outcome.resolve(createRejection(error.code, error.message, state.getUnsavedEdits()));
-      },
+      handleRejection: failSession,
+      handleFailure: (error) => failSession(error, state.getUnsavedEdits()),
     });
     this.#sessions.add(session);
     this.#listener.handleRecoveryProgress();

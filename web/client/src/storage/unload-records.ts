@@ -23,9 +23,10 @@ export class UnloadRecord {
   readEdits(): StoredEdits | undefined {
     this.#value = getStorage()?.getItem(this.#name) ?? null;
     if (this.#value === null) return undefined;
-    const { resumeToken, originals, ...edits } = JSON.parse(this.#value) as StoredEdits;
+    const { resumeToken, originals, heldOriginal, ...edits } = JSON.parse(this.#value) as StoredEdits;
     return {
       ...edits,
+      heldOriginal: heldOriginal && Uint8Array.from(heldOriginal),
       resumeToken: Uint8Array.from(resumeToken),
       originals: originals?.map((bytes) => Uint8Array.from(bytes)),
     };

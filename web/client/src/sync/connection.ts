@@ -38,6 +38,10 @@ export class Connection implements SocketListener, InboxHandler {
   /** Whether a page of entries has arrived in part. Only silence ends such a transfer. */
   isReceivingParts = false;
   hasUpgradeTimedOut = false;
+  /** The last token that was sent. */
+  token = "";
+  /** Whether a refresh has changed the role to "viewer", so that an edit in flight makes the gateway close the connection. */
+  isDowngraded = false;
   /** Whether an edit was reported as slow, and no frame has arrived since. */
   hasSlowEdit = false;
   /** Null until the handshake is complete. */
@@ -145,6 +149,8 @@ export class Connection implements SocketListener, InboxHandler {
     if (message.type === "heartbeat") {
       this.isEstablished = true;
       this.#intervalMillis = message.intervalMillis;
+    } else if (message.type === "tokenAccepted") {
+      this.isDowngraded ||= message.role === "viewer";
     } else if (message.type === "opened") {
       this.#acceptsReports = message.featureLevel >= FEATURE_LEVELS.latencyReports;
       this.#hasStableInterval = message.featureLevel >= FEATURE_LEVELS.stableHeartbeatInterval;

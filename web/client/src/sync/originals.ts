@@ -2,7 +2,7 @@ import { Edit } from "../delta/edit.js";
 import { encodeOriginal, type Original } from "../protocol/client-messages.js";
 import { ByteWriter } from "../protocol/byte-writer.js";
 import { FEATURE_LEVELS } from "../protocol/feature-level.js";
-import type { SyncState } from "./sync-state.js";
+import type { PendingEdit, SyncState } from "./sync-state.js";
 
 /** A user watches an edit for this long. The owner checks one that is pending for longer. */
 export const WATCH_MILLIS = 2000;
@@ -54,6 +54,16 @@ export class Originals {
     for (const pendingEdit of this.#state.pendingEdits) pendingEdit.originals = new Uint8Array(0);
   }
 
+  /** Returns the held original for a recovery, in which every edit is late. */
+  encodeHeldOriginal(): Uint8Array | undefined {
+    return this.#held === null ? undefined : encodeOriginal(this.#held, this.#state.clientId);
+  }
+
+  attachOriginal(carrier: PendingEdit, bytes: Uint8Array): void {
+    if (carrier.originals.length + bytes.length > MAX_ORIGINALS_BYTES) return;
+    carrier.originals = new ByteWriter().writeRaw(carrier.originals).writeRaw(bytes).toBytes();
+  }
+
   #reportIfLate(): void {
     if (this.#held === null || performance.now() <= this.#held.lateAtMillis) return;
     const bytes = encodeOriginal(this.#held, this.mayAddEdit ? "" : this.#state.clientId);
@@ -64,7 +74,6 @@ export class Originals {
       carrier = this.#state.appendPendingEdit(Edit.fromOps([]), false);
       carrier.isCovered = true;
     }
-    if (carrier.originals.length + bytes.length > MAX_ORIGINALS_BYTES) return;
-    carrier.originals = new ByteWriter().writeRaw(carrier.originals).writeRaw(bytes).toBytes();
+    this.attachOriginal(carrier, bytes);
   }
 }

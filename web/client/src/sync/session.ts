@@ -10,11 +10,15 @@ import { readEdit } from "../protocol/edit-codec.js";
 import type { MessageOf, ServerMessage } from "../protocol/server-messages.js";
 import type { Settings } from "../settings.js";
 import { FEATURE_LEVELS } from "../protocol/feature-level.js";
+import type { Role } from "../types.js";
 import { Download, type Part } from "./download.js";
 import { EditSender } from "./edit-sender.js";
 import { Stream, type StreamListener } from "./stream.js";
 import type { SyncState } from "./sync-state.js";
 import type { Upload } from "./upload.js";
+
+/** An edit that was sent before the role became "viewer" may be acknowledged for this long. It covers an owner failover. */
+const DOWNGRADE_TIMEOUT_MILLIS = 10_000;
 
 /** The `SyncState` already includes each event when its method is called. An exception fails the session. */
 export interface SessionListener {
@@ -49,6 +53,9 @@ export class Session implements StreamListener {
   #download: Download | null = null;
   /** Takes effect once the stream has reached its `lastSeq`. */
   #rejection: MessageOf<"rejected"> | null = null;
+  /** Null unless the role is "viewer". */
+  #downgradeDeadlineMillis: number | null = null;
+  #headSeqAtOpen = 0;
   #isStopped = false;
 
   constructor(platform: Platform, settings: Settings, documentId: string, state: SyncState, listener: SessionListener) {
@@ -56,6 +63,10 @@ export class Session implements StreamListener {
     this.#listener = listener;
     this.stream = new Stream(platform, settings, documentId, this);
     this.sender = new EditSender(state, this.stream, settings.store !== null);
+  }
+
+  get user(): string | null {
+    return this.#state.seq > 0 ? this.#state.user : null;
   }
 
   disconnect(): void {
@@ -127,6 +138,14 @@ export class Session implements StreamListener {
         this.#rejection ??= message;
         this.sender.stop();
         break;
+      case "tokenAccepted":
+        if ((message.role === "viewer") !== (this.#downgradeDeadlineMillis !== null)) {
+          this.#setRole(message.role);
+          this.sender.stop();
+          if (this.#snapshot === null) this.#startSender();
+        }
+        this.#listener.handleMessage?.(message);
+        break;
       default:
         this.#listener.handleMessage?.(message);
     }
@@ -135,6 +154,7 @@ export class Session implements StreamListener {
   handleBatchEnd(): void {
     if (this.#isStopped) return;
     if (this.#rejection !== null && this.#state.seq >= this.#rejection.lastSeq) this.#applyRejection(this.#rejection);
+    else if (this.#downgradeDeadlineMillis !== null) this.#rejectViewerEdits(this.#downgradeDeadlineMillis);
     this.sender.sendEdits();
     this.#listener.handleBatchEnd?.();
   }
@@ -152,9 +172,6 @@ export class Session implements StreamListener {
 
   #handleOpened(opened: MessageOf<"opened">): void {
     const state = this.#state;
-    if (state.seq > 0 && opened.user !== state.user) {
-      throw new LatticeError("user_changed", `The token is for user "${opened.user}", expected "${state.user}"`);
-    }
     if (
       opened.featureLevel < FEATURE_LEVELS.continuations &&
       state.pendingEdits.some(({ isContinuation }) => isContinuation)
@@ -168,6 +185,8 @@ export class Session implements StreamListener {
     state.featureLevel = opened.featureLevel;
     state.originals.requestCheck();
     this.sender.stop();
+    this.#headSeqAtOpen = opened.headSeq;
+    this.#setRole(opened.role);
     this.#snapshot = opened.sendsSnapshot ? { opened, offset: opened.snapshotOffset } : null;
     if (opened.snapshotOffset === 0 && this.#download?.opened) this.#download = null;
     if (!opened.sendsSnapshot) this.#startStreaming(opened);
@@ -212,10 +231,29 @@ export class Session implements StreamListener {
   #startStreaming(opened: MessageOf<"opened">): void {
     this.#state.generation = opened.generation;
     this.#state.resumeToken = opened.resumeToken;
-    if (this.#rejection === null) this.sender.start(opened.headSeq);
+    this.#startSender();
   }
 
-  #applyRejection({ code, message }: MessageOf<"rejected">): void {
+  #startSender(): void {
+    if (this.#rejection === null && this.#downgradeDeadlineMillis === null) this.sender.start(this.#headSeqAtOpen);
+  }
+
+  #setRole(role: Role): void {
+    if (role === "viewer") this.#downgradeDeadlineMillis ??= performance.now() + DOWNGRADE_TIMEOUT_MILLIS;
+    else this.#downgradeDeadlineMillis = null;
+  }
+
+  /** A viewer cannot ask the owner about its pending edits, because the gateway would close the connection. */
+  #rejectViewerEdits(deadlineMillis: number): void {
+    const { pendingEdits, seq } = this.#state;
+    if (pendingEdits.length === 0 || !this.stream.isConnected || seq < this.#headSeqAtOpen) return;
+    const wasSent = pendingEdits[0]!.sendCount > 0;
+    if (wasSent && performance.now() < deadlineMillis) return;
+    const caveat = wasSent ? " (edits that were already sent may still be saved)" : "";
+    this.#applyRejection({ code: "forbidden", message: `The token's role has changed to "viewer"${caveat}` });
+  }
+
+  #applyRejection({ code, message }: { code: string; message: string }): void {
     this.#rejection = null;
     const error = new LatticeError(code, message);
     const rejectedEdits = this.#state.getUnsavedEdits();

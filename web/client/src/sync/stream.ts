@@ -2,6 +2,7 @@ import { LatticeError } from "../errors.js";
 import type { Platform } from "../platform/platform.js";
 import { encodeOpen, encodeRefreshToken, type EncodedMessage, type OpenRequest } from "../protocol/client-messages.js";
 import type { MessageOf, ServerMessage } from "../protocol/server-messages.js";
+import { readTokenUser } from "../protocol/token.js";
 import type { Settings } from "../settings.js";
 import { getBackoffMillis } from "../util/random.js";
 import { Timer } from "../util/timer.js";
@@ -17,6 +18,8 @@ const TOKEN_REFRESH_MARGIN_MILLIS = 60_000;
 const MIN_TOKEN_REFRESH_DELAY_MILLIS = 250;
 
 export interface StreamListener extends InboxHandler {
+  /** Null until the document has been loaded. */
+  readonly user: string | null;
   createOpenRequest(): OpenRequest;
   getUnfinishedUpload(): Upload | null;
   /** A connection, or an attempt to open one, has failed. The stream will retry. */
@@ -142,6 +145,7 @@ export class Stream implements ConnectionListener, ProbeHandler, RaceHandler {
         if (connection !== this.#race.candidate) return;
         const routeKey = this.#selector.getRouteKey(connection.url);
         const isLastResort = !this.isConnected && this.#selector.hasTriedAllGateways;
+        connection.token = token;
         connection.sendOpenMessage(encodeOpen(token, this.#listener.createOpenRequest(), routeKey, isLastResort));
       },
       (error: unknown) => this.handleLoss(connection, error as LatticeError, false),
@@ -157,6 +161,7 @@ export class Stream implements ConnectionListener, ProbeHandler, RaceHandler {
       this.#probe?.handlePong(connection, message.id);
       return;
     }
+    if (message.type === "opened") this.#requireSameUser(message.user);
     if (message.type === "opened" && connection === this.#race.candidate) this.#promoteCandidate(connection);
     if (connection !== this.#current) return;
     if (message.type === "opened" || message.type === "tokenAccepted") {
@@ -270,9 +275,23 @@ export class Stream implements ConnectionListener, ProbeHandler, RaceHandler {
 
   #handleError(connection: Connection, message: MessageOf<"error">): void {
     const error = new LatticeError(message.code, message.message);
-    const isPermanent = !message.retryable || (message.code === "token_expired" && !this.#settings.canRefreshToken);
-    if (isPermanent) this.#listener.handleFailure(error);
-    else this.handleLoss(connection, error, false, message.retryAfterMillis);
+    // The gateway has verified the token before these refusals, but does not know the user of the earlier ones.
+    if (["forbidden", "history_forbidden"].includes(error.code)) this.#requireSameUser(readTokenUser(connection.token));
+    if (this.#isRetryable(connection, message)) this.handleLoss(connection, error, false, message.retryAfterMillis);
+    else this.#listener.handleFailure(error);
+  }
+
+  #isRetryable(connection: Connection, { code, retryable }: MessageOf<"error">): boolean {
+    if (code === "token_expired") return this.#settings.canRefreshToken;
+    if (code === "invalid_token") return this.#settings.canRefreshToken && this.#listener.user !== null;
+    return retryable || (code === "forbidden" && connection.isDowngraded);
+  }
+
+  #requireSameUser(tokenUser: string | undefined): void {
+    const { user } = this.#listener;
+    if (user !== null && tokenUser !== undefined && tokenUser !== user) {
+      throw new LatticeError("user_changed", `The token is for user "${tokenUser}", expected "${user}"`);
+    }
   }
 
   #scheduleTokenRefresh(): void {
@@ -288,7 +307,11 @@ export class Stream implements ConnectionListener, ProbeHandler, RaceHandler {
     // This retries if the provider fails or hangs. TOKEN_ACCEPTED replaces the deadline otherwise.
     this.#scheduleTokenRefresh();
     this.#settings.getToken().then(
-      (token) => connection?.send(encodeRefreshToken(token)),
+      (token) => {
+        if (connection === null) return;
+        connection.token = token;
+        connection.send(encodeRefreshToken(token));
+      },
       () => undefined,
     );
   }

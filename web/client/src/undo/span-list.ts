@@ -11,6 +11,8 @@ export class SpanList {
   spans: Span[] = [];
   /** Where the span that `findSpanIndex` last returned starts. */
   foundStart = 0;
+  /** The index of that span. Both follow later changes. */
+  #foundIndex = 0;
   /** The lengths of `spans`, so that a search reads one array instead of each span. */
   #lengths: number[] = [];
   /** Fenwick trees, indexed from 1, of each block's length and number of spans. */
@@ -33,9 +35,10 @@ export class SpanList {
     this.#countSums = new Int32Array(treeSize + 1);
     this.#blockSizes = new Int32Array(treeSize);
     this.#needsCompaction = false;
+    this.#foundIndex = this.foundStart = 0;
     this.spans.forEach((span, spanIndex) => {
       span.blockIndex = Math.floor(spanIndex / BLOCK_SIZE);
-      this.#updateBlock(span.blockIndex, span.length, 1);
+      this.#updateBlock(spanIndex, span.blockIndex, span.length, 1);
     });
   }
 
@@ -55,28 +58,34 @@ export class SpanList {
       start += lengthSums[node]!;
       spanIndex += this.#countSums[node]!;
     }
+    if (this.#needsCompaction) {
+      // One large edit can put any number of spans in a block, but searches in order.
+      [spanIndex, start] = [this.#foundIndex, this.foundStart];
+      while (spanIndex > 0 && start >= index) start -= this.#lengths[--spanIndex]!;
+    }
     while (start + this.#lengths[spanIndex]! < index) start += this.#lengths[spanIndex++]!;
     this.foundStart = start;
+    this.#foundIndex = spanIndex;
     return spanIndex;
   }
 
   resizeSpan(spanIndex: number, lengthChange: number): void {
     const span = this.spans[spanIndex]!;
     this.#lengths[spanIndex] = span.length += lengthChange;
-    this.#updateBlock(span.blockIndex, lengthChange, 0);
+    this.#updateBlock(spanIndex, span.blockIndex, lengthChange, 0);
   }
 
   insertSpan(spanIndex: number, span: Span): void {
     span.blockIndex = this.spans[spanIndex]!.blockIndex;
     this.spans.splice(spanIndex, 0, span);
     this.#lengths.splice(spanIndex, 0, span.length);
-    this.#updateBlock(span.blockIndex, span.length, 1);
+    this.#updateBlock(spanIndex, span.blockIndex, span.length, 1);
   }
 
   removeSpan(spanIndex: number): void {
     const [span] = this.spans.splice(spanIndex, 1);
     this.#lengths.splice(spanIndex, 1);
-    this.#updateBlock(span!.blockIndex, -span!.length, -1);
+    this.#updateBlock(spanIndex, span!.blockIndex, -span!.length, -1);
   }
 
   /** Moves the first `length` code units of a span to a new one before it. Those of a tombstone become plain. */
@@ -107,7 +116,11 @@ export class SpanList {
     return isolated;
   }
 
-  #updateBlock(blockIndex: number, lengthChange: number, countChange: number): void {
+  #updateBlock(spanIndex: number, blockIndex: number, lengthChange: number, countChange: number): void {
+    if (spanIndex < this.#foundIndex) {
+      this.#foundIndex += countChange;
+      this.foundStart += lengthChange;
+    }
     if ((this.#blockSizes[blockIndex]! += countChange) >= MAX_BLOCK_SIZE) this.#needsCompaction = true;
     for (let node = blockIndex + 1; node < this.#lengthSums.length; node += node & -node) {
       this.#lengthSums[node]! += lengthChange;

@@ -159,6 +159,19 @@ describe("without faults", () => {
     await expectConvergence(client, documents);
   });
 
+  it.for(["refresh", "resume"])("reports another user's token at a %s as user_changed", async (occasion) => {
+    let user = "alice";
+    const client = createClient({ token: () => Promise.resolve(cluster.createShortLivedToken(user, 10)) });
+    const [document] = await openCopies(client, `user-at-${occasion}`, 1);
+    if (occasion === "resume") {
+      document!.disconnect();
+      await (await createClient().openDocument(document!.id)).submit({ ops: [{ insert: "R" }] });
+    }
+    user = "bob";
+    document!.reconnect();
+    await expect.poll(() => document!.error?.code).toBe("user_changed");
+  });
+
   it("refreshes a token without a reconnect, and stops when a fixed one expires", async () => {
     const createShortToken = () => Promise.resolve(cluster.createShortLivedToken("alice", 10));
     const client = createClient({ token: createShortToken });

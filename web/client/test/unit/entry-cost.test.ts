@@ -1,7 +1,9 @@
 import { Session } from "node:inspector/promises";
 import { afterAll, beforeAll, expect, it } from "vitest";
 import { ClosingCall, ROUND_MILLIS } from "../../bench/closing-call.js";
-import { advanceTime, useFakeTimers } from "../support/fake-cluster.js";
+import { Delta } from "../../src/delta/delta.js";
+import { advanceTime, FakeCluster, insertAt, useFakeTimers } from "../support/fake-cluster.js";
+import { MemoryStore } from "../support/memory-store.js";
 
 useFakeTimers();
 
@@ -48,4 +50,43 @@ it.for([
   expect(call.copy.document.canUndo()).toBe(true);
   expect(firstCount).toBeGreaterThan(50);
   expect(lastCount).toBeLessThan(Math.min(MAX_GROWTH * firstCount, MAX_BLOCK_COUNT));
+});
+
+it("does linear work for an edit of many words, its undo and its redo", async () => {
+  const countBlocks = async (lineCount: number) => {
+    const document = await new FakeCluster("The Buyer pays.\n".repeat(lineCount)).openDocument();
+    const replacement = new Delta();
+    for (let count = 0; count < lineCount; count++) replacement.retain(4).insert("Purchaser").delete(5).retain(7);
+    await takeBlockCount();
+    void document.submit(replacement.chop());
+    document.undo();
+    document.redo();
+    expect(document.getText()).toBe("The Purchaser pays.\n".repeat(lineCount));
+    document.close();
+    return takeBlockCount();
+  };
+  expect((await countBlocks(2000)) / (await countBlocks(500))).toBeLessThan(4 * MAX_GROWTH);
+});
+
+it("recovers an Enter past an entry that spans the document without work for each character", async () => {
+  const length = 200_000;
+  const cluster = new FakeCluster("The Buyer\n".repeat(length / 10));
+  cluster.sendsChecksums = false;
+  const store = new MemoryStore();
+  const closing = await cluster.openDocument({ store: store.openTab() });
+  const document = await cluster.openDocument({ store: store.openTab() });
+  closing.enableLineFormatRepair();
+  closing.disconnect();
+  void closing.submit(insertAt(length / 2 + 3, "\n"));
+  closing.close();
+  cluster.appendRemoteEdit(
+    new Delta()
+      .delete(3)
+      .retain(length - 13)
+      .delete(3),
+  );
+  await takeBlockCount();
+  await advanceTime(2000);
+  expect(await takeBlockCount()).toBeLessThan(length);
+  expect(document.getLength()).toBe(length - 5);
 });

@@ -154,3 +154,8 @@ it("refuses a captive portal's page, and JSON that does not parse", async () => 
   await expect(client.deleteDocument("deal")).rejects.toMatchObject(expectedError);
   await expect(client.createDocument("deal")).rejects.toMatchObject(expectedError);
 });
+
+it("keeps a U+FEFF at the start of an export", async () => {
+  const { urls } = await startServer((response) => response.writeHead(200, EXPORT_HEADERS).end("\ufeffTerms\n"));
+  expect(await exportText(urls)).toBe("\ufeffTerms\n");
+});

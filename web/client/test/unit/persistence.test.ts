@@ -1,5 +1,7 @@
 import { expect, it } from "vitest";
 import { Delta } from "../../src/delta/delta.js";
+import { Edit } from "../../src/delta/edit.js";
+import { encodeOriginal } from "../../src/protocol/client-messages.js";
 import { Deferred } from "../../src/util/deferred.js";
 import {
   advanceTime,
@@ -386,4 +388,40 @@ it("never sends the edits of a stopped document that a status listener closes", 
   const reopened = (await openTab(cluster, store)).document;
   await advanceTime(2000);
   expect([cluster.log.getText(), reopened.getRejections()]).toMatchObject(["\n", [{ text: "Indemnity" }]]);
+});
+
+it.for([false, true])("reports an original that a closed tab still held, with isLogged=%s", async (isLogged) => {
+  const cluster = new FakeCluster("250\n");
+  const { store, document, crashTab } = await openTab(cluster);
+  const connection = cluster.getConnection(document);
+  connection.holdsInput = true;
+  const replacement = insertAt(0, "500").delete(3);
+  void document.submit(replacement);
+  cluster.appendRemoteEdit(insertAt(0, "300").delete(3));
+  await advanceTime(300);
+  void document.submit(insertAt(6, "."));
+  await advanceTime(1);
+  const [{ edits } = { edits: [] }] = store.getStoredEdits();
+  crashTab();
+  const { clientId } = document;
+  for (const [index, ops] of (isLogged ? edits : []).entries()) {
+    cluster.log.submitEdit({
+      user: "alice",
+      clientId,
+      clientSeq: index + 1,
+      baseSeq: 2,
+      attempt: 1,
+      delta: new Delta(ops),
+    });
+  }
+
+  await openTab(cluster, store);
+  await advanceTime(1000);
+  const original = {
+    baseSeq: 1,
+    firstClientSeq: 1,
+    edits: [{ edit: Edit.fromOps(replacement.ops), isContinuation: false }],
+  };
+  expect(cluster.log.getText()).toBe("300500.\n");
+  expect(cluster.submissions.flatMap(({ originals }) => originals ?? [])).toEqual([encodeOriginal(original, clientId)]);
 });

@@ -253,3 +253,14 @@ it.for([1, 2, 3, 4, 5, 6])(
     expect(document.getText()).toBe(finalText);
   },
 );
+
+it("undoes the deletion of 70,000 formatted words", async () => {
+  const document = await new FakeCluster(`${"a ".repeat(70_000)}\n`).openDocument();
+  document.disconnect();
+  const formatting = new Delta();
+  for (let count = 0; count < 70_000; count++) formatting.retain(1, { bold: true }).retain(1);
+  void document.submit(formatting.chop());
+  void document.submit(deleteAt(0, 140_000), { undo: "step" });
+  document.undo();
+  expect(document.getContents().ops).toHaveLength(140_000);
+});

@@ -159,6 +159,20 @@ describe("typing", () => {
     expect(cluster.conflicts.listMarkedTexts()).toEqual([expect.stringContaining("44")]);
   });
 
+  it.for([" for any lo", " for any ", " for any"])(
+    "on after another user has deleted the clause at %j leaves a mark",
+    async (typed) => {
+      const { cluster, alice, bob } = await openPair("Be liable.\nTerm\n", 5);
+      const keys = " for any loss";
+      void typeKeys(alice, 9, keys, 200);
+      await advanceTime(200 * typed.length - 100);
+      applyChange(bob, `[Be liable${typed}.\n|]`);
+      await advanceTime(2 * SETTLE_MILLIS);
+      expect(cluster.log.getText()).toBe(`${keys.slice(typed.length)}Term\n`);
+      expect(cluster.conflicts.listMarkedTexts()).toHaveLength(1);
+    },
+  );
+
   it("where another user has just replaced the selection leaves a mark", async () => {
     const { cluster, alice, bob } = await openPair("The seller pays.\n");
     const overlaps = recordOverlaps(alice);

@@ -60,7 +60,7 @@ export class AccessToken {
     await client.getHistory(this.link.documentId).readFreeze({ signal });
   }
 
-  /** Takes `token` only once it is verified, because the gateway's refusal would stop the open document. */
+  /** Takes `token` only once it is verified, because the gateway's refusal would disconnect the open document. */
   async renewToken(token: string, signal?: AbortSignal): Promise<void> {
     await this.verifyToken(token, signal);
     if (!this.isRenewal(token)) {

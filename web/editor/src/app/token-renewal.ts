@@ -1,3 +1,4 @@
+import type { LatticeError } from "@lattice-docs/client";
 import type { AccessToken } from "./access-token.js";
 import type { EditorContext } from "./context.js";
 import { createField, showDialog } from "./dialog.js";
@@ -14,6 +15,7 @@ const REQUEST_INTERVAL_MILLIS = 5000;
 const USER_MARGIN_MILLIS = 600_000;
 /** The host page is asked this long before the expiry, and the user is warned when half of it has passed. */
 const HOST_MARGIN_MILLIS = 90_000;
+const REFUSAL_CODES = ["token_expired", "invalid_token"];
 
 type TokenState = "valid" | "expiring" | "expired";
 
@@ -27,8 +29,12 @@ export class TokenRenewal {
   readonly #askOtherTabs: () => void;
   #state: TokenState = "valid";
   #requestedAtMillis = -Infinity;
-  /** The gateway's refusal of an earlier token, which stays the document's `connectionError` until it connects. */
-  #outdatedError: unknown = null;
+  /** The last `connectionError` that made the page verify its token. */
+  #verifiedError: LatticeError | null = null;
+  /** The gateway's refusal of the current token. A `connectionError` may concern an earlier one. */
+  #refusal: LatticeError | null = null;
+  /** The token of a new link that could not be verified for lack of a connection. */
+  #unverifiedToken: string | null = null;
 
   constructor(context: EditorContext, token: AccessToken) {
     const { liveDocument } = context;
@@ -49,12 +55,18 @@ export class TokenRenewal {
   tryFollowingLink(hash: string): boolean {
     const parameters = new URLSearchParams(hash.slice(1));
     const [documentId, token] = [parameters.get("document"), parameters.get("token") ?? ""];
-    const { liveDocument, notices } = this.#context;
+    const { liveDocument } = this.#context;
     if (documentId !== liveDocument.id || liveDocument.error !== null || !this.#token.isRenewal(token)) return false;
-    this.#renewToken(token).catch((error: unknown) =>
-      notices.show("link", { title: "The new link was not accepted.", message: describeError(error) }),
-    );
+    this.#followToken(token);
     return true;
+  }
+
+  #followToken(token: string): void {
+    this.#unverifiedToken = null;
+    this.#renewToken(token).catch((error: unknown) => {
+      if ((error as LatticeError).code === "unavailable") this.#unverifiedToken = token;
+      this.#context.notices.show("link", { title: "The new link was not accepted.", message: describeError(error) });
+    });
   }
 
   #getExpiryMillis(): number {
@@ -62,8 +74,19 @@ export class TokenRenewal {
   }
 
   #isRefused(): boolean {
+    return this.#refusal !== null;
+  }
+
+  #verifyRefusal(): void {
     const { connectionError } = this.#context.liveDocument;
-    return connectionError?.code === "token_expired" && connectionError !== this.#outdatedError;
+    if (!connectionError || !REFUSAL_CODES.includes(connectionError.code)) return;
+    if (connectionError === this.#verifiedError || connectionError.code === this.#refusal?.code) return;
+    this.#verifiedError = connectionError;
+    const { value } = this.#token;
+    this.#token.verifyToken(value).catch((cause: unknown) => {
+      const error = cause as LatticeError;
+      if (REFUSAL_CODES.includes(error.code) && value === this.#token.value) this.#refusal = error;
+    });
   }
 
   #needsRenewal(): boolean {
@@ -75,7 +98,7 @@ export class TokenRenewal {
     const { liveDocument, notices } = this.#context;
     await this.#token.renewToken(value, signal);
     notices.hide("link");
-    this.#outdatedError = liveDocument.connectionError;
+    this.#refusal = this.#unverifiedToken = null;
     liveDocument.reconnect();
     this.#state = "valid";
     notices.hide("token");
@@ -88,8 +111,11 @@ export class TokenRenewal {
       notices.hide("token");
       return;
     }
-    // Retries with this token cannot succeed.
-    if (this.#isRefused()) liveDocument.disconnect();
+    if (this.#unverifiedToken !== null) this.#followToken(this.#unverifiedToken);
+    if (liveDocument.connectionError === null) this.#refusal = null;
+    this.#verifyRefusal();
+    // Retries with an expired token cannot succeed. Another gateway may know the key of an invalid one.
+    if (this.#refusal?.code === "token_expired") liveDocument.disconnect();
     if (this.#needsRenewal() && performance.now() - this.#requestedAtMillis >= REQUEST_INTERVAL_MILLIS) {
       this.#requestedAtMillis = performance.now();
       this.#askHostPage?.();

@@ -1,6 +1,7 @@
 import { once } from "node:events";
 import { createServer } from "node:http";
 import type { AddressInfo } from "node:net";
+import { setTimeout as sleep } from "node:timers/promises";
 import { Delta } from "@lattice-docs/client";
 import { expect, inject } from "vitest";
 import { EditorWindow, POLL_OPTIONS } from "../support/editor-window.js";
@@ -9,6 +10,7 @@ import { test, type Scenario } from "../support/scenario.js";
 
 /** Long enough to open the page on a busy machine. */
 const LIFETIME_SECONDS = 12;
+const REFRESH_TOKEN_TYPE = 4;
 
 /** Types "one " before the token expires and "two" after, while bob edits. Returns the window. */
 async function typeAcrossExpiry(scenario: Scenario): Promise<EditorWindow> {
@@ -113,4 +115,37 @@ test("the host page renews the token before the user notices", async ({ scenario
 
   await scenario.expectConvergence(editor, "one\n");
   expect(await page.getByRole("alert").count()).toBe(0);
+});
+
+test("a new link that arrives too late for the open connection resumes on the next one", async ({ scenario }) => {
+  const profile = await scenario.createProfile({ network: new FaultyNetwork() });
+  const { editor } = await scenario.start("\n", { profile });
+  const { page } = editor;
+  await page.goto("about:blank");
+  // The first connection gets no REFRESH_TOKEN, and later ones are slower than the page's check of its token.
+  let connectionCount = 0;
+  await profile.routeWebSocket(/\/stream$/, (socket) => {
+    const [server, delayMillis] = [socket.connectToServer(), connectionCount++ === 0 ? 0 : 2500];
+    socket.onMessage((message) => {
+      if (message[0] !== REFRESH_TOKEN_TYPE) setTimeout(() => server.send(message), delayMillis);
+    });
+  });
+  await page.goto(scenario.formatUrl({ token: scenario.cluster.createShortLivedToken("alice", LIFETIME_SECONDS) }));
+  await page.getByText("Your link expires at").waitFor();
+  await page.goto(scenario.formatUrl());
+  await sleep((LIFETIME_SECONDS + 1) * 1000);
+
+  await editor.type("one");
+
+  await scenario.expectConvergence(editor, "one\n");
+});
+
+test("a new link that arrives without a connection is taken once there is one", async ({ scenario }) => {
+  const editor = await typeAcrossExpiry(scenario);
+  const profile = editor.page.context();
+  await profile.route(/\/freeze/, (route) => route.abort());
+  await editor.page.goto(scenario.formatUrl());
+  await editor.page.getByText("The new link was not accepted.").waitFor();
+  await profile.unroute(/\/freeze/);
+  await expectResumption(scenario, editor);
 });

@@ -16,6 +16,7 @@ import java.net.URI;
 import java.util.Base64;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -26,8 +27,11 @@ import org.jspecify.annotations.Nullable;
  * EditSender} decides when pending edits are sent.
  */
 public final class DocumentClient {
-    private static final String VIEWER_ROLE = "viewer";
+    static final String VIEWER_ROLE = "viewer";
     private static final long NOT_CATCHING_UP = Long.MAX_VALUE;
+
+    /** An edit that was sent before the role became viewer may be acknowledged for this long. It covers an owner failover. */
+    private static final long DOWNGRADE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
 
     private final ClientEnvironment environment;
     private final DocumentCopy copy;
@@ -45,6 +49,7 @@ public final class DocumentClient {
     private String role = "";
     private byte[] resumeToken = {};
     private long generation;
+    private long roleChangeNanos;
     private int featureLevel = FeatureLevel.INITIAL;
     private long catchUpSeq = NOT_CATCHING_UP;
 
@@ -203,7 +208,7 @@ public final class DocumentClient {
             return;
         }
         user = opened.user();
-        role = opened.role();
+        setRole(opened.role());
         featureLevel = opened.featureLevel();
         pendingEdits.handleOpened(Feature.CONFLICT_CHECKS.isEnabledAt(featureLevel));
         presence.handleOpened(Feature.PRESENCE_LISTS.isEnabledAt(featureLevel));
@@ -221,10 +226,40 @@ public final class DocumentClient {
         generation = opened.generation();
         resumeToken = opened.resumeToken();
         catchUpSeq = opened.headSeq();
-        if (rejected == null) {
-            sender.start(connection, opened.headSeq());
-        }
+        startSender(connection, opened.headSeq());
         presence.announceSelection();
+    }
+
+    private void startSender(GatewayConnection connection, long headSeq) {
+        if (rejected == null && !role.equals(VIEWER_ROLE)) {
+            sender.start(connection, headSeq);
+        }
+    }
+
+    private void setRole(String newRole) {
+        if (!newRole.equals(role)) {
+            role = newRole;
+            roleChangeNanos = environment.loop().getNanoTime();
+        }
+    }
+
+    /** A viewer cannot ask the owner about its pending edits, because the gateway would close the connection. */
+    private void rejectViewerEdits() {
+        if (pendingEdits.isEmpty()
+                || connector.getActiveConnection() == null
+                || (catchUpSeq != NOT_CATCHING_UP && getSeq() < catchUpSeq)) {
+            return;
+        }
+        PendingEdits.Edit oldest = pendingEdits.get(0);
+        if (oldest.sendCount == 0 || environment.loop().getNanoTime() - roleChangeNanos >= DOWNGRADE_TIMEOUT_NANOS) {
+            rejected = new ServerMessage.Rejected(
+                    ErrorCode.FORBIDDEN.getWireName(),
+                    "The token's role has changed to viewer"
+                            + (oldest.sendCount == 0 ? "" : " (edits that were already sent may still be saved)"),
+                    clientId,
+                    oldest.clientSeq - 1,
+                    getSeq());
+        }
     }
 
     private void handleSnapshotPart(GatewayConnection connection, ServerMessage.Snapshot part) {
@@ -287,8 +322,13 @@ public final class DocumentClient {
                 && rejection.clientId().equals(clientId)) {
             rejected = rejection;
             sender.stop();
-        } else if (message instanceof ServerMessage.TokenAccepted accepted) {
-            role = accepted.role();
+        } else if (message instanceof ServerMessage.TokenAccepted accepted
+                && !accepted.role().equals(role)) {
+            setRole(accepted.role());
+            sender.stop();
+            if (!isAwaitingSnapshot()) {
+                startSender(connection, getSeq());
+            }
         } else if (message instanceof ServerMessage.Presence update && presence.handleMessage(update, user, clientId)) {
             listener.onPresenceChange();
         }
@@ -297,6 +337,9 @@ public final class DocumentClient {
 
     /** Runs once after a message, so that edits are sent with the newest base that the message gave. */
     private void finishInput() {
+        if (rejected == null && role.equals(VIEWER_ROLE)) {
+            rejectViewerEdits();
+        }
         if (rejected != null && getSeq() >= rejected.lastSeq() && !isStopped()) {
             revertRejectedEdits(rejected);
         }

@@ -62,6 +62,7 @@ final class GatewayConnection implements ClientTransport.Listener {
     private boolean receivingParts;
     private boolean deadlineExtended;
     private boolean hasSlowEdit;
+    private boolean downgraded;
     private boolean timedOut;
     private boolean closed;
 
@@ -100,6 +101,11 @@ final class GatewayConnection implements ClientTransport.Listener {
 
     boolean hasUpgradeTimedOut() {
         return timedOut && !upgraded;
+    }
+
+    /** Returns whether a refresh has changed the role to viewer, so that an edit in flight ends the connection. */
+    boolean isDowngraded() {
+        return downgraded;
     }
 
     boolean isReadingPaused() {
@@ -234,6 +240,8 @@ final class GatewayConnection implements ClientTransport.Listener {
         } else if (message instanceof ServerMessage.EditsPart part) {
             receivingParts = part.offset() + part.part().length < part.totalBytes();
             setHeartbeatInterval(IDLE_HEARTBEAT_INTERVAL_NANOS);
+        } else if (message instanceof ServerMessage.TokenAccepted accepted) {
+            downgraded |= accepted.role().equals(DocumentClient.VIEWER_ROLE);
         } else if (message instanceof ServerMessage.Opened opened) {
             acceptsReports = Feature.LATENCY_REPORTS.isEnabledAt(opened.featureLevel());
             hasStableInterval = Feature.STABLE_HEARTBEAT_INTERVAL.isEnabledAt(opened.featureLevel());

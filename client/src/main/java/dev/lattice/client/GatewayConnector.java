@@ -245,13 +245,16 @@ final class GatewayConnector implements ConnectionRace.Handler, GatewayProbe.Han
 
     private void handleErrorMessage(GatewayConnection connection, ServerMessage.Failure failure) {
         boolean tokenExpired = failure.code().equals(ErrorCode.TOKEN_EXPIRED.getWireName());
+        boolean tokenInvalid = failure.code().equals(ErrorCode.INVALID_TOKEN.getWireName());
+        boolean editRefused = connection.isDowngraded() && failure.code().equals(ErrorCode.FORBIDDEN.getWireName());
         // Once the document is open there may be edits to save, so the client then waits for a valid token.
-        if (!failure.retryable() || (tokenExpired && tokenExpiredBefore && !hasOpened)) {
+        boolean retryable = failure.retryable() || editRefused || (tokenInvalid && hasOpened);
+        if (!retryable || (tokenExpired && tokenExpiredBefore && !hasOpened)) {
             handler.onError(new ClientException(failure.code(), failure.message()));
             return;
         }
-        if (tokenExpired) {
-            tokenExpiredBefore = true;
+        tokenExpiredBefore |= tokenExpired;
+        if (tokenExpired || tokenInvalid) {
             tokenCache.invalidateToken();
         }
         handleFailure(

@@ -39,6 +39,17 @@ class OpenQueueTest {
                 .isPositive();
     }
 
+    @Test
+    void keepsClientInformedWhileItsOwnLoadRuns() {
+        fixture.first.forcedResponses.add(new DocumentResponse.Failure(ErrorCode.OVERLOADED, "busy", 9_000));
+        FakeConnection client = fixture.startOpen(fixture.createEditorToken("alice"));
+
+        fixture.runMillis(10_000);
+
+        assertThat(client.received.getAll(ServerMessage.Queued.class)).hasSize(4);
+        assertThat(client.received.getText()).isEqualTo("hello\n");
+    }
+
     private FakeConnection openBehindLoadsThatTakeMillis(int loadMillis) {
         for (int index = 0; index < CONCURRENT_LOAD_COUNT; index++) {
             String documentId = "other-" + index;

@@ -27,6 +27,17 @@ class TransferPartsTest {
     private final GatewayFixture fixture = new GatewayFixture();
 
     @Test
+    void openedDoesNotWaitForTheFirstPartOfALargeSnapshot() {
+        fixture.first.commitInsert(GatewayFixture.DOCUMENT, LARGE_TEXT);
+
+        FakeConnection client = openClient("alice", "a");
+
+        assertThat(client.sentArrays.get(0))
+                .isEqualTo(client.received.getLast(ServerMessage.Opened.class).toBytes());
+        assertThat(client.received.getText()).isEqualTo(fixture.getStoredText());
+    }
+
+    @Test
     void uploadContinuesOnNewConnectionAndIsSubmittedByItsLastPart() {
         FakeConnection first = openClient("alice", "a");
         sendPart(first, 7, 0, HELD_BYTES);

@@ -221,6 +221,8 @@ public final class SharedDocument implements AutoCloseable {
         @Override
         public void onEmptyEdit(long clientSeq) {
             pendingSaves.add(new PendingSave(clientSeq, new CompletableFuture<>()));
+            // The copy is in the middle of an entry, so its state is not published.
+            callListener(() -> listener.onEmptyEdit(clientSeq));
         }
 
         @Override
@@ -261,6 +263,10 @@ public final class SharedDocument implements AutoCloseable {
 
         private void forwardEvent(Runnable event) {
             publishState();
+            callListener(event);
+        }
+
+        private void callListener(Runnable event) {
             try {
                 event.run();
             } catch (RuntimeException exception) {

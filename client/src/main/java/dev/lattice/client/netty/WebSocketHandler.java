@@ -1,6 +1,7 @@
 package dev.lattice.client.netty;
 
 import dev.lattice.client.ClientTransport;
+import dev.lattice.protocol.ErrorCode;
 import dev.lattice.protocol.client.ClientMessage;
 import dev.lattice.runtime.netty.NettyEventLoop;
 import io.netty.channel.ChannelHandlerContext;
@@ -100,9 +101,11 @@ final class WebSocketHandler extends SimpleChannelInboundHandler<Object> {
     }
 
     private void finishUpgrade(ChannelHandlerContext context, FullHttpResponse response) {
-        if (response.status().equals(HttpResponseStatus.BAD_REQUEST)) {
-            listener.onUpgradeRejected("The upgrade was answered with status=400: "
-                    + response.content().toString(StandardCharsets.UTF_8));
+        String body = response.content().toString(StandardCharsets.UTF_8);
+        // Any other refusal, such as a proxy's own 400, fails only this attempt.
+        if (response.status().equals(HttpResponseStatus.BAD_REQUEST)
+                && body.contains('"' + ErrorCode.UNSUPPORTED_PROTOCOL.getWireName() + '"')) {
+            listener.onUpgradeRejected("The upgrade was answered with status=400: " + body);
             return;
         }
         Objects.requireNonNull(handshaker).finishHandshake(context.channel(), response);

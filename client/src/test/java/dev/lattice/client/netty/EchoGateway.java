@@ -17,7 +17,10 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.handler.codec.http.FullHttpRequest;
 import io.netty.handler.codec.http.HttpObjectAggregator;
+import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.codec.http.websocketx.BinaryWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.WebSocketServerProtocolHandler;
@@ -25,7 +28,10 @@ import io.netty.handler.ssl.SslContext;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,6 +42,12 @@ final class EchoGateway implements AutoCloseable {
     static final String TOKEN = "valid";
     static final String REJECTED_TEXT = "rejected";
     static final String DISCONNECT_TEXT = "disconnect";
+
+    /** Another user's entry overtakes an edit with this text, whose first connection is closed. */
+    static final String OVERTAKEN_TEXT = "overtaken";
+
+    /** Each is the body of a response with status 400 to one handshake. */
+    final Queue<String> handshakeRefusals = new ConcurrentLinkedQueue<>();
 
     private final ByteWriter upload = new ByteWriter();
     private final NettyEventLoop loop = new NettyEventLoop("echo-gateway");
@@ -59,6 +71,7 @@ final class EchoGateway implements AutoCloseable {
                                 .addLast(
                                         new HttpServerCodec(),
                                         new HttpObjectAggregator(1024),
+                                        new HandshakeFilter(),
                                         new WebSocketServerProtocolHandler(
                                                 "/v1/documents/deal-42/stream",
                                                 ClientMessage.SUBPROTOCOL,
@@ -114,6 +127,11 @@ final class EchoGateway implements AutoCloseable {
         } else if (text.equals(DISCONNECT_TEXT) && !hasDisconnected) {
             hasDisconnected = true;
             channel.close();
+        } else if (text.equals(OVERTAKEN_TEXT) && !hasDisconnected) {
+            hasDisconnected = true;
+            var entry = new Entry("bob", "remote", 1, 0, DeltaCodec.encode(Delta.EMPTY));
+            sendMessage(channel, new ServerMessage.Edits(++seq, List.of(entry.toBytes())));
+            channel.close();
         } else if (submit.clientSeq() == lastClientSeq + 1) {
             var entry = new Entry("alice", clientId, ++lastClientSeq, 0, submit.delta());
             sendMessage(channel, new ServerMessage.Edits(++seq, List.of(entry.toBytes())));
@@ -122,6 +140,22 @@ final class EchoGateway implements AutoCloseable {
 
     private static void sendMessage(Channel channel, ServerMessage message) {
         channel.writeAndFlush(new BinaryWebSocketFrame(Unpooled.wrappedBuffer(message.toBytes())));
+    }
+
+    private final class HandshakeFilter extends SimpleChannelInboundHandler<FullHttpRequest> {
+        @Override
+        protected void channelRead0(ChannelHandlerContext context, FullHttpRequest request) {
+            String body = handshakeRefusals.poll();
+            if (body == null) {
+                context.fireChannelRead(request.retain());
+                return;
+            }
+            context.writeAndFlush(new DefaultFullHttpResponse(
+                    request.protocolVersion(),
+                    HttpResponseStatus.BAD_REQUEST,
+                    Unpooled.copiedBuffer(body, StandardCharsets.UTF_8)));
+            context.close();
+        }
     }
 
     private final class FrameHandler extends SimpleChannelInboundHandler<BinaryWebSocketFrame> {

@@ -86,6 +86,37 @@ class LatticeClientTest {
     }
 
     @Test
+    void statusCode400OfAProxyFailsNoEdit() throws Exception {
+        SharedDocument document = client.openDocument("deal-42").get();
+        gateway.handshakeRefusals.add("<h1>400 Bad Request</h1>");
+
+        assertThat(appendText(document, EchoGateway.DISCONNECT_TEXT).get()).isEqualTo(2);
+    }
+
+    @Test
+    void unsupportedProtocolFailsOpen() {
+        gateway.handshakeRefusals.add("{\"code\":\"unsupported_protocol\"}");
+
+        assertThatThrownBy(client.openDocument("deal-42")::get).hasMessageContaining("unsupported_protocol");
+    }
+
+    @Test
+    void listenerLearnsOfAnEmptyEdit() throws Exception {
+        var emptyClientSeq = new CompletableFuture<Long>();
+        var listener = new DocumentListener() {
+            @Override
+            public void onEmptyEdit(long clientSeq) {
+                emptyClientSeq.complete(clientSeq);
+            }
+        };
+
+        appendText(client.openDocument("deal-42", listener).get(), EchoGateway.OVERTAKEN_TEXT)
+                .get();
+
+        assertThat(emptyClientSeq).isCompletedWithValue(2L);
+    }
+
+    @Test
     void wrongTokenFailsOpenWithItsCode() {
         try (var unauthorized = new LatticeClient(gateway.createSettings("ws", "localhost"), () -> "wrong")) {
             assertThatThrownBy(unauthorized.openDocument("deal-42")::get)

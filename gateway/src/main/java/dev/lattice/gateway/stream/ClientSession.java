@@ -391,13 +391,13 @@ final class ClientSession extends TimerWheel.Task implements ConnectionListener,
         }
     }
 
-    /** Keeps a client in the snapshot queue. Without this it would time out, and its load would be wasted. */
+    /** Keeps a client that waits for its snapshot. Without this it would time out, and its load would be wasted. */
     private void continueOpening(long nowNanos) {
         context.wheel().schedule(this, nowNanos + QUEUED_INTERVAL_NANOS);
-        if (stream == null || stream.isCutOff() || !stream.getSnapshots().isQueued(this)) {
+        if (stream == null || stream.isCutOff() || !stream.getSnapshots().hasWaiter(this)) {
             return;
         }
-        if (nowNanos - lastProgressNanos < QUEUE_TIMEOUT_NANOS) {
+        if (stream.getSnapshots().isLoading() || nowNanos - lastProgressNanos < QUEUE_TIMEOUT_NANOS) {
             connection.send(new ServerMessage.Queued().toBytes());
         } else {
             fail(new RefusalException(

@@ -85,9 +85,13 @@ final class SnapshotLoader extends TimerWheel.Task implements SharedReservations
         }
     }
 
-    /** Returns whether {@code session} needs a load that has not started yet. */
-    boolean isQueued(ClientSession session) {
-        return job == null && waiters.containsKey(session);
+    boolean hasWaiter(ClientSession session) {
+        return waiters.containsKey(session);
+    }
+
+    /** Returns whether a load has left the queue and is running. */
+    boolean isLoading() {
+        return job != null;
     }
 
     @Override

@@ -21,6 +21,9 @@ final class StreamReader {
 
     private static final int MAX_CONCATENATED_BYTES = 128 << 10;
 
+    /** On a slow link, a round trip and a longer message together would exceed a client's timeout for OPENED. */
+    private static final int MAX_BYTES_WITH_OPENED = 4 << 10;
+
     private final StreamContext context;
     private final DocumentStream stream;
     private final ClientSession session;
@@ -149,6 +152,10 @@ final class StreamReader {
             if (message == null) {
                 stream.fetchEntries(this);
                 break;
+            }
+            if (prefix.length > 0 && message.length > MAX_BYTES_WITH_OPENED) {
+                connection.send(prefix);
+                prefix = EMPTY;
             }
             // The heartbeat states the current interval, which the reader may have missed.
             sendTogether(prefix, message, isBehind() ? EMPTY : encodeHeartbeat());

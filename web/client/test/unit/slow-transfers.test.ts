@@ -1,0 +1,99 @@
+// HTTP on a slow link, in fake time.
+import { afterEach, expect, it, vi } from "vitest";
+import { LatticeClient } from "../../src/node.js";
+import { HttpStream } from "../../src/platform/http-stream.js";
+import { ByteWriter } from "../../src/protocol/byte-writer.js";
+import { PART_BYTES } from "../../src/sync/upload.js";
+import { advanceTime, useFakeTimers } from "../support/fake-cluster.js";
+
+useFakeTimers();
+afterEach(() => vi.unstubAllGlobals());
+
+const OPTIONS = { urls: ["http://gateway.test"], token: "secret" };
+
+function waitForDelay(millis: number, signal?: AbortSignal | null): Promise<void> {
+  return new Promise((resolve, reject) => {
+    setTimeout(resolve, millis);
+    signal?.addEventListener("abort", () => reject(signal.reason as Error));
+  });
+}
+
+/** Returns the result or the error of `call` after `millis`, or "pending". */
+async function readOutcome(call: Promise<unknown>, millis: number): Promise<unknown> {
+  let outcome: unknown = "pending";
+  void call.catch((error: unknown) => error).then((value) => (outcome = value));
+  await advanceTime(millis);
+  return outcome;
+}
+
+it("finishes an upload that takes longer than an attempt's timeout and the client's", async () => {
+  vi.stubGlobal("fetch", async (_url: string, { signal }: RequestInit) => {
+    await waitForDelay(50_000, signal);
+    return new Response(null, { status: 201, headers: { "content-type": "application/json" } });
+  });
+  const request = new LatticeClient(OPTIONS).request("/v1/documents/deal", {
+    method: "PUT",
+    body: { text: "a".repeat(200_000) },
+  });
+  expect(await readOutcome(request, 70_000)).toMatchObject({ status: 201 });
+});
+
+it("does not repeat a download that the gateway has ended at its time limit", async () => {
+  vi.stubGlobal("fetch", () => {
+    const endMillis = performance.now() + 120_000;
+    const pull = async (controller: ReadableStreamDefaultController<Uint8Array>) => {
+      await waitForDelay(1000);
+      if (performance.now() < endMillis) controller.enqueue(Uint8Array.of(97));
+      else controller.error(new Error("terminated"));
+    };
+    return Promise.resolve(new Response(new ReadableStream({ pull })));
+  });
+  const download = new LatticeClient(OPTIONS).getHistory("deal").exportDocument("text");
+  expect(await readOutcome(download, 130_000)).toMatchObject({ code: "unavailable" });
+});
+
+it.for(["token_unavailable", "aborted", "closed"])(
+  "ends a request with %s while the token function hangs",
+  async (code) => {
+    const client = new LatticeClient({ ...OPTIONS, token: () => new Promise(() => undefined) });
+    const cancellation = new AbortController();
+    if (code === "aborted") setTimeout(() => cancellation.abort(), 100);
+    if (code === "closed") setTimeout(() => client.close(), 100);
+    const creation = client.createDocument("deal", "", { signal: cancellation.signal });
+    expect(await readOutcome(creation, code === "token_unavailable" ? 30_001 : 101)).toMatchObject({
+      name: "LatticeError",
+      code,
+    });
+  },
+);
+
+it.for([
+  { bytesPerMillisecond: 4, expected: [1, 1, 1, 1] },
+  { bytesPerMillisecond: 100, expected: [1, 3] },
+])(
+  "an HTTP stream sends $expected parts per request at $bytesPerMillisecond kB/s",
+  async ({ bytesPerMillisecond, expected }) => {
+    const greeting = new ByteWriter().writeString("key").writeString("gateway").toBytes();
+    const partCounts: number[] = [];
+    vi.stubGlobal("fetch", async (_url: string, { body }: { body?: Uint8Array }) => {
+      if (body === undefined) {
+        const frames = new ReadableStream({
+          start: (controller) => controller.enqueue(Uint8Array.of(0x82, greeting.length, ...greeting)),
+        });
+        return new Response(frames, { headers: { "content-type": "application/octet-stream" } });
+      }
+      if (body.length > PART_BYTES) partCounts.push(Math.floor(body.length / PART_BYTES));
+      await waitForDelay(body.length / bytesPerMillisecond);
+      return new Response(null, { status: 204 });
+    });
+    const stream = new HttpStream("ws://gateway.test/v1/documents/deal/stream", {
+      handleOpen() {
+        for (let count = 0; count < 4; count++) stream.send(new Uint8Array(PART_BYTES + 20));
+      },
+      handleFrame: vi.fn(),
+      handleClose: vi.fn(),
+    });
+    await advanceTime(30_000);
+    expect(partCounts).toEqual(expected);
+  },
+);

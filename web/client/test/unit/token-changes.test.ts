@@ -1,0 +1,50 @@
+import { expect, it } from "vitest";
+import { advanceTime, createToken, FakeCluster, insertAt, useFakeTimers } from "../support/fake-cluster.js";
+
+useFakeTimers();
+
+it("stays offline while the token function returns invalid tokens, and then saves", async () => {
+  const cluster = new FakeCluster("\n");
+  const document = await cluster.openDocument({ token: () => Promise.resolve(createToken({ user: "alice" })) });
+  cluster.openError = { code: "invalid_token", isRetryable: false };
+  document.disconnect();
+  void document.submit(insertAt(0, "A"));
+  document.reconnect();
+  await advanceTime(5000);
+  expect([document.status, document.connectionError?.code]).toEqual(["offline", "invalid_token"]);
+  cluster.openError = null;
+  await advanceTime(5000);
+  expect([document.status, cluster.log.getText()]).toEqual(["saved", "A\n"]);
+});
+
+it.for([false, true])(
+  "saves or rejects each key of a typist who becomes a viewer, with isOffline=%s",
+  async (isOffline) => {
+    const cluster = new FakeCluster("\n");
+    cluster.latencyMillis = 100;
+    let role = "editor";
+    const token = () => Promise.resolve(createToken({ user: "alice", role, expiresAtMillis: Date.now() + 10_000 }));
+    const document = await cluster.openDocument({ token });
+    role = "viewer";
+    if (isOffline) cluster.getConnection(document).disconnect();
+    let typed = "";
+    while (document.role === "editor") {
+      const key = String(typed.length % 10);
+      void document.submit(insertAt(typed.length, key));
+      typed += key;
+      await advanceTime(50);
+    }
+    await advanceTime(15_000);
+    const savedText = cluster.log.getText().trim();
+    expect(document.getRejections()).toMatchObject([{ code: "forbidden", text: typed.slice(savedText.length) }]);
+    cluster.appendRemoteEdit(insertAt(0, "R"));
+    await advanceTime(1000);
+    expect([document.status, document.getText()]).toEqual(["saved", `R${savedText}\n`]);
+
+    role = "editor";
+    await advanceTime(10_000);
+    void document.submit(insertAt(0, "A"));
+    await advanceTime(1000);
+    expect(cluster.log.getText()).toBe(`AR${savedText}\n`);
+  },
+);
