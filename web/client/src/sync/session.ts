@@ -84,7 +84,7 @@ export class Session implements StreamListener {
   createOpenRequest(): OpenRequest {
     const { clientId, generation, seq, resumeToken, pendingEdits } = this.#state;
     // During a move, the current connection could advance past the snapshot.
-    const acceptsSnapshot = pendingEdits.length === 0 && !this.stream.isConnected;
+    const acceptsSnapshot = pendingEdits.length === 0 && !this.#state.hasSelection && !this.stream.isConnected;
     return { clientId, generation, seq, resumeToken, acceptsSnapshot, download: this.#download };
   }
 
