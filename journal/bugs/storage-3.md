@@ -8,9 +8,8 @@ the sector, the node exited, and would meet it again after each restart.
 **Fix.** A failed read of an open table file is corruption too, so the replica leaves service and copies its shard. RocksDB has no status code for it, so
 `RocksDbReader` matches the message; a failed open, as for lack of file descriptors, does not count.
 
-After a compaction's read error the node leaves a marker, and its next start reads every table file. Only if that fails is the store replaced.
-Replacing it at once was not chosen: a short outage of shared storage would then discard every replica.
+After a compaction's read error, the next start [salvages the store](damaged-stores-discarded.md), which loses nothing if the error has passed.
 
-**Tests.** `RocksDbStoreTest.reportsFailedBlockReadAsCorruption` and `startAfterReadErrorOfCompactionRefusesOnlyLastingDamage`.
+**Tests.** `RocksDbStoreTest.reportsFailedBlockReadAsCorruption` and `readErrorOfCompactionRequiresSalvage`.
 
-**Cost.** A passing read error now costs a shard copy, or one full read of the store at the next start. Not measured.
+**Cost.** A passing read error now costs a shard copy, or a copy of the store at the next start. Not measured.

@@ -3,16 +3,12 @@ package dev.lattice.cli.backup;
 import dev.lattice.protocol.cluster.ClusterConfig;
 import dev.lattice.protocol.cluster.MetadataTable;
 import dev.lattice.protocol.cluster.Revocation;
-import dev.lattice.protocol.cluster.ShardRecord;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.Callable;
-import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
@@ -62,26 +58,11 @@ public final class BackupCommand implements Callable<Integer> {
         return 0;
     }
 
-    /** Reads the owner's replica, or another one if that is unreadable. */
     private ShardFile.Summary backUpShard(ClusterAccess cluster, int shard, long minIndex)
             throws IOException, InterruptedException {
-        Map<String, String> readErrorsByNode = new LinkedHashMap<>();
-        return cluster.retryTask(unused -> {
-                    ShardRecord record = cluster.getRecord(shard);
-                    String sourceId = Stream.concat(Stream.of(record.owner()), record.replicas().stream())
-                            .filter(nodeId -> !readErrorsByNode.containsKey(nodeId))
-                            .findFirst()
-                            .orElseThrow(() -> new IllegalStateException(String.join("\n", readErrorsByNode.values())));
-                    try (SequencerConnection source = cluster.connectToNode(sourceId)) {
-                        return new ShardFile(directory, shard)
-                                .writeDocuments(new ReplicaReader(source, shard, minIndex), cluster::countDocument);
-                    } catch (UnreadableReplicaException failure) {
-                        String message = String.valueOf(failure.getMessage());
-                        System.err.println(message);
-                        readErrorsByNode.put(sourceId, message);
-                        throw new RetryableException(message);
-                    }
-                })
+        var reader = new ShardReader(cluster, shard, minIndex);
+        return cluster.retryTask(
+                        unused -> new ShardFile(directory, shard).writeDocuments(reader, cluster::countDocument))
                 .processShard(shard);
     }
 }

@@ -18,18 +18,34 @@ import org.jspecify.annotations.Nullable;
 final class ReplicaReader {
     private final SequencerConnection connection;
     private final int shard;
+    private final String startDocumentId;
+    private final @Nullable String endDocumentId;
     private final long appliedIndex;
     private final ArrayDeque<DocumentValue> values = new ArrayDeque<>();
     private String lastDocumentId = "";
-    private String lastReceivedDocumentId = "";
+    private String lastReceivedDocumentId;
     private boolean exhausted;
 
     /** Throws a {@link RetryableException} unless the replica has applied {@code minIndex}, which takes a few seconds. */
     ReplicaReader(SequencerConnection connection, int shard, long minIndex) throws InterruptedException {
+        this(connection, shard, minIndex, "", null);
+    }
+
+    /** Reads the documents from {@code startDocumentId}, and before {@code endDocumentId} if there is one. */
+    ReplicaReader(
+            SequencerConnection connection,
+            int shard,
+            long minIndex,
+            String startDocumentId,
+            @Nullable String endDocumentId)
+            throws InterruptedException {
+        this.startDocumentId = startDocumentId;
+        this.endDocumentId = endDocumentId;
+        this.lastReceivedDocumentId = startDocumentId;
         this.connection = connection;
         this.shard = shard;
-        this.appliedIndex =
-                sendRead(new AdminRequest.OpenSnapshot(shard, minIndex)).readVarint();
+        this.appliedIndex = sendRead(new AdminRequest.OpenSnapshot(shard, minIndex, startDocumentId))
+                .readVarint();
     }
 
     String getNodeId() {
@@ -43,13 +59,20 @@ final class ReplicaReader {
     /** Returns the ID of the next document, or null at the end. */
     @Nullable
     String peekDocumentId() throws InterruptedException {
-        if (values.isEmpty() && !exhausted) {
+        while (values.isEmpty() && !exhausted) {
             values.addAll(sendRead(new AdminRequest.ReadValues())
                     .readList(reader -> DocumentValue.fromStored(StoredDocument.readValue(reader))));
             exhausted = values.isEmpty();
-            lastReceivedDocumentId = exhausted ? "" : values.getLast().documentId();
+            values.removeIf(value -> value.documentId().compareTo(startDocumentId) < 0);
+            if (!values.isEmpty()) {
+                lastReceivedDocumentId = values.getLast().documentId();
+            }
         }
-        return exhausted ? null : values.element().documentId();
+        if (exhausted) {
+            return null;
+        }
+        String documentId = values.element().documentId();
+        return endDocumentId == null || documentId.compareTo(endDocumentId) < 0 ? documentId : null;
     }
 
     /** Returns an empty document unless {@code documentId} is the next one. */
@@ -102,7 +125,10 @@ final class ReplicaReader {
         } catch (RequestFailedException failure) {
             String location = lastReceivedDocumentId.isEmpty() ? "" : " at or after document " + lastReceivedDocumentId;
             throw new UnreadableReplicaException(
-                    getNodeId(), "Shard " + shard + " is unreadable" + location + ". " + failure.getMessage(), failure);
+                    getNodeId(),
+                    lastReceivedDocumentId,
+                    "Shard " + shard + " is unreadable" + location + ". " + failure.getMessage(),
+                    failure);
         }
     }
 }

@@ -43,46 +43,18 @@ record ShardFile(Path path) {
         this(directory.resolve(String.format(Locale.ROOT, "shard-%04d.gz", shard)));
     }
 
-    /** Replaces the file with the documents of {@code replica}. */
-    Summary writeDocuments(ReplicaReader replica, Runnable onDocumentWritten) throws IOException, InterruptedException {
-        long documentCount = 0;
+    /** Replaces the file with the documents of {@code reader}. */
+    Summary writeDocuments(ShardReader reader, Runnable onDocumentWritten) throws IOException, InterruptedException {
+        ValueWriter writer;
         try (var output = new DataOutputStream(
                 new BufferedOutputStream(new GZIPOutputStream(Files.newOutputStream(path), BUFFER_BYTES)))) {
-            String documentId = "";
-            boolean hasHead = true;
-            for (DocumentValue value = replica.readNextValue(); value != null; value = replica.readNextValue()) {
-                if (value.isRestoringMarker()) {
-                    throw new IllegalStateException(
-                            "Cannot back up document " + value.documentId() + ": its restore is incomplete");
-                }
-                if (!value.documentId().equals(documentId)) {
-                    requireHead(documentId, hasHead);
-                    hasHead = false;
-                    documentId = value.documentId();
-                    documentCount++;
-                    onDocumentWritten.run();
-                }
-                hasHead |= value.decodeHead().isPresent();
-                byte[] encoded = new ByteWriter()
-                        .writeString(documentId)
-                        .writeList(List.of(value.value()), StoredDocument::writeValue)
-                        .toByteArray();
-                output.writeInt(encoded.length);
-                output.write(encoded);
-            }
-            requireHead(documentId, hasHead);
+            writer = new ValueWriter(output, onDocumentWritten);
+            reader.readValues(writer);
+            writer.requireHead();
             output.writeInt(0);
         }
         FileOperations.syncPath(path);
-        return new Summary(documentCount, Files.size(path), computeSha256(path));
-    }
-
-    /** A file with a document that lacks its head could not be restored. */
-    private static void requireHead(String documentId, boolean hasHead) {
-        if (!hasHead) {
-            throw new IllegalStateException(
-                    "Cannot back up document " + documentId + ": it has no head; run 'lattice admin verify'");
-        }
+        return new Summary(writer.documentCount, Files.size(path), computeSha256(path));
     }
 
     void verifyChecksum(Summary expected) throws IOException {
@@ -123,6 +95,49 @@ record ShardFile(Path path) {
             var input = new DigestInputStream(file, Sha256.createDigest());
             input.transferTo(OutputStream.nullOutputStream());
             return HexFormat.of().formatHex(input.getMessageDigest().digest());
+        }
+    }
+
+    private static final class ValueWriter implements ValueVisitor {
+        private final DataOutputStream output;
+        private final Runnable onDocumentWritten;
+        private long documentCount;
+        private String documentId = "";
+        private boolean hasHead = true;
+
+        ValueWriter(DataOutputStream output, Runnable onDocumentWritten) {
+            this.output = output;
+            this.onDocumentWritten = onDocumentWritten;
+        }
+
+        @Override
+        public void visitValue(DocumentValue value) throws IOException {
+            if (value.isRestoringMarker()) {
+                throw new IllegalStateException(
+                        "Cannot back up document " + value.documentId() + ": its restore is incomplete");
+            }
+            if (!value.documentId().equals(documentId)) {
+                requireHead();
+                hasHead = false;
+                documentId = value.documentId();
+                documentCount++;
+                onDocumentWritten.run();
+            }
+            hasHead |= value.decodeHead().isPresent();
+            byte[] encoded = new ByteWriter()
+                    .writeString(documentId)
+                    .writeList(List.of(value.value()), StoredDocument::writeValue)
+                    .toByteArray();
+            output.writeInt(encoded.length);
+            output.write(encoded);
+        }
+
+        /** A file with a document that lacks its head could not be restored. */
+        void requireHead() {
+            if (!hasHead) {
+                throw new IllegalStateException(
+                        "Cannot back up document " + documentId + ": it has no head; run 'lattice admin verify'");
+            }
         }
     }
 }

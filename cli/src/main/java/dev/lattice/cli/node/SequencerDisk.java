@@ -3,6 +3,7 @@ package dev.lattice.cli.node;
 import dev.lattice.log.disk.MappedCrashMarker;
 import dev.lattice.log.disk.SegmentJournal;
 import dev.lattice.log.rocksdb.RocksDbStore;
+import dev.lattice.log.rocksdb.StoreSalvage;
 import dev.lattice.runtime.disk.FileOperations;
 import dev.lattice.runtime.storage.CrashMarker;
 import dev.lattice.runtime.storage.Journal;
@@ -18,6 +19,7 @@ final class SequencerDisk {
     private static final Logger LOGGER = LoggerFactory.getLogger(SequencerDisk.class);
     private static final String REPLICA_DIRECTORY = "replicas";
     private static final String STORE_DIRECTORY = "store";
+    private static final String SALVAGE_DIRECTORY = "store.salvaged";
     private static final String JOURNAL_DIRECTORY = "journal";
 
     final RocksDbStore store;
@@ -35,11 +37,12 @@ final class SequencerDisk {
     }
 
     /**
-     * Opens the files. A store that is too damaged to open is moved aside. The journal stays, because it holds the
-     * replicas' promises and tells which entries they have lost.
+     * Opens the files. A damaged store is replaced by a copy of its readable values, and moved aside. The journal stays,
+     * because it holds the replicas' promises and tells which entries they have lost.
      */
     static SequencerDisk open(Path dataDirectory) throws IOException {
         Path replicaDirectory = dataDirectory.resolve(REPLICA_DIRECTORY);
+        installSalvagedStore(replicaDirectory);
         try {
             return new SequencerDisk(replicaDirectory);
         } catch (StorageException exception) {
@@ -48,15 +51,42 @@ final class SequencerDisk {
             }
             Path damagedDirectory = dataDirectory.resolve("damaged-" + System.currentTimeMillis());
             LOGGER.error(
-                    "Moving the damaged store to {}; the replicas will be copied from peers",
+                    "Copying the readable values of the damaged store, and moving it to {}",
                     damagedDirectory,
                     exception);
+            salvageStore(replicaDirectory);
             Files.createDirectory(damagedDirectory);
             // A manual repair of the store needs the journal's entries, which the next checkpoints discard.
             FileOperations.copyTree(
                     replicaDirectory.resolve(JOURNAL_DIRECTORY), damagedDirectory.resolve(JOURNAL_DIRECTORY));
             Files.move(replicaDirectory.resolve(STORE_DIRECTORY), damagedDirectory.resolve(STORE_DIRECTORY));
+            installSalvagedStore(replicaDirectory);
             return new SequencerDisk(replicaDirectory);
+        }
+    }
+
+    private static void salvageStore(Path replicaDirectory) throws IOException {
+        Path salvageDirectory = replicaDirectory.resolve(SALVAGE_DIRECTORY);
+        FileOperations.deleteTree(salvageDirectory);
+        try {
+            StoreSalvage.copyReadableValues(replicaDirectory.resolve(STORE_DIRECTORY), salvageDirectory);
+        } catch (StorageException exception) {
+            FileOperations.deleteTree(salvageDirectory);
+            if (!exception.isCorruption()) {
+                throw exception;
+            }
+            LOGGER.error("The store has no readable value; every replica will be copied from peers", exception);
+        }
+        FileOperations.syncPath(replicaDirectory);
+    }
+
+    /** The copy is complete once the damaged store is gone, also if the process has crashed since. */
+    private static void installSalvagedStore(Path replicaDirectory) throws IOException {
+        Path salvageDirectory = replicaDirectory.resolve(SALVAGE_DIRECTORY);
+        Path storeDirectory = replicaDirectory.resolve(STORE_DIRECTORY);
+        if (Files.exists(salvageDirectory) && !Files.exists(storeDirectory)) {
+            Files.move(salvageDirectory, storeDirectory);
+            FileOperations.syncPath(replicaDirectory);
         }
     }
 }

@@ -22,7 +22,7 @@ import java.util.Base64;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.TimeUnit;
-import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -33,27 +33,34 @@ class BackupFaultTest {
 
     @Test
     void backupAndVerificationSurviveBadBlock() throws Exception {
-        var bytes = new byte[90_000];
-        new Random(1).nextBytes(bytes);
-        String text = Base64.getEncoder().encodeToString(bytes);
+        List<String> texts =
+                IntStream.range(0, 8).mapToObj(BackupFaultTest::createText).toList();
         String backup = directory.resolve("backup").toString();
         try (var source = new TestCluster(directory.resolve("source"), 1, 1)) {
-            source.createDocument("contract", "{\"text\":\"" + text + "\"}");
-            String owner = damageOwner(source, text);
+            for (int index = 0; index < texts.size(); index++) {
+                source.createDocument("contract-" + index, "{\"text\":\"" + texts.get(index) + "\"}");
+            }
+            for (int number = 1; number <= 3; number++) {
+                flipStoredBit(source, "sequencer-" + number, texts.get(2 * number));
+            }
 
             CommandResult result = source.runAdmin("backup", backup);
 
-            result.assertSuccess("Backed up 1 documents");
-            assertThat(result.output()).contains("Shard 0 is unreadable", "Sequencer " + owner);
+            result.assertSuccess("Backed up 8 documents");
+            assertThat(result.output()).contains("Shard 0 is unreadable");
         }
         try (var target = new TestCluster(directory.resolve("target"), 1, 1)) {
-            target.runAdmin("restore", backup).assertSuccess("Restored 1 documents");
-            String owner = damageOwner(target, text);
+            target.runAdmin("restore", backup).assertSuccess("Restored 8 documents");
+            flipStoredBit(target, "sequencer-2", texts.get(7));
 
             CommandResult result = target.runAdmin("verify");
 
-            result.assertFailure("FAILED: 1 documents, 1 problems");
-            assertThat(result.output()).contains("Shard 0 is unreadable", "Sequencer " + owner);
+            result.assertFailure("FAILED: 8 documents, 1 problems");
+            assertThat(result.output()).contains("Shard 0 is unreadable", "Sequencer sequencer-2");
+            for (int index = 0; index < texts.size(); index++) {
+                assertThat(target.readText("contract-" + index).equals(texts.get(index) + "\n"))
+                        .isTrue();
+            }
         }
     }
 
@@ -108,15 +115,16 @@ class BackupFaultTest {
         }
     }
 
-    /** Waits until the owner has flushed {@code text} to a table file, flips a bit of it there, and returns the owner. */
-    private static String damageOwner(TestCluster cluster, String text) throws Exception {
-        String owner = Pattern.compile("Owner: (\\S+)")
-                .matcher(cluster.runAdmin("document", "other").output())
-                .results()
-                .findFirst()
-                .orElseThrow()
-                .group(1);
-        Path storeDirectory = cluster.getCluster().getDataDirectory().resolve(owner + "/replicas/store");
+    /** The text does not compress, so table files hold it verbatim. */
+    private static String createText(int seed) {
+        var bytes = new byte[90_000];
+        new Random(seed).nextBytes(bytes);
+        return Base64.getEncoder().encodeToString(bytes);
+    }
+
+    /** Waits until the node has flushed {@code text} to a table file, and flips a bit of it there. */
+    private static void flipStoredBit(TestCluster cluster, String nodeId, String text) throws Exception {
+        Path storeDirectory = cluster.getCluster().getDataDirectory().resolve(nodeId + "/replicas/store");
         long deadlineNanos = System.nanoTime() + TimeUnit.MINUTES.toNanos(2);
         while (System.nanoTime() < deadlineNanos) {
             try (var tables = Files.newDirectoryStream(storeDirectory, "*.sst")) {
@@ -129,7 +137,7 @@ class BackupFaultTest {
                         try (var channel = FileChannel.open(table, StandardOpenOption.WRITE)) {
                             channel.write(ByteBuffer.wrap(new byte[] {(byte) (content.charAt(offset) ^ 1)}), offset);
                         }
-                        return owner;
+                        return;
                     }
                 }
             }

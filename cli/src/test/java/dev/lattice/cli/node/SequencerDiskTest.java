@@ -2,6 +2,7 @@ package dev.lattice.cli.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.lattice.log.EntryApplier;
 import dev.lattice.log.disk.SegmentJournal;
 import dev.lattice.runtime.disk.FileOperations;
 import dev.lattice.runtime.storage.WriteBatch;
@@ -34,6 +35,25 @@ class SequencerDiskTest {
         assertThat(recordNumbers).containsExactly(7L);
         assertThat(value).isNull();
         assertThat(directory).isDirectoryRecursivelyContaining("glob:**/damaged-*/store/CURRENT");
+    }
+
+    @Test
+    void keepsReadableValuesOfDamagedStoreAlsoAfterInterruptedRepair() throws IOException {
+        byte[] key = EntryApplier.createKeyPrefix(3);
+        Path storeDirectory = directory.resolve("replicas/store");
+        SequencerDisk disk = SequencerDisk.open(directory);
+        disk.store.write(new WriteBatch().put(key, new byte[] {2}), true);
+        closeDisk(disk);
+        Files.writeString(storeDirectory.resolve("DAMAGED"), "");
+
+        closeDisk(SequencerDisk.open(directory));
+        // The state after a crash between the two renames.
+        Files.move(storeDirectory, storeDirectory.resolveSibling("store.salvaged"));
+        disk = SequencerDisk.open(directory);
+        byte[] value = disk.store.get(key);
+        closeDisk(disk);
+
+        assertThat(value).containsExactly(2);
     }
 
     private static void closeDisk(SequencerDisk disk) {

@@ -1,7 +1,10 @@
 package dev.lattice.log.rocksdb;
 
+import dev.lattice.log.rocksdb.LostRanges.Range;
 import dev.lattice.runtime.storage.KeyValueReader;
 import dev.lattice.runtime.storage.StorageException;
+import java.util.Arrays;
+import java.util.List;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -12,12 +15,14 @@ import org.rocksdb.RocksIterator;
 import org.rocksdb.Slice;
 import org.rocksdb.Status;
 
-/** Reads a RocksDB database, either live or at a snapshot. */
+/** Reads a RocksDB database, either live or at a snapshot. A read that depends on one of the {@link LostRanges} reports corruption. */
 class RocksDbReader implements KeyValueReader {
     final RocksDB database;
     final ReadOptions readOptions;
+    volatile LostRanges lostRanges;
 
-    RocksDbReader(RocksDB database, ReadOptions readOptions) {
+    RocksDbReader(RocksDB database, ReadOptions readOptions, LostRanges lostRanges) {
+        this.lostRanges = lostRanges;
         this.database = database;
         this.readOptions = readOptions;
     }
@@ -29,7 +34,7 @@ class RocksDbReader implements KeyValueReader {
     }
 
     /** Returns whether a read of an open table file failed. Only the message tells that from a failed open or write. */
-    static boolean isUnreadableBlock(RocksDBException exception) {
+    private static boolean isUnreadableBlock(RocksDBException exception) {
         return hasCode(exception, Status.Code.IOError)
                 && String.valueOf(exception.getMessage()).contains("While pread");
     }
@@ -40,8 +45,14 @@ class RocksDbReader implements KeyValueReader {
 
     @Override
     public byte @Nullable [] get(byte[] key) {
+        List<Range> overlaps = lostRanges.listOverlaps(Range.fromKey(key));
         try {
-            return database.get(readOptions, key);
+            // A value within a lost range was written after the loss.
+            byte[] value = database.get(readOptions, key);
+            if (value == null && !overlaps.isEmpty()) {
+                throw overlaps.get(0).createException();
+            }
+            return value;
         } catch (RocksDBException exception) {
             throw translateException("read", exception);
         }
@@ -49,21 +60,36 @@ class RocksDbReader implements KeyValueReader {
 
     @Override
     public void scanRange(byte[] startKey, byte[] endKey, Predicate<KeyValue> visitor) {
-        iterateRange(startKey, endKey, iterator -> {
-            iterator.seek(startKey);
-            while (iterator.isValid() && visitor.test(new KeyValue(iterator.key(), iterator.value()))) {
-                iterator.next();
-            }
-            return null;
-        });
+        List<Range> overlaps = lostRanges.listOverlaps(new Range(startKey, endKey));
+        byte[] readableEndKey = overlaps.isEmpty() ? endKey : overlaps.get(0).startKey();
+        boolean isStopped = Arrays.compareUnsigned(startKey, readableEndKey) < 0
+                && iterateRange(startKey, readableEndKey, iterator -> {
+                            for (iterator.seek(startKey); iterator.isValid(); iterator.next()) {
+                                var value = new KeyValue(iterator.key(), iterator.value());
+                                if (!visitor.test(value)) {
+                                    return value;
+                                }
+                            }
+                            return null;
+                        })
+                        != null;
+        if (!isStopped && !overlaps.isEmpty()) {
+            throw overlaps.get(0).createException();
+        }
     }
 
     @Override
     public @Nullable KeyValue findLast(byte[] startKey, byte[] endKey) {
-        return iterateRange(startKey, endKey, iterator -> {
+        LostRanges ranges = lostRanges;
+        KeyValue last = iterateRange(startKey, endKey, iterator -> {
             iterator.seekToLast();
             return iterator.isValid() ? new KeyValue(iterator.key(), iterator.value()) : null;
         });
+        List<Range> overlaps = ranges.listOverlaps(new Range(last == null ? startKey : last.key(), endKey));
+        if (!overlaps.isEmpty()) {
+            throw overlaps.get(0).createException();
+        }
+        return last;
     }
 
     private @Nullable KeyValue iterateRange(

@@ -1,5 +1,6 @@
 package dev.lattice.log.rocksdb;
 
+import dev.lattice.log.rocksdb.LostRanges.Range;
 import dev.lattice.runtime.RestartRequiredException;
 import dev.lattice.runtime.storage.KeyValueStore;
 import dev.lattice.runtime.storage.StorageException;
@@ -42,9 +43,6 @@ public final class RocksDbStore extends RocksDbReader implements KeyValueStore, 
     /** Tells the next start that the database is damaged, which opening it would not reveal. */
     private static final String DAMAGE_MARKER_FILE = "DAMAGED";
 
-    /** Tells the next start to read every table file, because an I/O error may have been a bad sector or a passing fault. */
-    private static final String READ_ERROR_MARKER_FILE = "READ_ERROR";
-
     private final Path directory;
     private final Options options;
     private final WriteOptions writeOptions = new WriteOptions().setDisableWAL(true);
@@ -52,9 +50,15 @@ public final class RocksDbStore extends RocksDbReader implements KeyValueStore, 
             new FlushOptions().setWaitForFlush(true).setAllowWriteStall(true);
 
     private RocksDbStore(Path directory, RocksDB database, Options options) {
-        super(database, new ReadOptions());
+        super(database, new ReadOptions(), LostRanges.decode(null));
         this.directory = directory;
         this.options = options;
+        try {
+            lostRanges = LostRanges.decode(get(LostRanges.KEY));
+        } catch (StorageException exception) {
+            close();
+            throw exception;
+        }
     }
 
     /** Opens the store in {@code directory}, creating it if there is none. */
@@ -70,16 +74,21 @@ public final class RocksDbStore extends RocksDbReader implements KeyValueStore, 
                             Objects.requireNonNull(directory.toAbsolutePath().getParent())
                                     .toString());
             Options options = createOptions();
-            var store = new RocksDbStore(directory, openDatabase(options, directory), options);
-            if (Files.exists(directory.resolve(READ_ERROR_MARKER_FILE))) {
-                store.verifyTablesOrClose();
-                Files.delete(directory.resolve(READ_ERROR_MARKER_FILE));
-            }
-            return store;
+            return new RocksDbStore(directory, openDatabase(options, directory), options);
         } catch (RocksDBException exception) {
             throw translateException("open of " + directory, exception);
         } catch (IOException exception) {
             throw new StorageException("Cannot open directory=" + directory + ": " + exception, false, exception);
+        }
+    }
+
+    /** Opens a store for reading, although it has a damaged table file. Call {@link #open} first, which loads the library. */
+    static RocksDbStore openDamaged(Path directory) {
+        try {
+            Options options = createOptions().setCreateIfMissing(false).setParanoidChecks(false);
+            return new RocksDbStore(directory, RocksDB.openReadOnly(options, directory.toString()), options);
+        } catch (RocksDBException exception) {
+            throw translateException("open of " + directory, exception);
         }
     }
 
@@ -92,15 +101,6 @@ public final class RocksDbStore extends RocksDbReader implements KeyValueStore, 
                 throw exception;
             }
             return RocksDB.open(options, directory.toString());
-        }
-    }
-
-    private void verifyTablesOrClose() throws RocksDBException {
-        try {
-            database.verifyChecksum();
-        } catch (RocksDBException exception) {
-            close();
-            throw exception;
         }
     }
 
@@ -136,30 +136,41 @@ public final class RocksDbStore extends RocksDbReader implements KeyValueStore, 
 
     @Override
     public Snapshot openSnapshot() {
-        return new RocksDbSnapshot(database, database.getSnapshot());
+        // The ranges are read first, because they shrink only after the write that covers them.
+        return new RocksDbSnapshot(database, lostRanges, database.getSnapshot());
+    }
+
+    @Override
+    public boolean hasLostKeys(byte[] startKey, byte[] endKey) {
+        return !lostRanges.listOverlaps(new Range(startKey, endKey)).isEmpty();
     }
 
     @Override
     public void write(WriteBatch batch, boolean sync) {
         try (var nativeBatch = new org.rocksdb.WriteBatch()) {
+            LostRanges remainingRanges = lostRanges;
             for (WriteBatch.Mutation mutation : batch.getMutations()) {
                 if (mutation instanceof WriteBatch.Put put) {
                     nativeBatch.put(put.key(), put.value());
                 } else if (mutation instanceof WriteBatch.Delete delete) {
                     nativeBatch.delete(delete.key());
+                    remainingRanges = remainingRanges.subtractRange(Range.fromKey(delete.key()));
                 } else if (mutation instanceof WriteBatch.DeleteRange range) {
                     nativeBatch.deleteRange(range.startKey(), range.endKey());
+                    remainingRanges = remainingRanges.subtractRange(new Range(range.startKey(), range.endKey()));
                 }
             }
+            if (!remainingRanges.equals(lostRanges)) {
+                nativeBatch.put(LostRanges.KEY, remainingRanges.encode());
+            }
             database.write(writeOptions, nativeBatch);
+            lostRanges = remainingRanges;
             if (sync) {
                 database.flush(flushOptions);
             }
         } catch (RocksDBException exception) {
             StorageException failure = translateException("write", exception);
-            if (isUnreadableBlock(exception)) {
-                writeMarker(READ_ERROR_MARKER_FILE, failure);
-            } else if (failure.isCorruption()) {
+            if (failure.isCorruption()) {
                 throw markDamaged(failure);
             }
             // RocksDB resumes by itself once a full disk has room. After any other error it refuses every write.
@@ -198,25 +209,20 @@ public final class RocksDbStore extends RocksDbReader implements KeyValueStore, 
      * including those that would repair a shard, and would meet the same file again after a restart.
      */
     private RuntimeException markDamaged(StorageException cause) {
-        writeMarker(DAMAGE_MARKER_FILE, cause);
-        return new RestartRequiredException(
-                "The store in directory=" + directory + " is damaged; the next start replaces it from its peers",
-                cause);
-    }
-
-    private void writeMarker(String fileName, StorageException cause) {
         try {
-            Files.writeString(directory.resolve(fileName), cause.getMessage() + "\n");
+            Files.writeString(directory.resolve(DAMAGE_MARKER_FILE), cause.getMessage() + "\n");
         } catch (IOException exception) {
-            throw new UncheckedIOException("Cannot write marker=" + fileName + " in directory=" + directory, exception);
+            return new UncheckedIOException("Cannot mark directory=" + directory + " as damaged", exception);
         }
+        return new RestartRequiredException(
+                "The store in directory=" + directory + " is damaged; the next start repairs it", cause);
     }
 
     private static final class RocksDbSnapshot extends RocksDbReader implements Snapshot {
         private final org.rocksdb.Snapshot snapshot;
 
-        RocksDbSnapshot(RocksDB database, org.rocksdb.Snapshot snapshot) {
-            super(database, new ReadOptions().setSnapshot(snapshot));
+        RocksDbSnapshot(RocksDB database, LostRanges lostRanges, org.rocksdb.Snapshot snapshot) {
+            super(database, new ReadOptions().setSnapshot(snapshot), lostRanges);
             this.snapshot = snapshot;
         }
 

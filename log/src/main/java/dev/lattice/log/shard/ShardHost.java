@@ -1,5 +1,6 @@
 package dev.lattice.log.shard;
 
+import dev.lattice.log.EntryApplier;
 import dev.lattice.log.LogCounter;
 import dev.lattice.log.LogSettings;
 import dev.lattice.log.NodeContext;
@@ -12,6 +13,7 @@ import dev.lattice.log.storage.LogPosition;
 import dev.lattice.log.storage.NodeStorage;
 import dev.lattice.log.storage.Replica;
 import dev.lattice.log.storage.ReplicaState;
+import dev.lattice.log.storage.StoreFormat;
 import dev.lattice.log.transfer.TransferServer;
 import dev.lattice.log.transfer.Transfers;
 import dev.lattice.log.transport.Hello;
@@ -22,6 +24,7 @@ import dev.lattice.log.witness.Witness;
 import dev.lattice.protocol.cluster.NodeRecord;
 import dev.lattice.protocol.cluster.ReplicaLog;
 import dev.lattice.protocol.cluster.ReplicationStatus;
+import dev.lattice.protocol.cluster.ShardRecord;
 import io.micrometer.core.instrument.Gauge;
 import java.util.ArrayList;
 import java.util.List;
@@ -75,7 +78,7 @@ public final class ShardHost {
                 new ShardScheduler(context.getLoop(), storage.getGroupCommit(), shardCount, this::reviewShard),
                 listener);
         commitLatency = new CommitLatency(context.getLoop(), storage.getGroupCommit(), network);
-        transferServer = new TransferServer(context, storage, hello);
+        transferServer = new TransferServer(context, storage, hello, this::reportCorruption);
         for (Replica replica : storage.getReplicas()) {
             shards.add(new Shard(services, replica));
         }
@@ -90,6 +93,11 @@ public final class ShardHost {
         services.network().start(storage.getGroupCommit());
         services.directory().start(events);
         transferServer.start();
+        IntStream.range(0, shards.size())
+                .filter(shard -> context.environment()
+                        .store()
+                        .hasLostKeys(EntryApplier.createKeyPrefix(shard), StoreFormat.createStateEndKey(shard)))
+                .forEach(this::reportCorruption);
         services.scheduler().activateAllShards();
         registerGauge(
                 "shards.serving",
@@ -168,14 +176,18 @@ public final class ShardHost {
         }
     }
 
-    /** Takes the replica out of service, unless no peer could repair it; its intact documents then stay available. */
+    /**
+     * Takes the replica out of service, unless it is the only one, or a forced recovery has left its shard with two. No peer may
+     * then be able to repair it, and its intact documents stay available.
+     */
     public void reportCorruption(int shard) {
         Replica replica = storage.getReplica(shard);
         long resetCount = replica.getResetCount();
         context.getLoop().execute(() -> {
+            ShardRecord record = services.directory().getRecord(shard);
             if (!closed
                     && replica.getResetCount() == resetCount
-                    && services.directory().getRecord(shard).replicas().size() > 1) {
+                    && record.replicas().size() > (record.recoveryEpoch() == 0 ? 1 : 2)) {
                 replica.requireCopy();
             }
         });

@@ -23,7 +23,20 @@ public final class StoreFormat {
     private static final int CURSOR_TAG = 'c';
     private static final int PURGE_TAG = 'x';
 
+    /** The first bytes of the keys whose loss damages no replica: retained entries and pending purges. */
+    public static final List<Integer> OPTIONAL_KEY_TAGS = List.of(BATCH_TAG, PURGE_TAG);
+
     private StoreFormat() {}
+
+    /** Returns these two keys for every shard that a key can name. */
+    public static List<byte[]> listPositionAndCursorKeys() {
+        var keys = new ArrayList<byte[]>();
+        for (int shard = 0; shard < 1 << Short.SIZE; shard++) {
+            keys.add(createKey(POSITION_TAG, shard));
+            keys.add(createKey(CURSOR_TAG, shard));
+        }
+        return keys;
+    }
 
     /** Returns the first key after the applier's keys of {@code shard}. */
     public static byte[] createStateEndKey(int shard) {

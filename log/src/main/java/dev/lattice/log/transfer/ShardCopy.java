@@ -1,22 +1,24 @@
 package dev.lattice.log.transfer;
 
+import dev.lattice.log.EntryApplier;
 import dev.lattice.log.storage.CopyCursor;
 import dev.lattice.log.storage.LogPosition;
 import dev.lattice.log.storage.NodeStorage;
 import dev.lattice.log.storage.Replica;
 import dev.lattice.log.storage.StoreFormat;
-import dev.lattice.runtime.storage.KeyValueReader.KeyValue;
 import dev.lattice.runtime.storage.WriteBatch;
 import java.util.Arrays;
 import java.util.Objects;
 import java.util.function.Consumer;
 
-/** Replaces a replica's stored state with a peer's snapshot, one chunk at a time. */
+/** Replaces a replica's stored state with a peer's snapshot, one chunk at a time. A damaged replica first reads the
+ * whole snapshot without storing it, because its own state may be needed if the peer is damaged too. */
 final class ShardCopy extends Transfer {
     private final NodeStorage storage;
     private final TransferClient client;
     private final CopyThrottle throttle;
     private final String defaultSourceId;
+    private long checkedSnapshotId;
 
     ShardCopy(
             NodeStorage storage,
@@ -61,7 +63,14 @@ final class ShardCopy extends Transfer {
             return;
         }
         var batch = new WriteBatch();
-        if (chunk.snapshotId() == cursor.snapshotId()) {
+        boolean isFirst = chunk.snapshotId() != cursor.snapshotId();
+        boolean hasDamagedState =
+                replica.getState().needsCopy() && replica.getTail().getLastIndex() > 0;
+        if (hasDamagedState && chunk.snapshotId() != checkedSnapshotId && !(isFirst && chunk.last())) {
+            skipChunk(sourceId, chunk);
+            return;
+        }
+        if (!isFirst && !hasDamagedState) {
             writeChunk(sourceId, chunk, batch);
             return;
         }
@@ -84,13 +93,30 @@ final class ShardCopy extends Transfer {
                         || replica.getTail().containsPosition(position));
     }
 
-    private void writeChunk(String sourceId, TransferResponse.Chunk chunk, WriteBatch batch) {
-        long byteCount = 0;
-        for (KeyValue item : chunk.items()) {
-            batch.put(item.key(), item.value());
-            byteCount += item.key().length + (long) item.value().length;
+    private void skipChunk(String sourceId, TransferResponse.Chunk chunk) {
+        throttle.recordBytes(countBytes(chunk));
+        if (chunk.last()) {
+            checkedSnapshotId = chunk.snapshotId();
+            requestChunk(new CopyCursor(sourceId, checkedSnapshotId, EntryApplier.createKeyPrefix(replica.getShard())));
+        } else {
+            requestChunk(createNextCursor(sourceId, chunk));
         }
-        throttle.recordBytes(byteCount);
+    }
+
+    private static long countBytes(TransferResponse.Chunk chunk) {
+        return chunk.items().stream()
+                .mapToLong(item -> item.key().length + (long) item.value().length)
+                .sum();
+    }
+
+    private static CopyCursor createNextCursor(String sourceId, TransferResponse.Chunk chunk) {
+        byte[] lastKey = chunk.items().get(chunk.items().size() - 1).key();
+        return new CopyCursor(sourceId, chunk.snapshotId(), Arrays.copyOf(lastKey, lastKey.length + 1));
+    }
+
+    private void writeChunk(String sourceId, TransferResponse.Chunk chunk, WriteBatch batch) {
+        chunk.items().forEach(item -> batch.put(item.key(), item.value()));
+        throttle.recordBytes(countBytes(chunk));
         Runnable onWritten;
         if (chunk.last()) {
             StoreFormat.deleteCopyCursor(batch, replica.getShard());
@@ -100,8 +126,7 @@ final class ShardCopy extends Transfer {
                 finish(TransferOutcome.COMPLETED);
             };
         } else {
-            byte[] lastKey = chunk.items().get(chunk.items().size() - 1).key();
-            var cursor = new CopyCursor(sourceId, chunk.snapshotId(), Arrays.copyOf(lastKey, lastKey.length + 1));
+            CopyCursor cursor = createNextCursor(sourceId, chunk);
             StoreFormat.putCopyCursor(batch, replica.getShard(), cursor);
             onWritten = () -> {
                 replica.setCopyCursor(cursor);

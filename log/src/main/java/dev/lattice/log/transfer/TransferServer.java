@@ -17,9 +17,11 @@ import dev.lattice.runtime.LinkListener;
 import dev.lattice.runtime.Network;
 import dev.lattice.runtime.storage.KeyValueStore;
 import dev.lattice.runtime.storage.StorageException;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.IntConsumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -35,15 +37,21 @@ public final class TransferServer {
 
     private record SnapshotKey(String receiverId, int shard) {}
 
+    /** A copy that met a bad block. */
+    private record FailedCopy(long resetCount, long failureNanos) {}
+
     private final NodeContext context;
     private final NodeStorage storage;
     private final Hello localHello;
+    private final IntConsumer reportCorruption;
+    private final Map<Integer, FailedCopy> failedCopies = new HashMap<>();
     private final Map<SnapshotKey, CopySnapshot> snapshots = new LinkedHashMap<>();
     private final Map<String, Link> linksByNode = new LinkedHashMap<>();
     private final int[] snapshotCounts;
     private boolean closed;
 
-    public TransferServer(NodeContext context, NodeStorage storage, Hello localHello) {
+    public TransferServer(NodeContext context, NodeStorage storage, Hello localHello, IntConsumer reportCorruption) {
+        this.reportCorruption = reportCorruption;
         this.context = context;
         this.storage = storage;
         this.localHello = localHello;
@@ -90,7 +98,7 @@ public final class TransferServer {
                     tail.readBatch(afterIndex, lastIndex, maxBytes), commitIndex, appliedIndex));
         } else {
             KeyValueStore store = context.environment().store();
-            readStore(replica, respond, () -> {
+            readStore(replica, () -> {}, respond, () -> {
                 EntryBatch batch = StoreFormat.readRetainedEntries(store, request.shard(), afterIndex, maxBytes);
                 return batch == null
                         ? new TransferResponse.NotRetained()
@@ -102,7 +110,7 @@ public final class TransferServer {
     private void readChunk(String receiverId, TransferRequest.ReadChunk request, Consumer<TransferResponse> respond) {
         int shard = request.shard();
         Replica replica = storage.getReplica(shard);
-        if (!replica.getState().isVerified() || replica.getState().needsCopy()) {
+        if (!replica.getState().isVerified() || replica.getState().needsCopy() || hasRecentFailedCopy(replica)) {
             respond.accept(new TransferResponse.Unavailable());
             return;
         }
@@ -112,11 +120,23 @@ public final class TransferServer {
         snapshot.beginRead(context.clock().getNanos());
         readStore(
                 replica,
+                () -> failedCopies.put(
+                        shard,
+                        new FailedCopy(replica.getResetCount(), context.clock().getNanos())),
                 response -> {
                     snapshot.endRead();
                     respond.accept(response);
                 },
                 () -> snapshot.readChunk(startKey, context.settings().batchBytes()));
+    }
+
+    /** A damaged replica that stays in service would otherwise send its readable part without a pause. */
+    private boolean hasRecentFailedCopy(Replica replica) {
+        FailedCopy failure = failedCopies.get(replica.getShard());
+        return failure != null
+                && failure.resetCount() == replica.getResetCount()
+                && context.clock().getNanosSince(failure.failureNanos())
+                        < SNAPSHOT_LINK_TIMEOUTS * context.settings().getLinkTimeoutNanos();
     }
 
     /** Returns the snapshot with {@code snapshotId} if it is still open, and otherwise a new one. */
@@ -149,13 +169,18 @@ public final class TransferServer {
         }
     }
 
-    private void readStore(Replica replica, Consumer<TransferResponse> respond, Supplier<TransferResponse> read) {
+    private void readStore(
+            Replica replica,
+            Runnable onCorruption,
+            Consumer<TransferResponse> respond,
+            Supplier<TransferResponse> read) {
         long resetCount = replica.getResetCount();
         context.environment().readExecutor().submit(read, respond, failure -> {
             StorageException cause = StorageFailures.requireStorageFailure(failure);
             LOGGER.error("Cannot read shard={} for a peer", replica.getShard(), cause);
             if (cause.isCorruption() && !closed && replica.getResetCount() == resetCount) {
-                replica.requireCopy();
+                onCorruption.run();
+                reportCorruption.accept(replica.getShard());
             }
             respond.accept(new TransferResponse.Unavailable());
         });

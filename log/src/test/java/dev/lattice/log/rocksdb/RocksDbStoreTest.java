@@ -21,8 +21,6 @@ import java.util.SplittableRandom;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 class RocksDbStoreTest {
     /** RocksDB opens 16 table files at its start, and the others on demand. */
@@ -148,9 +146,8 @@ class RocksDbStoreTest {
         }
     }
 
-    @ParameterizedTest
-    @ValueSource(booleans = {true, false})
-    void startAfterReadErrorOfCompactionRefusesOnlyLastingDamage(boolean isDamageLasting) throws IOException {
+    @Test
+    void readErrorOfCompactionRequiresSalvage() throws IOException {
         try (var store = openStoreWithUnreadableTables()) {
             assertThatThrownBy(() -> store.compactRange(toBytes(0), toBytes(TABLE_COUNT)))
                     .hasMessageContaining("pread");
@@ -161,19 +158,10 @@ class RocksDbStoreTest {
             Files.move(directory.resolve(table.getFileName()), table);
         }
 
-        if (isDamageLasting) {
-            try (var channel = FileChannel.open(listTables().get(0), StandardOpenOption.WRITE)) {
-                channel.write(ByteBuffer.allocate(16), 500);
-            }
-            assertThatThrownBy(() -> openStore().close())
-                    .isInstanceOfSatisfying(
-                            StorageException.class,
-                            exception -> assertThat(exception.isCorruption()).isTrue());
-        } else {
-            try (var store = openStore()) {
-                assertThat(scanValues(store, 0, TABLE_COUNT)).hasSize(TABLE_COUNT);
-            }
-        }
+        assertThatThrownBy(() -> openStore().close())
+                .isInstanceOfSatisfying(
+                        StorageException.class,
+                        exception -> assertThat(exception.isCorruption()).isTrue());
     }
 
     /** Replaces each table file by a link to a directory of the same size, which the system opens but does not read. */

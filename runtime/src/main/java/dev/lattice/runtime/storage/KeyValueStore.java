@@ -10,6 +10,11 @@ public interface KeyValueStore extends KeyValueReader {
 
     Snapshot openSnapshot();
 
+    /** Returns whether keys in {@code [startKey, endKey)} are already known to be unreadable. Does not block. */
+    default boolean hasLostKeys(byte[] startKey, byte[] endKey) {
+        return false;
+    }
+
     /**
      * Applies {@code batch} atomically. With {@code sync}, this batch and all earlier ones are durable on return.
      * Without, any end of the process may drop a suffix of the batches.

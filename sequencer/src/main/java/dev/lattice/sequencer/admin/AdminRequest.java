@@ -15,7 +15,9 @@ public sealed interface AdminRequest extends TypedMessage {
         ByteReader fields = reader.readDelimited();
         return switch (type) {
             case ReadCommitIndex.TYPE -> new ReadCommitIndex(fields.readVarint32());
-            case OpenSnapshot.TYPE -> new OpenSnapshot(fields.readVarint32(), fields.readVarint());
+            case OpenSnapshot.TYPE ->
+                new OpenSnapshot(
+                        fields.readVarint32(), fields.readVarint(), fields.hasRemaining() ? fields.readString() : "");
             case ReadValues.TYPE -> new ReadValues();
             case ReadLog.TYPE -> new ReadLog(fields.readVarint());
             case RestorePart.TYPE -> new RestorePart(fields.readInt64(), fields.readBytes());
@@ -41,8 +43,11 @@ public sealed interface AdminRequest extends TypedMessage {
         }
     }
 
-    /** Replaces the link's snapshot, or fails retryably until the replica has applied {@code minIndex}. Result: its applied index. */
-    record OpenSnapshot(int shard, long minIndex) implements AdminRequest {
+    /** Replaces the link's snapshot, or fails retryably until the replica has applied {@code minIndex}. Result: its applied index.
+     *
+     * @param startDocumentId values of lower IDs are skipped, except by release 0.3.0 and earlier
+     */
+    record OpenSnapshot(int shard, long minIndex, String startDocumentId) implements AdminRequest {
         static final int TYPE = 2;
 
         @Override
@@ -52,7 +57,7 @@ public sealed interface AdminRequest extends TypedMessage {
 
         @Override
         public void writeFields(ByteWriter writer) {
-            writer.writeVarint(shard).writeVarint(minIndex);
+            writer.writeVarint(shard).writeVarint(minIndex).writeString(startDocumentId);
         }
     }
 

@@ -141,7 +141,7 @@ public final class AdminSession implements LinkListener {
 
     private byte[] openSnapshot(AdminRequest.OpenSnapshot request) {
         closeSnapshot();
-        snapshot = new ShardSnapshot(environment.store(), request.shard());
+        snapshot = new ShardSnapshot(environment.store(), request.shard(), request.startDocumentId());
         long appliedIndex = snapshot.readAppliedIndex();
         return appliedIndex >= request.minIndex()
                 ? encodeResult(writer -> writer.writeVarint(appliedIndex))

@@ -1,10 +1,14 @@
 package dev.lattice.sequencer.admin;
 
+import dev.lattice.log.EntryApplier;
 import dev.lattice.log.storage.EntryBatch;
 import dev.lattice.log.storage.StoreFormat;
+import dev.lattice.protocol.codec.ByteWriter;
 import dev.lattice.runtime.storage.KeyValueReader.KeyValue;
 import dev.lattice.runtime.storage.KeyValueStore;
+import dev.lattice.runtime.storage.StorageException;
 import dev.lattice.sequencer.store.UploadIndex;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -19,10 +23,15 @@ final class ShardSnapshot implements AutoCloseable {
     private final int shard;
     private byte[] nextKey;
 
-    ShardSnapshot(KeyValueStore store, int shard) {
+    ShardSnapshot(KeyValueStore store, int shard, String startDocumentId) {
         this.snapshot = store.openSnapshot();
         this.shard = shard;
-        this.nextKey = new UploadIndex(shard).createEndKey();
+        this.nextKey = startDocumentId.isEmpty()
+                ? new UploadIndex(shard).createEndKey()
+                : new ByteWriter()
+                        .writeRaw(EntryApplier.createKeyPrefix(shard))
+                        .writeRaw(startDocumentId.getBytes(StandardCharsets.UTF_8))
+                        .toByteArray();
     }
 
     /** Returns 0 for a replica that is being copied, since a copy writes its position last. */
@@ -33,11 +42,18 @@ final class ShardSnapshot implements AutoCloseable {
     List<KeyValue> readNextValues() {
         List<KeyValue> values = new ArrayList<>();
         long[] byteCount = {0};
-        snapshot.scanRange(nextKey, StoreFormat.createStateEndKey(shard), value -> {
-            values.add(value);
-            byteCount[0] += value.key().length + (long) value.value().length;
-            return byteCount[0] < PAGE_BYTES;
-        });
+        try {
+            snapshot.scanRange(nextKey, StoreFormat.createStateEndKey(shard), value -> {
+                values.add(value);
+                byteCount[0] += value.key().length + (long) value.value().length;
+                return byteCount[0] < PAGE_BYTES;
+            });
+        } catch (StorageException exception) {
+            // Otherwise the next page fails, and this one shows where the damage begins.
+            if (values.isEmpty()) {
+                throw exception;
+            }
+        }
         if (!values.isEmpty()) {
             byte[] lastKey = values.get(values.size() - 1).key();
             nextKey = Arrays.copyOf(lastKey, lastKey.length + 1);

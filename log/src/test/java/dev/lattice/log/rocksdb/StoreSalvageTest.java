@@ -1,0 +1,154 @@
+package dev.lattice.log.rocksdb;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.lattice.log.EntryApplier;
+import dev.lattice.log.storage.LogPosition;
+import dev.lattice.log.storage.StoreFormat;
+import dev.lattice.protocol.codec.ByteWriter;
+import dev.lattice.runtime.storage.KeyValueReader;
+import dev.lattice.runtime.storage.KeyValueStore;
+import dev.lattice.runtime.storage.StorageException;
+import dev.lattice.runtime.storage.WriteBatch;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class StoreSalvageTest {
+    private static final int SHARD_COUNT = 3;
+    private static final int KEY_COUNT = 200;
+    private static final int DAMAGED_SHARD = 1;
+    private static final int VALUE_BYTES = 4_000;
+
+    /** A block of 16 KiB holds this many values. */
+    private static final int MAX_VALUES_PER_BLOCK = 5;
+
+    @TempDir
+    private Path directory;
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3, 4, 5, 6})
+    void losesOnlyKeysOfBadBlocksAndNeverReturnsTheirEarlierValues(int seed) throws IOException {
+        int[] damagedIndexes = new SplittableRandom(seed)
+                .ints(10, KEY_COUNT - 10)
+                .distinct()
+                .limit(2)
+                .toArray();
+
+        try (var store = createSalvagedStore(damagedIndexes)) {
+            for (int shard = 0; shard < SHARD_COUNT; shard++) {
+                List<Integer> lostIndexes = new ArrayList<>();
+                for (int index = 0; index < KEY_COUNT; index++) {
+                    try {
+                        assertThat(store.get(createKey(shard, index))).isEqualTo(createValue(shard, index));
+                    } catch (StorageException exception) {
+                        assertThat(exception.isCorruption()).isTrue();
+                        lostIndexes.add(index);
+                    }
+                }
+                assertThat(hasLostKeys(store, shard)).isEqualTo(shard == DAMAGED_SHARD);
+                if (shard == DAMAGED_SHARD) {
+                    assertThat(lostIndexes)
+                            .contains(damagedIndexes[0], damagedIndexes[1])
+                            .hasSizeLessThanOrEqualTo(2 * MAX_VALUES_PER_BLOCK);
+                } else {
+                    assertThat(lostIndexes).isEmpty();
+                }
+            }
+            assertThat(StoreFormat.readAppliedPosition(store, 2)).isEqualTo(new LogPosition(1, 7));
+        }
+    }
+
+    @Test
+    void rangeReadsFailAtLostKeysUntilShardIsDeleted() throws IOException {
+        byte[] startKey = createKey(DAMAGED_SHARD, 0);
+        byte[] endKey = createKey(DAMAGED_SHARD, KEY_COUNT);
+        try (var store = createSalvagedStore(100);
+                var snapshot = store.openSnapshot()) {
+            List<KeyValueReader.KeyValue> values = new ArrayList<>();
+            assertThatThrownBy(() -> store.scanRange(startKey, endKey, values::add))
+                    .isInstanceOf(StorageException.class);
+            assertThat(values).hasSizeBetween(100 - MAX_VALUES_PER_BLOCK, 100);
+            store.scanRange(startKey, endKey, value -> false);
+            assertThat(store.findLast(startKey, endKey)).isNotNull();
+            assertThatThrownBy(() -> store.findLast(startKey, createKey(DAMAGED_SHARD, 101)))
+                    .isInstanceOf(StorageException.class);
+
+            var batch = new WriteBatch();
+            StoreFormat.deleteShard(batch, DAMAGED_SHARD);
+            store.write(batch, true);
+            store.compactRange(startKey, endKey);
+
+            assertThat(store.findLast(startKey, endKey)).isNull();
+            assertThatThrownBy(() -> snapshot.get(createKey(DAMAGED_SHARD, 100)))
+                    .isInstanceOf(StorageException.class);
+        }
+        try (var store = RocksDbStore.open(directory.resolve("salvaged"))) {
+            assertThat(hasLostKeys(store, DAMAGED_SHARD)).isFalse();
+        }
+    }
+
+    /** Each key has an earlier value in a lower level, which the damage would uncover. */
+    private RocksDbStore createSalvagedStore(int... damagedIndexes) throws IOException {
+        Path source = directory.resolve("store");
+        try (var store = RocksDbStore.open(source)) {
+            var earlierBatch = new WriteBatch();
+            var batch = new WriteBatch();
+            for (int shard = 0; shard < SHARD_COUNT; shard++) {
+                StoreFormat.putAppliedPosition(batch, shard, new LogPosition(1, 7));
+                for (int index = 0; index < KEY_COUNT; index++) {
+                    earlierBatch.put(createKey(shard, index), new byte[] {1});
+                    batch.put(createKey(shard, index), createValue(shard, index));
+                }
+            }
+            store.write(earlierBatch, true);
+            store.compactRange(new byte[] {0}, new byte[] {-1});
+            store.write(batch, true);
+        }
+        for (int index : damagedIndexes) {
+            flipBit(source, new String(createValue(DAMAGED_SHARD, index), 1_000, 24, StandardCharsets.ISO_8859_1));
+        }
+        StoreSalvage.copyReadableValues(source, directory.resolve("salvaged"));
+        return RocksDbStore.open(directory.resolve("salvaged"));
+    }
+
+    private static void flipBit(Path storeDirectory, String sample) throws IOException {
+        try (var tables = Files.newDirectoryStream(storeDirectory, "*.sst")) {
+            for (Path table : tables) {
+                byte[] bytes = Files.readAllBytes(table);
+                int offset = new String(bytes, StandardCharsets.ISO_8859_1).indexOf(sample);
+                if (offset >= 0) {
+                    bytes[offset] ^= 1;
+                    Files.write(table, bytes);
+                }
+            }
+        }
+    }
+
+    private static boolean hasLostKeys(KeyValueStore store, int shard) {
+        return store.hasLostKeys(EntryApplier.createKeyPrefix(shard), StoreFormat.createStateEndKey(shard));
+    }
+
+    private static byte[] createKey(int shard, int index) {
+        return new ByteWriter()
+                .writeRaw(EntryApplier.createKeyPrefix(shard))
+                .writeString("an-id-with-a-long-common-prefix-" + (1_000 + index) + "-and-a-suffix")
+                .toByteArray();
+    }
+
+    /** The values of the last shard take more than one batch to copy. */
+    private static byte[] createValue(int shard, int index) {
+        var value = new byte[shard == SHARD_COUNT - 1 ? 6 * VALUE_BYTES : VALUE_BYTES];
+        new SplittableRandom((long) shard * KEY_COUNT + index).nextBytes(value);
+        return value;
+    }
+}
