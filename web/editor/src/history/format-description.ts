@@ -14,13 +14,21 @@ export function describeMarkChange(change: Attributes, users: FormatUsers = {}):
     .join(", ");
 }
 
-/** Returns the empty string for equal formats. */
-export function describeLineChange(earlier: LineFormat, later: LineFormat, users: FormatUsers = {}): string {
+/** Returns null for equal formats. `user` made each change that `users` does not list. */
+export function describeLineChange(
+  earlier: LineFormat,
+  later: LineFormat,
+  user: string | undefined,
+  users: FormatUsers = {},
+): { user: string | undefined; description: string } | null {
   const [earlierNames, laterNames] = [getPropertyNames(earlier), getPropertyNames(later)];
-  return (["block", "indent", "align"] as const)
+  const changes = (["block", "indent", "align"] as const)
     .filter((key) => earlierNames[key] !== laterNames[key])
-    .map((key) => `${earlierNames[key]} → ${laterNames[key]}${describeUser(users[key])}`)
-    .join(", ");
+    .map((key) => ({ author: users[key] ?? user, text: `${earlierNames[key]} → ${laterNames[key]}` }));
+  const [first] = changes;
+  if (!first) return null;
+  const texts = changes.map(({ author, text }) => (author === first.author ? text : text + describeUser(author)));
+  return { user: first.author, description: texts.join(", ") };
 }
 
 function describeMark(key: string, value: Attributes[string]): string {

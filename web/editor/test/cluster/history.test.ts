@@ -110,6 +110,67 @@ test("a redline keeps each number with its clause, and names changed formats", a
   ]);
 });
 
+const [LINK, OTHER_LINK] = [{ link: "https://example.com/a" }, { link: "https://example.com/b" }];
+const FORMAT_CASES: Record<string, { content: Delta; edits: ["bob" | "carol", Delta][]; expectedRows: string[] }> = {
+  "a heading above a clause whose first word changed": {
+    content: createClauses("Fees", "The Buyer pays"),
+    edits: [
+      ["carol", new Delta().retain(4).insert("\n", CLAUSE).insert("Payment").retain(1, { block: "h2" })],
+      ["bob", new Delta().retain(13).insert("Each").delete(3)],
+    ],
+    expectedRows: ["1 Fees", "[+Payment¶+]carol", "2 [-The-]bob[+Each+]bob Buyer pays"],
+  },
+  "a new clause that shares only punctuation with a reformatted one": {
+    content: createClauses("(a) Buyer pays"),
+    edits: [
+      ["carol", new Delta().retain(1).insert("z").insert("\n", CLAUSE).insert("(b").delete(1)],
+      ["bob", new Delta().retain(17).retain(1, { block: null })],
+    ],
+    expectedRows: ["[+1+] ([-a-]carol[+z¶+]carol", "[-1-] [+(b+]carol) Buyer pays[~¶~]bob: clause → body text"],
+  },
+  "the second half of a clause that became a heading": {
+    content: createClauses("Pay now"),
+    edits: [
+      ["carol", new Delta().retain(4).insert("\n", CLAUSE)],
+      ["bob", new Delta().retain(8).retain(1, { block: "h2" })],
+    ],
+    expectedRows: ["1 Pay [+¶+]carol", "now[~¶~]bob: clause → heading 2"],
+  },
+  "a clause that one user indented and another split": {
+    content: createClauses("Fees", "Pay now"),
+    edits: [
+      ["bob", new Delta().retain(12).retain(1, { indent: 1 })],
+      ["carol", new Delta().retain(9).insert("\n", { ...CLAUSE, indent: 1 })],
+    ],
+    expectedRows: [
+      "1 Fees",
+      "[-2-][+1.1+] Pay [+¶+]carol: indent added by bob[~¶~]bob: level 1 → level 2",
+      "[+1.2+] now[~¶~]bob: level 1 → level 2",
+    ],
+  },
+  "a word whose link and spelling changed": {
+    content: new Delta().insert("See ").insert("term", LINK).insert("\n"),
+    edits: [["bob", new Delta().retain(4).retain(4, OTHER_LINK).insert("s", OTHER_LINK)]],
+    expectedRows: [`See [-term-]bob[+terms+]bob: link set to ${OTHER_LINK.link}`],
+  },
+};
+
+for (const [name, { content, edits, expectedRows }] of Object.entries(FORMAT_CASES)) {
+  test(`a redline names exactly the changed formats of ${name}`, async ({ scenario }) => {
+    const { editor } = await scenario.start(content, { user: "operator" });
+    for (const [index, [user, edit]] of edits.entries()) {
+      const document = await scenario.createClient(user).openDocument(scenario.documentId);
+      await expect.poll(() => document.seq, POLL_OPTIONS).toBe(index + 1);
+      await document.submit(edit);
+    }
+
+    await clickButton(editor.page, "History");
+    await showVersion(editor.page, edits.length + 1, 1);
+
+    await expectRedline(editor.page, expectedRows);
+  });
+}
+
 test("the open panel follows later edits, and keeps a version's name", async ({ scenario }) => {
   const { editor, remote } = await scenario.start("Pay\n", { user: "operator" });
   const { page } = editor;

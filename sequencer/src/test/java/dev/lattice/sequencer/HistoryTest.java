@@ -54,6 +54,25 @@ class HistoryTest {
     }
 
     @Test
+    void findsVersionByTimeAfterEntryStampedFarInFuture() {
+        long creationMillis = fixture.process.getWallClockMillis();
+        long yearMillis = 365L * 86_400_000;
+        fixture.process.stepWallClock(yearMillis);
+        submitEdit("alice", Delta.insertAt(0, "a"));
+        fixture.process.stepWallClock(100_000 - yearMillis);
+        submitEdit("alice", Delta.insertAt(0, "b"));
+        fixture.process.stepWallClock(100_000);
+        submitEdit("alice", Delta.insertAt(0, "c"));
+
+        assertThat(call(new DocumentRequest.FindVersion(creationMillis + 50_000)))
+                .isEqualTo(new Committed(1));
+        assertThat(call(new DocumentRequest.FindVersion(creationMillis + 150_000)))
+                .isEqualTo(new Committed(3));
+        assertThat(call(new DocumentRequest.FindVersion(creationMillis + 250_000)))
+                .isEqualTo(new Committed(4));
+    }
+
+    @Test
     void listsRunsOfEditsInPages() {
         stepToQuarterHour();
         submitEdit("alice", Delta.insertAt(0, "a"));

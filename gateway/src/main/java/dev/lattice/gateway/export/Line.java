@@ -8,6 +8,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,6 +21,8 @@ import org.jspecify.annotations.Nullable;
  * @param marker the clause number or the bullet, or empty
  */
 record Line(List<Component> runs, String block, int indent, String align, String marker) {
+    private static final Pattern WORD = Pattern.compile("\\p{L}[\\p{L}\\p{M}]*");
+
     static void visitLines(ChunkedDelta content, Consumer<Line> visitor) {
         var counter = new ClauseCounter();
         List<Component> runs = new ArrayList<>();
@@ -39,18 +44,23 @@ record Line(List<Component> runs, String block, int indent, String align, String
         });
     }
 
-    /** Returns whether most letters are of a right-to-left script. The first letter may belong to a foreign name. */
+    /** Returns whether most words are of a right-to-left script, or the first on a tie, as in the editor. */
     boolean isRightToLeft() {
-        return runs.stream()
-                        .flatMapToInt(run -> run.text().codePoints())
-                        .map(codePoint -> switch (Character.getDirectionality(codePoint)) {
-                            case Character.DIRECTIONALITY_RIGHT_TO_LEFT,
-                                    Character.DIRECTIONALITY_RIGHT_TO_LEFT_ARABIC -> 1;
-                            case Character.DIRECTIONALITY_LEFT_TO_RIGHT -> -1;
-                            default -> 0;
-                        })
-                        .sum()
-                > 0;
+        Matcher words = WORD.matcher(runs.stream().map(Component::text).collect(Collectors.joining()));
+        int balance = 0;
+        int firstDirection = 0;
+        while (words.find()) {
+            int direction = words.group().codePoints().anyMatch(Line::isRightToLeftLetter) ? 1 : -1;
+            balance += direction;
+            firstDirection = firstDirection == 0 ? direction : firstDirection;
+        }
+        return (balance == 0 ? firstDirection : balance) > 0;
+    }
+
+    private static boolean isRightToLeftLetter(int codePoint) {
+        byte direction = Character.getDirectionality(codePoint);
+        return direction == Character.DIRECTIONALITY_RIGHT_TO_LEFT
+                || direction == Character.DIRECTIONALITY_RIGHT_TO_LEFT_ARABIC;
     }
 
     private static Line createLine(List<Component> runs, Attributes attributes, ClauseCounter counter) {

@@ -14,6 +14,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.OutputStream;
 import java.lang.management.ManagementFactory;
 import java.nio.charset.StandardCharsets;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class DocumentExportTest {
@@ -128,6 +129,15 @@ class DocumentExportTest {
                 .singleElement()
                 .asString()
                 .contains("Acme");
+    }
+
+    @Test
+    void htmlCountsWordsForDirectionAndFollowsFirstOnTie() {
+        for (String line : List.of("הסכם עם International Telecommunications בתוקף\n", "הסכם Telecommunications\n")) {
+            assertThat(renderFile(ExportFormat.HTML, Delta.insertAt(0, line))).contains("dir=\"rtl\"");
+        }
+        assertThat(renderFile(ExportFormat.HTML, Delta.insertAt(0, "To התמורה\n")))
+                .doesNotContain("dir=\"rtl\"");
     }
 
     @Test

@@ -21,6 +21,7 @@ import java.util.concurrent.TimeUnit;
 public final class Timeline {
     private static final long MAX_PAUSE_MILLIS = TimeUnit.MINUTES.toMillis(2);
     private static final long MAX_RUN_MILLIS = TimeUnit.MINUTES.toMillis(15);
+    private static final long MAX_CLOCK_SKEW_MILLIS = TimeUnit.HOURS.toMillis(1);
     private static final int MAX_USER_COUNT = 8;
 
     /** Users who alternate faster than this are typing together. */
@@ -46,14 +47,17 @@ public final class Timeline {
         this.request = request;
     }
 
-    /** Returns the last version that contains no entry stamped after {@code timeMillis}, or 0 if there is none. */
-    public static long findVersion(DocumentReader reader, long lastSeq, long timeMillis) {
+    /**
+     * Returns the last version that contains no entry stamped after {@code timeMillis}, or 0 if there is none. A stamp far
+     * after {@code nowMillis} is wrong, so a later entry's stamp decides for it.
+     */
+    public static long findVersion(DocumentReader reader, long lastSeq, long timeMillis, long nowMillis) {
         long[] foundSeq = {0};
         reader.visitEntries(0, lastSeq, (seq, entry) -> {
             if (entry.timeMillis() <= timeMillis) {
                 foundSeq[0] = seq;
             }
-            return foundSeq[0] == seq;
+            return foundSeq[0] == seq || entry.timeMillis() > nowMillis + MAX_CLOCK_SKEW_MILLIS;
         });
         return foundSeq[0];
     }

@@ -39,9 +39,9 @@ record HistoryRequest(DocumentLog document, Responder respond) {
                         acceptsCompression));
     }
 
-    void findVersion(long timeMillis) {
+    void findVersion(long timeMillis, long nowMillis) {
         startQuery(1, (reader, headSeq) -> {
-            long seq = Timeline.findVersion(reader, headSeq, timeMillis);
+            long seq = Timeline.findVersion(reader, headSeq, timeMillis, nowMillis);
             return seq > 0
                     ? new DocumentResponse.Committed(seq)
                     : Failures.createPermanent(

@@ -105,7 +105,11 @@ public final class RequestSession implements LinkListener {
         } else if (request instanceof DocumentRequest.ReadPlacement) {
             startRead(documentId, respond, ReadRequest::readPlacement);
         } else if (request instanceof DocumentRequest.FindVersion find) {
-            startHistoryRead(documentId, respond, history -> history.findVersion(find.timeMillis()));
+            startHistoryRead(
+                    documentId,
+                    respond,
+                    history -> history.findVersion(
+                            find.timeMillis(), context.loop().getWallClockMillis()));
         } else if (request instanceof DocumentRequest.ListVersions list) {
             startHistoryRead(documentId, respond, history -> history.listVersions(list));
         } else if (request instanceof DocumentRequest.ListAuthors list) {

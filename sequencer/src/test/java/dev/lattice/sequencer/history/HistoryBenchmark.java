@@ -122,7 +122,8 @@ public final class HistoryBenchmark {
                 run -> reader.readContent(headSeq - 49_999L * run).toDelta());
         measureOperation(
                 "version by time",
-                run -> reader.readContent(Timeline.findVersion(reader, headSeq, 1000 * (headSeq - 49_999L * run)))
+                run -> reader.readContent(
+                                Timeline.findVersion(reader, headSeq, 1000 * (headSeq - 49_999L * run), 1000 * headSeq))
                         .toDelta());
         measureOperation(
                 "list of versions",
