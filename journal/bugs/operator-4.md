@@ -13,10 +13,13 @@
 - A claim that meets a promise above the record's epoch has proof that the coordinators lost writes. It then needs every member's answer, and keeps only those that promised the highest epoch, if they are a majority. Before, a replica that was down during its
   removal could complete a quorum with a lagging one.
 
+**A first attempt failed.** It looked only at shards that stayed unserved. A second model tester stopped two sequencers before their removal, so that they never learned of it: they served the old log at once, and balancing overwrote the newest.
+The recovery now suspends every record, and the command releases or redirects each one after it has seen the logs. That mark also lets an interrupted command continue.
+
 **Rejected, not built.** Letting non-members claim a shard by themselves: no disk stores its replica set, so they cannot know what a quorum is. Asking the sequencers over their admin links: the rolled-back
 coordinators have no address for a sequencer that was added later, but its statuses still arrive.
 
 **Tests.** `MetadataRollbackTest`, `ShardRecoveryPlannerTest`.
 
 **Cost.** A deletion needs one more round trip. A replica that precedes a forced recovery keeps its disk space, and the text of documents that are deleted later, until the node receives that shard again or its disk is replaced.
-`--lost-coordinators` observes the sequencers for 12 to 30 s.
+`--lost-coordinators` observes the sequencers for 12 to 24 s, and no document is served meanwhile.

@@ -15,4 +15,4 @@ ZooKeeper renames snapshots and epoch files without a sync of the directory. Tha
 **Still open: a coordinator whose process resumes from a snapshot.** Let A and B acknowledge a write while C is cut off; then A dies, and B resumes from before the write. B and C now hold exactly the state of a run in which A died before any write.
 In that run they must elect a leader, or one failed machine would end all failovers. So only writes that wait for all three members can close the window, and those stop while one is down.
 
-Its consequences are bounded instead ([operator-4](operator-4.md)): no replica is deleted, replicas that have moved away form no quorum, and `force-recover` finds the newest log. A lost revocation stays lost.
+Its consequences are bounded instead ([operator-4](operator-4.md)): no replica is deleted, replicas that have learned of their removal form no quorum, and `force-recover` finds the newest log. A lost revocation stays lost.

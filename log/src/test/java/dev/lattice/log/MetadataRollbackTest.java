@@ -56,6 +56,21 @@ class MetadataRollbackTest {
     }
 
     @Test
+    void suspendedRecordIsNotClaimedByQuorumThatMissedItsRemoval() {
+        nodes.get(0).stopAndWait();
+        moveShard(nodes.subList(1, 4));
+        nodes.get(1).stopAndWait();
+        moveShard(newNodes);
+
+        restartWithRecord(oldRecord.suspendClaims(1000));
+
+        assertThat(cluster.isServed(0)).isFalse();
+        cluster.forceRecovery(0);
+        cluster.assertReplicasConverge();
+        assertThat(cluster.getHistory(0).getEntryCount()).isEqualTo(5);
+    }
+
+    @Test
     void keepsReplicaUntilItsSuccessorsAnswer() {
         cluster.commitEntries(0, 3);
         cluster.runFor(Duration.ofSeconds(1));

@@ -50,6 +50,14 @@ class ReplicaLagTest {
     }
 
     @Test
+    void replicaThatIsCutOffFromBothPeersLags() {
+        cluster.isolateNode(follower);
+        cluster.runFor(Duration.ofSeconds(5));
+
+        assertThat(countLaggingReplicas(follower)).isEqualTo(1);
+    }
+
+    @Test
     void handoverUnderLoadShowsNoLag() {
         cluster.startLoad(Duration.ofMillis(5));
         cluster.setPlan(0, follower, cluster.getNodes());

@@ -24,8 +24,8 @@ import picocli.CommandLine.Option;
 final class ForceRecoverCommand implements Callable<Integer> {
     private static final Duration RECOVERY_TIMEOUT = Duration.ofSeconds(60);
 
-    /** Sequencers need up to two observations to reconnect and to give up a takeover, and a third shows that. */
-    private static final int MAX_OBSERVATION_COUNT = 5;
+    /** A shard is skipped in an observation during which one of its sequencers starts or reconnects. */
+    private static final int MAX_OBSERVATION_COUNT = 3;
 
     @Mixin
     private ClusterOptions clusterOptions;
@@ -59,6 +59,13 @@ final class ForceRecoverCommand implements Callable<Integer> {
 
     private int recoverCoordinators(Ensemble ensemble) throws InterruptedException {
         try (var admin = new EnsembleAdmin(ensemble)) {
+            if (admin.fetchReports().values().stream()
+                            .anyMatch(report -> report.state().isServing())
+                    && hasSuspendedShards(ensemble)) {
+                System.out.println(
+                        "The coordinators have a quorum, but shards still wait for the end of their recovery.");
+                return checkConfirmation() ? resumeShards(ensemble) : 1;
+            }
             RecoveryPlan plan = admin.planRecovery(lostCoordinators);
             System.out.println("The coordinators will continue from the newest data of " + plan.sources() + ".");
             System.out.println(
@@ -75,25 +82,34 @@ final class ForceRecoverCommand implements Callable<Integer> {
             }
             admin.forceRecovery(plan, RECOVERY_TIMEOUT);
         }
-        recoverMovedShards(ensemble);
-        System.out.println("The coordinators have a quorum. Now restart each sequencer in turn.");
-        return 0;
+        return resumeShards(ensemble);
     }
 
-    /** Returns each shard whose move was among the lost writes to the sequencers that hold it. */
-    private static void recoverMovedShards(Ensemble ensemble) throws InterruptedException {
+    private static boolean hasSuspendedShards(Ensemble ensemble) {
+        try (var admin = new ClusterAdmin(ensemble)) {
+            return admin.readTable(MetadataTable.SHARDS).values().stream()
+                    .anyMatch(stored -> stored.value().awaitsRecovery());
+        }
+    }
+
+    /** Lets the shards be served again, each by the sequencers that hold its newest log. Returns the exit code. */
+    private static int resumeShards(Ensemble ensemble) throws InterruptedException {
+        System.out.println(
+                "Comparing the shard records with the sequencers' logs. Repeat this command if it is interrupted.");
+        // A sequencer that has not reconnected yet would count as down.
+        Thread.sleep(NodeView.SILENCE_TIMEOUT.toMillis());
         try (var admin = new ClusterAdmin(ensemble)) {
             for (int count = 0; count < MAX_OBSERVATION_COUNT; count++) {
-                ShardRecoveryPlanner planner = observeShards(admin);
-                if (count > 0 && planner.listUnservedShards().isEmpty()) {
-                    return;
+                writeRecoveries(admin, observeShards(admin).planRecoveries(List.of()));
+                if (!hasSuspendedShards(ensemble)) {
+                    System.out.println("The coordinators have a quorum. Now restart each sequencer in turn.");
+                    return 0;
                 }
-                writeRecoveries(admin, planner.planRecoveries(List.of()));
             }
-            System.out.println("Some shards are unserved; see 'lattice admin status'.");
-        } catch (AdminException exception) {
-            System.out.println("Some shards may be unserved: " + exception.getMessage());
         }
+        throw new AdminException(
+                "The coordinators have a quorum, but some shards have moved away from sequencers that are down."
+                        + " Start those and repeat this command, or name them with --lost-sequencers. Then restart each sequencer in turn");
     }
 
     private static ShardRecoveryPlanner observeShards(ClusterAdmin admin) throws InterruptedException {

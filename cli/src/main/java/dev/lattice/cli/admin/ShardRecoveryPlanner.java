@@ -53,7 +53,10 @@ final class ShardRecoveryPlanner {
         return unservedRecords.stream().map(record -> record.value().shard()).toList();
     }
 
-    /** Plans the ownerless shards that wait only for {@code lostNodes}, or whose highest log the record does not name. */
+    /**
+     * Forces the ownerless shards that wait only for {@code lostNodes}, or whose highest log the record does not name.
+     * Releases the others that await a recovery to an ordinary takeover.
+     */
     List<Recovery> planRecoveries(List<String> lostNodes) {
         var recoveries = new ArrayList<Recovery>();
         for (Versioned<ShardRecord> stored : unservedRecords) {
@@ -72,19 +75,27 @@ final class ShardRecoveryPlanner {
                     requireLostReplica(record, nodeId, log, survivingLogs.values());
                 }
             });
-            if (survivingLogs.isEmpty()
-                    || !record.replicas().stream()
-                            .allMatch(nodeId -> lostNodes.contains(nodeId) || liveStatuses.containsKey(nodeId))) {
-                continue;
-            }
-            ShardRecord recovered = record.createForcedRecovery(survivingLogs);
-            if (!Collections.disjoint(record.replicas(), lostNodes)
-                    || !record.replicas().containsAll(recovered.replicas())
-                    || record.permitsForcedTakeover()) {
-                recoveries.add(new Recovery(stored.version(), recovered));
+            ShardRecord newRecord = planRecord(record, survivingLogs, lostNodes);
+            if (!newRecord.equals(record)) {
+                recoveries.add(new Recovery(stored.version(), newRecord));
             }
         }
         return recoveries;
+    }
+
+    /** Returns {@code record} itself if the shard must wait. */
+    private ShardRecord planRecord(ShardRecord record, Map<String, ReplicaLog> survivingLogs, List<String> lostNodes) {
+        if (!survivingLogs.isEmpty()) {
+            ShardRecord forced = record.createForcedRecovery(survivingLogs);
+            if (!Collections.disjoint(record.replicas(), lostNodes)
+                    || !record.replicas().containsAll(forced.replicas())
+                    || record.permitsForcedTakeover()) {
+                boolean hasAllReports = record.replicas().stream()
+                        .allMatch(nodeId -> lostNodes.contains(nodeId) || liveStatuses.containsKey(nodeId));
+                return hasAllReports ? forced : record;
+            }
+        }
+        return record.awaitsRecovery() ? record.withNewGeneration(record.recoveryEpoch()) : record;
     }
 
     private void requireLogReports() {

@@ -27,9 +27,9 @@ class ForcedRecoveryTest {
                     new TestEditor(nodes.getGatewayUrls().subList(1, 2), cluster.createEditorToken("ann"), "deal")) {
                 assertThat(editor.prependText("lost ")).isEqualTo(2);
                 List.of("gateway-2", "sequencer-1", "sequencer-2").forEach(nodes::killNode);
-                cluster.startNodes("sequencer-3");
+                nodes.startNode("sequencer-3");
 
-                cluster.runAdmin("force-recover", "--lost-sequencers", "sequencer-1,sequencer-2", "--confirm")
+                retryForcedRecovery(cluster, "--lost-sequencers=sequencer-1,sequencer-2")
                         .assertSuccess("Recovery has started");
                 assertThat(cluster.submitEditWithGeneration("deal", "b", 1, 1, "[{\"insert\":\"other\"}]")
                                 .body()
@@ -99,9 +99,15 @@ class ForcedRecoveryTest {
     private static CommandResult forceCoordinatorRecovery(TestCluster cluster) throws InterruptedException {
         List<String> addresses = cluster.getCluster().getSpec().listAddresses("coordinator");
         String lostAddresses = String.join(",", addresses.subList(1, 3));
+        return retryForcedRecovery(cluster, "--lost-coordinators=" + lostAddresses);
+    }
+
+    /** Repeats the command while the survivors start, because they are not ready before the recovery. */
+    private static CommandResult retryForcedRecovery(TestCluster cluster, String lostOption)
+            throws InterruptedException {
         long deadlineNanos = System.nanoTime() + Duration.ofMinutes(1).toNanos();
         while (true) {
-            CommandResult result = cluster.runAdmin("force-recover", "--lost-coordinators", lostAddresses, "--confirm");
+            CommandResult result = cluster.runAdmin("force-recover", lostOption, "--confirm");
             if (result.exitCode() == 0 || System.nanoTime() - deadlineNanos > 0) {
                 return result;
             }

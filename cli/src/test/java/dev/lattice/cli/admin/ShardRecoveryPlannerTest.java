@@ -80,6 +80,19 @@ class ShardRecoveryPlannerTest {
     }
 
     @Test
+    void releasesSuspendedShardUnlessItHasMoved() {
+        addShard("a", "b", "down");
+        addShard("a", "b", "down");
+        records.replaceAll(stored -> new Versioned<>(stored.value().suspendClaims(100), 1));
+        addLiveNode("a", List.of(), List.of(), Map.of(0, LOG, 1, LOG));
+        addLiveNode("b", List.of(), List.of(), Map.of(0, LOG, 1, LOG));
+        addLiveNode("new", List.of(), List.of(), Map.of(1, LATER_LOG));
+
+        assertThat(planRecords())
+                .containsExactly(new ShardRecord(0, 102, "", List.of("a", "b", "down"), List.of(), 101));
+    }
+
+    @Test
     void waitsUntilReportsOfShardAreStable() {
         addShard("a", "x", "y");
         addLiveNode("a", List.of(), List.of(), Map.of());

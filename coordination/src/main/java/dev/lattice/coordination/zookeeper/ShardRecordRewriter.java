@@ -14,7 +14,8 @@ import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
 
 /**
  * Gives every shard a new generation in a database that may lack acknowledged writes. It changes the files of a stopped
- * server, so no sequencer can read a record that is out of date and still has the previous generation. See
+ * server, so no sequencer can read a record that is out of date and still has the previous generation. No shard is
+ * served until the recovery has compared its record with the sequencers' logs. See
  * journal/generations.md.
  */
 final class ShardRecordRewriter {
@@ -49,11 +50,10 @@ final class ShardRecordRewriter {
         var stat = new Stat();
         ShardRecord record = Json.decodeValue(tree.getData(path, stat, null), ShardRecord.class);
         // The time tells this recovery from an earlier one that is itself among the lost writes.
-        long recoveryEpoch =
-                Math.max(record.epoch() + MAX_LOST_WRITE_COUNT, TimeUnit.MILLISECONDS.toSeconds(nowMillis));
+        long epoch = Math.max(record.epoch() + MAX_LOST_WRITE_COUNT, TimeUnit.MILLISECONDS.toSeconds(nowMillis));
         tree.setData(
                 path,
-                Json.encodeValue(record.withNewGeneration(recoveryEpoch)),
+                Json.encodeValue(record.suspendClaims(epoch)),
                 Math.addExact(stat.getVersion(), MAX_LOST_WRITE_COUNT),
                 zxid,
                 nowMillis);

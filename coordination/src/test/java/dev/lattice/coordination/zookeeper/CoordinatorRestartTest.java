@@ -221,6 +221,7 @@ class CoordinatorRestartTest {
                                 assertThat(stored.value().recoveryEpoch()).isGreaterThan(1_000_000);
                                 assertThat(stored.value().permitsForcedTakeover())
                                         .isFalse();
+                                assertThat(stored.value().awaitsRecovery()).isTrue();
                                 assertThat(stored.value().replicas()).isEqualTo(record.replicas());
                             });
                 }

@@ -113,6 +113,7 @@ final class Claim {
         return services.health().isDiskHealthy()
                 && !services.health().isStopping()
                 && !replica.getState().needsCopy()
+                && !getRecord().awaitsRecovery()
                 && !services.directory().isChanging(shard)
                 && getRecord().replicas().contains(context.getNodeId());
     }

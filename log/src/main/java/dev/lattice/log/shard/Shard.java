@@ -59,10 +59,12 @@ final class Shard {
         return Quorum.isMember(getRecord(), services.context().getNodeId()) && !replica.isIntact();
     }
 
-    /** Returns whether the shard has an owner whose commits this replica could not acknowledge now. */
+    /** Returns whether this node is a member that is behind the owner, or cut off from it or from every quorum. */
     boolean isLaggingMember() {
-        return ((follower.isCatchingUp() && services.leases().isHeld(shard)) || claim.isPersistentlyRefused())
-                && Quorum.isMember(getRecord(), services.context().getNodeId());
+        return Quorum.isMember(getRecord(), services.context().getNodeId())
+                && ((follower.isCatchingUp() && services.leases().isHeld(shard))
+                        || claim.isPersistentlyRefused()
+                        || !services.isQuorumReachable(getRecord()));
     }
 
     /** Returns whether a stopping node should stay for this shard, to hand it over or to supply its successor. */

@@ -20,6 +20,16 @@ public record ShardRecord(
         return recoveryEpoch == epoch;
     }
 
+    /** Returns whether nobody may claim the shard, because its replicas may have moved in writes that are lost. */
+    public boolean awaitsRecovery() {
+        return recoveryEpoch > epoch;
+    }
+
+    /** Returns a record without an owner that {@link #awaitsRecovery}. {@code newEpoch} must exceed every earlier one. */
+    public ShardRecord suspendClaims(long newEpoch) {
+        return new ShardRecord(shard, newEpoch, "", replicas, nextReplicas, newEpoch + 1);
+    }
+
     /**
      * Returns the record under which the highest of {@code logsByNode} continues the shard, which may lose acknowledged
      * entries. The other replicas are those whose logs end in the same epoch, and so are prefixes of it.
