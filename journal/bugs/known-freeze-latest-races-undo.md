@@ -8,4 +8,6 @@ The docs of release 0.3.0 listed it as a limit, and a model tester reproduced it
 
 **Test.** `ConflictTest.refusesAFreezeOfTheLatestVersionThatFollowsAnUncommittedUndo`.
 
-**Cost.** In a document that has ended marks, and gets an edit during each round for 5 s, the freeze answers `overloaded`.
+**Failed attempt.** Waiting for a round during which no edit arrives. A model tester showed that with 300 typists and one ended conflict, up to 4 of 4 freezes then answered `overloaded`. `FreezeWait` now holds new edits for the next round; see `ConflictTest.freezesTheLatestVersionOfABusyDocumentWithAnEndedConflict`.
+
+**Cost.** Such a freeze delays the document's edits by a round, and at most by 1 s, also if it then fails.

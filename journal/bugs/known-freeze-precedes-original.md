@@ -6,7 +6,7 @@ The journal of release 0.3.0 named it, and a model tester reproduced it at a rou
 
 **Fix.** The owner's bridge already is an original. From feature level 4 the owner logs it as a provisional one, if the edit has lost a deletion, or has missed a late entry and one near it. Such a batch can end in the middle of a word, so its marks offer no wordings.
 
-That leaves timely edits that delete nothing twice, such as two digits added to one number. Only the client can tell those from two typists. So a freeze also waits until 4.5 s after the last edit that was concurrent with an entry within 32 characters.
+That leaves timely edits that delete nothing twice, such as two digits added to one number. Only the client can tell those from two typists. So a freeze also waits until 4 s after the last edit before its request that was concurrent with an entry within 32 characters.
 
 | Option | Result |
 |---|---|
@@ -16,6 +16,6 @@ That leaves timely edits that delete nothing twice, such as two digits added to 
 
 **Test.** `ProvisionalOriginalTest`.
 
-**Cost.** Each edit has 9 more bytes from its gateway to the owner, which name the first version that its user may read. An overtaken keystroke scans the positions of its concurrent entries a second time, which was not timed. While people keep typing within 32 characters of each other, a freeze answers `overloaded`.
+**Cost.** Each edit has 9 more bytes from its gateway to the owner, which name the first version that its user may read. An overtaken keystroke scans the positions of its concurrent entries a second time, which was not timed. Where people type within 32 characters of each other, a freeze takes up to 4 s.
 
-**Not fixed.** A timely collision without a shared deletion stays unmarked if its client is lost, or reports after the 4.5 s. A new owner does not continue that wait.
+**Not fixed.** A timely collision without a shared deletion stays unmarked if its client is lost, or reports after the 4 s. A new owner does not continue that wait, and edits during it do not extend it: a freeze of the latest version must succeed while users type.

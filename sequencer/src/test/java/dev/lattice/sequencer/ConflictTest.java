@@ -143,6 +143,31 @@ class ConflictTest {
     }
 
     @Test
+    void freezesTheLatestVersionOfABusyDocumentWithAnEndedConflict() {
+        mergePrices(1);
+        assertThat(listConflicts("")).hasSize(1);
+        replaceText("carol", 3, 6, "300", 1);
+        gateway.subscribe(DOCUMENT_ID);
+        fixture.runForMillis(1000);
+        fixture.disk.setMaxDelay(Duration.ofMillis(100));
+        long[] seenSeq = {4};
+        gateway.messageListener = message -> seenSeq[0] += message instanceof OwnerMessage.Entries entries
+                ? entries.entries().size()
+                : 0;
+
+        long freezeId = 0;
+        for (int millis = 0; millis < 7000 && !gateway.hasResponse(freezeId); millis++) {
+            gateway.submitEdit("typist", millis + 1L, seenSeq[0], Delta.insertAt(11, " "));
+            fixture.runForMillis(1);
+            if (millis == 500) {
+                freezeId = gateway.sendRequest(DOCUMENT_ID, new DocumentRequest.Freeze("admin", 0));
+            }
+        }
+
+        assertThat(gateway.awaitResponse(freezeId)).isInstanceOf(DocumentResponse.Frozen.class);
+    }
+
+    @Test
     void announcesEachChangeWithItsRange() {
         gateway.subscribe(DOCUMENT_ID);
         mergePrices(1);

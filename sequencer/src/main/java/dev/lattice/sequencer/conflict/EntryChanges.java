@@ -2,6 +2,7 @@ package dev.lattice.sequencer.conflict;
 
 import dev.lattice.ot.Delta;
 import dev.lattice.protocol.Entry;
+import dev.lattice.protocol.RestoreClientId;
 import dev.lattice.protocol.codec.DeltaCodec;
 import dev.lattice.runtime.budget.CostMeter;
 import dev.lattice.runtime.budget.Job;
@@ -19,6 +20,9 @@ final class EntryChanges {
     private static final int MIN_COST_LIMIT = 4_000_000;
 
     final String user;
+
+    /** The version that the entry restores, or {@link Long#MAX_VALUE}. */
+    final long restoredSeq;
 
     /** The changes that insert text. */
     final List<TextChange> inserts;
@@ -38,6 +42,9 @@ final class EntryChanges {
     EntryChanges(Entry entry, Supplier<DocumentText> readBase) {
         this.readBase = readBase;
         user = entry.user();
+        restoredSeq = RestoreClientId.parseClientId(entry.clientId())
+                .map(RestoreClientId::seq)
+                .orElse(Long.MAX_VALUE);
         Delta delta = DeltaCodec.decode(entry.delta());
         changes = TextChange.listChanges(delta);
         formats = TextChange.listFormats(delta);

@@ -14,7 +14,9 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -46,6 +48,9 @@ final class Mark {
     /** Whether it has changed since then, other than by following the text. */
     boolean isChanged;
 
+    /** False if the mark follows only positions. */
+    boolean readsContent = true;
+
     /** The entry that last ended the conflict. */
     long endedSeq;
 
@@ -61,6 +66,9 @@ final class Mark {
     private @Nullable String markedText;
     private @Nullable CutPassage cut;
     private boolean needsText;
+
+    /** The last entry in which a search found the passage. */
+    private long foundSeq;
 
     Mark(StoredMark stored) {
         Conflict conflict = stored.conflict();
@@ -100,7 +108,7 @@ final class Mark {
     /** Reads each missing text in its own version, so that no result depends on where a round ends. */
     private static void readTexts(DocumentReader reader, VersionCursor versions, Collection<Mark> marks, long seq) {
         for (Mark mark : marks) {
-            if (mark.needsText && mark.isOpen && mark.seq == seq) {
+            if (mark.needsText && mark.readsContent && mark.isOpen && mark.seq == seq) {
                 mark.readText(versions.readVersion(reader, seq));
             }
         }
@@ -117,10 +125,14 @@ final class Mark {
                 marks.stream().filter(mark::subsumes).forEach(decided::add);
             }
         }
+        Map<Mark, RestoredText> restorations = new LinkedHashMap<>();
         List<Mark> cutMarks = new ArrayList<>();
         for (Mark mark : marks) {
             if (mark.seq < seq) {
                 CutPassage earlierCut = mark.cut;
+                if (entry.hasPaste() && mark.mayBeRestored(entry)) {
+                    restorations.put(mark, RestoredText.fromMark(entry, mark));
+                }
                 mark.seq = seq;
                 String earlierText = mark.text;
                 boolean offeredWordings = mark.offersWordings();
@@ -143,12 +155,19 @@ final class Mark {
             mark.followPassage(
                     new PassageSearch(Objects.requireNonNull(mark.cut), entry),
                     null,
-                    match -> marks.stream()
-                            .noneMatch(other -> other.isOpen
-                                    && other.endedSeq != mark.endedSeq
-                                    && other.start == match.start()
-                                    && other.end == match.end()));
+                    match -> mark.isUnmarked(match, marks));
         }
+        restorations.forEach((mark, restored) -> mark.reopenInPlace(restored, marks));
+    }
+
+    /** Returns whether no conflict that ended at another time is open on {@code match}. */
+    private boolean isUnmarked(Match match, Collection<Mark> marks) {
+        return marks.stream()
+                .noneMatch(other -> other.isOpen
+                        && other.seq == seq
+                        && other.endedSeq != endedSeq
+                        && other.start == match.start()
+                        && other.end == match.end());
     }
 
     /** Returns the conflict with the wordings that it offers. */
@@ -172,6 +191,11 @@ final class Mark {
 
     boolean hasWordings() {
         return !wordings.isEmpty() && !isProvisional;
+    }
+
+    /** Returns whether this conflict arose without the late author of {@code other}. */
+    boolean lacksReporterOf(Mark other) {
+        return !other.users.isEmpty() && !users.contains(other.users.get(0));
     }
 
     /** Returns whether {@code user} gets the wordings without the history permission. */
@@ -373,6 +397,11 @@ final class Mark {
         if (isTouched) {
             updateState(entry.user, openText, hasInsert);
         }
+        if (wasOpen && isTouched && start == end && text != null && isLastCopy()) {
+            // The choice of its absence was in flight. The empty passage offers the text.
+            markedText = text;
+            setOpen(true);
+        }
         isExtended |= hasNewText && !isRestored;
         // A choice would discard the new text. If an author typed it, a wording may also be half a word.
         boolean areWordingsStale = wasOpen
@@ -388,6 +417,10 @@ final class Mark {
                 isChanged = true;
             }
             followPassage(new PassageSearch(newCut, entry), changes.get(0), match -> true);
+            if (isOpen && !newCut.hasContext() && !isReader(entry.user)) {
+                // A wording would have ended the conflict, so this user gets no second guess at one.
+                removeWordings();
+            }
         }
         return areWordingsStale;
     }
@@ -397,7 +430,10 @@ final class Mark {
         boolean deletesPassage = !change.isInsert() && change.start() <= start && end <= change.end();
         // The range of a passage that is already cut is only the text that has replaced it.
         boolean isCut = isDeleted() || (cut != null && cut.hasContext()) || (!isOpen && text == null);
-        return !deletesPassage || isCut || (isReplacedBy(change) && isKnownWording(entry.user, change.text()))
+        return !readsContent
+                        || !deletesPassage
+                        || isCut
+                        || (isReplacedBy(change) && wordingTexts.contains(change.text()))
                 ? null
                 : PassageSearch.describePassage(entry, change, this, text, markedText);
     }
@@ -416,6 +452,13 @@ final class Mark {
     /** Returns whether the conflict is between the passage and its absence, as where both sides moved it. */
     private boolean isMovedCopy() {
         return markedText != null && wordingTexts.contains(markedText) && wordingTexts.contains("");
+    }
+
+    /** Returns whether the only wording is the passage itself, as {@link #keepLastCopy} leaves it. */
+    private boolean isLastCopy() {
+        return markedText != null
+                && wordingTexts.equals(List.of(markedText))
+                && listWords(markedText).size() > 1;
     }
 
     /** Stops offering the absence of this passage if it may be the other copy of {@code deleted}. */
@@ -506,14 +549,57 @@ final class Mark {
         }
     }
 
+    /** Returns whether the conflict has ended, and the text that resolved it is absent or changed by {@code entry}. */
+    private boolean mayBeRestored(EntryChanges entry) {
+        return !isOpen
+                && (start == end
+                        || cut != null
+                        || entry.listChangesAt(start, end).stream()
+                                .anyMatch(change -> change.start() < end && change.end() > start));
+    }
+
+    /** Opens the conflict again if its text is back where it was, whatever has become of the text around it. */
+    private void reopenInPlace(RestoredText restored, Collection<Mark> marks) {
+        String marked = markedText;
+        if (isOpen || foundSeq == seq || marked == null || marked.isBlank()) {
+            return;
+        }
+        CutPassage passage = cut;
+        Match match;
+        try {
+            match = restored.findText(marked, passage != null && passage.wasOpen() ? passage.occurrenceCount() : 1);
+            match = match == null ? restored.findElsewhere(marked) : match;
+            // A wording may contain the marked text.
+            if (match == null
+                    || (passage != null && !restored.mayRevise(passage))
+                    || wordingTexts.stream()
+                            .anyMatch(wording -> wording.length() > marked.length()
+                                    && containsText(wording, marked)
+                                    && restored.findText(wording, 1) != null)) {
+                return;
+            }
+        } catch (CostMeter.TooCostlyException exception) {
+            match = new PassageSearch(PassageSearch.describeText(marked), restored.entry()).coverInserts();
+        }
+        if (isUnmarked(match, marks)) {
+            boolean hadEqualText = passage != null && passage.otherContextLength() >= 0;
+            moveMark(match, marked, true, !hadEqualText && !restoresWords(marked));
+        }
+    }
+
     private void moveMark(CutPassage passage, Match match, String newText, boolean open) {
+        moveMark(match, newText, open, match.contextLength() == passage.getContextLength() || !restoresWords(newText));
+    }
+
+    private void moveMark(Match match, String newText, boolean open, boolean mayKeepWordings) {
+        foundSeq = seq;
         start = match.start();
         end = match.end();
         text = newText;
         cut = null;
         isChanged = true;
         setOpen(open);
-        if (!match.isExact() || (match.contextLength() < passage.getContextLength() && restoresWords(newText))) {
+        if (!match.isExact() || !mayKeepWordings) {
             removeWordings();
             needsText = newText.length() != end - start;
         }
@@ -560,7 +646,8 @@ final class Mark {
             return false;
         }
         // The SDK of release 0.2.0 reports an empty range before the edit that inserts the conflicting text there.
-        boolean isFilled = start == end && changeStart == changeEnd && wordings.isEmpty();
+        // A restricted check marks the position of a cut, where an undo may bring back deleted words.
+        boolean isFilled = start == end && changeStart == changeEnd && (wordings.isEmpty() || isRestricted);
         if (isOpen && changeStart <= start && changeEnd >= end && !isFilled) {
             setOpen(false);
         }

@@ -32,6 +32,9 @@ public final class MarkTable {
     /** This many conflicts can be cut and pasted, which is all of a document's. */
     private static final int MAX_CUT_COUNT = MAX_OPEN_COUNT;
 
+    /** A client reports a mark within this many entries of its own edit. */
+    private static final int MAX_REPORT_DELAY_ENTRIES = 10_000;
+
     /** An entry that has and deletes fewer bytes costs the marks about as much as a keystroke. */
     private static final int MIN_COSTLY_ENTRY_BYTES = 256;
 
@@ -64,6 +67,26 @@ public final class MarkTable {
         var mark = new Mark(stored);
         Mark.advanceMarks(reader, new VersionCursor(), List.of(mark), seq);
         return mark.toStoredMark();
+    }
+
+    /**
+     * Returns a client's {@code report} in version {@code seq}. Unless an earlier edit proves that {@code reporter} had access,
+     * it follows only the positions, and is dropped with its passage: following the text would confirm guesses at it. Blocks.
+     */
+    public static Optional<StoredMark> advanceReport(
+            DocumentReader reader, Conflict report, String reporter, long seq) {
+        boolean[] hadAccess = {false};
+        reader.visitEntries(Math.max(1, report.seq() - MAX_REPORT_DELAY_ENTRIES), report.seq(), (entrySeq, entry) -> {
+            hadAccess[0] = entry.user().equals(reporter);
+            return !hadAccess[0];
+        });
+        var mark = new Mark(StoredMark.withoutText(report));
+        mark.readsContent = hadAccess[0];
+        Mark.advanceMarks(reader, new VersionCursor(), List.of(mark), seq);
+        if (hadAccess[0]) {
+            return Optional.of(mark.toStoredMark());
+        }
+        return mark.isOpen ? Optional.of(StoredMark.withoutText(mark.toConflict())) : Optional.empty();
     }
 
     public long getSeq() {
@@ -203,7 +226,7 @@ public final class MarkTable {
         if (overlapping.stream().anyMatch(other -> other.hasWordings() && mark.repeats(other))) {
             return;
         }
-        if (overlapping.stream().anyMatch(Mark::hasWordings)) {
+        if (overlapping.stream().anyMatch(other -> other.hasWordings() || other.lacksReporterOf(mark))) {
             // Their version of this passage was itself a merge that nobody wrote.
             mark.keepReporterWording();
         }

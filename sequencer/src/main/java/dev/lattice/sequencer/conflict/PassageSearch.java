@@ -59,7 +59,7 @@ record PassageSearch(CutPassage cut, EntryChanges entry) {
             EntryChanges entry, TextChange change, Mark mark, @Nullable String text, @Nullable String markedText) {
         int length = mark.end - mark.start;
         if (text != null && change.end() - change.start() == length) {
-            return new CutPassage(mark.isOpen, text, length, "", "", 0, 1, -1);
+            return new CutPassage(entry.user, mark.isOpen, text, length, "", "", 0, 1, -1);
         }
         DocumentText base = entry.readBase();
         String key = text == null ? readRange(base, mark.start, mark.start + Math.min(length, PREFIX_LENGTH)) : text;
@@ -69,7 +69,7 @@ record PassageSearch(CutPassage cut, EntryChanges entry) {
                 .stripLeading();
         String after = readRange(base, keyEnd, Math.min(change.end(), keyEnd + MAX_CONTEXT_LENGTH))
                 .stripTrailing();
-        var uncounted = new CutPassage(mark.isOpen, key, length, before, after, 0, 0, -1);
+        var uncounted = new CutPassage(entry.user, mark.isOpen, key, length, before, after, 0, 0, -1);
         try {
             return change.end() - change.start() > Schema.MAX_EDIT_INSERTED_LENGTH
                     ? uncounted
@@ -82,7 +82,7 @@ record PassageSearch(CutPassage cut, EntryChanges entry) {
 
     /** Describes a passage whose context is not known. Any paste with {@code text} as whole words has it. */
     static CutPassage describeText(String text) {
-        return new CutPassage(true, text, text.length(), "", "", 0, 0, -1);
+        return new CutPassage("", true, text, text.length(), "", "", 0, 0, -1);
     }
 
     /**
@@ -97,7 +97,8 @@ record PassageSearch(CutPassage cut, EntryChanges entry) {
         boolean isInPlace = false;
         for (TextChange insert : entry.inserts) {
             Match match = findInInsert(insert, text, isRevision);
-            if (match == null) {
+            // A partial match would let a user who never saw the context guess it character by character.
+            if (match == null || (match.contextLength() < cut.getContextLength() && !entry.user.equals(cut.user()))) {
                 continue;
             }
             int order = best == null ? 1 : Match.BY_CONTEXT.compare(match, best);
@@ -147,6 +148,7 @@ record PassageSearch(CutPassage cut, EntryChanges entry) {
             visitOccurrences(deletedText, markedText, compareContext);
         }
         return new CutPassage(
+                cut.user(),
                 cut.wasOpen(),
                 cut.text(),
                 cut.length(),

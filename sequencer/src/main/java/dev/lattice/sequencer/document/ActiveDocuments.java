@@ -90,10 +90,16 @@ public final class ActiveDocuments {
         return document == null ? null : document.sequencer.copyContent();
     }
 
-    /** Returns whether a client may be about to report an original or a mark for an edit that is logged. */
-    public boolean expectsReport(DocumentLog log) {
+    /** Returns until when a client may still report an original or a mark for an edit that is logged. */
+    public long getReportDeadlineNanos(DocumentLog log) {
         ActiveDocument document = documents.get(log);
-        return document != null && document.sequencer.expectsReport();
+        return document == null ? loop.getNanoTime() : document.sequencer.getReportDeadlineNanos();
+    }
+
+    /** Delays the further edits of an active document until the result is run, or for {@code maxNanos}. */
+    public Runnable holdEdits(DocumentLog log, long maxNanos) {
+        ActiveDocument document = documents.get(log);
+        return document == null ? () -> {} : document.sequencer.holdQueue(maxNanos);
     }
 
     /** Visits each document that was edited since the last call. */

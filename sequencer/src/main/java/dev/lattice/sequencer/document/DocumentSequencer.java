@@ -18,7 +18,9 @@ import dev.lattice.sequencer.store.ClientRecord;
 import dev.lattice.sequencer.store.DocumentReader;
 import dev.lattice.sequencer.store.DocumentVersion;
 import dev.lattice.sequencer.store.LogRecord;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -49,6 +51,7 @@ final class DocumentSequencer {
     private final ClientTable clients = new ClientTable();
     private final RecentEntries recentEntries;
     private final ProvisionalOriginals provisionalOriginals;
+    private final List<Object> holds = new ArrayList<>(0);
     private @Nullable BufferedDocument content;
     private boolean paused = true;
     private boolean draining;
@@ -77,9 +80,22 @@ final class DocumentSequencer {
         this.provisionalOriginals = new ProvisionalOriginals(recentEntries, clusterLevel, loop.getNanoTime());
     }
 
-    /** See {@link ProvisionalOriginals#expectsReport}. */
-    boolean expectsReport() {
-        return provisionalOriginals.expectsReport(loop.getNanoTime());
+    /** See {@link ProvisionalOriginals#getReportDeadlineNanos}. */
+    long getReportDeadlineNanos() {
+        return provisionalOriginals.getReportDeadlineNanos();
+    }
+
+    /** Takes no further submission from the queue until the result is run, or for {@code maxNanos}. */
+    Runnable holdQueue(long maxNanos) {
+        var hold = new Object();
+        holds.add(hold);
+        Runnable release = () -> {
+            if (holds.remove(hold)) {
+                drainQueue();
+            }
+        };
+        loop.schedule(maxNanos, release);
+        return release;
     }
 
     /**
@@ -167,7 +183,7 @@ final class DocumentSequencer {
             return;
         }
         draining = true;
-        while (!paused) {
+        while (!paused && holds.isEmpty()) {
             if (costSinceYield > settings.maxInlineCost()) {
                 paused = true;
                 loop.schedule(EventLoop.YIELD_NANOS, this::resumeQueue);

@@ -15,7 +15,7 @@ final class ProvisionalOriginals {
     private static final long LATE_NANOS = TimeUnit.SECONDS.toNanos(2);
 
     /** How long a client has for its report of a timely edit. */
-    private static final long REPORT_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(4500);
+    private static final long REPORT_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(4);
 
     /** The precision of both durations. */
     private static final long SAMPLE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
@@ -47,9 +47,9 @@ final class ProvisionalOriginals {
         return clusterLevel.isEnabled(Feature.PROVISIONAL_ORIGINALS);
     }
 
-    /** Returns whether a client may be about to report an original or a mark for an edit that is logged. */
-    boolean expectsReport(long nowNanos) {
-        return nowNanos - nearEditNanos < REPORT_TIMEOUT_NANOS;
+    /** Returns until when a client may still report an original or a mark for an edit that is logged. */
+    long getReportDeadlineNanos() {
+        return nearEditNanos + REPORT_TIMEOUT_NANOS;
     }
 
     /** Returns what to log with {@code transformed}, the last edit of {@code bridge}, as the next of the recent entries. */

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** Marks, dismisses or lists conflicts, or requires that there are none. Each request is safe to repeat. */
 record ConflictRequest(ServiceContext context, DocumentLog document, Responder respond) {
@@ -44,8 +45,9 @@ record ConflictRequest(ServiceContext context, DocumentLog document, Responder r
                     .readCommitted(
                             respond.job(),
                             TaskClass.HISTORY,
-                            reader -> MarkTable.advanceMark(reader, StoredMark.withoutText(conflict), headSeq),
-                            this::addMark,
+                            reader -> MarkTable.advanceReport(
+                                    reader, conflict, respond.job().getUser(), headSeq),
+                            mark -> addMark(mark.orElse(null)),
                             respond::accept);
         }
     }
@@ -74,39 +76,25 @@ record ConflictRequest(ServiceContext context, DocumentLog document, Responder r
 
     /** Runs {@code action} at a moment at which the document has no open conflict through its last appended entry, or fails. */
     void requireNoConflicts(Runnable action) {
-        if (context.conflictWorkers().isFreeOfConflicts(document)
-                && !context.activeDocuments().expectsReport(document)) {
+        var wait =
+                new FreezeWait(context, document, respond, context.loop().getNanoTime() + CHECK_TIMEOUT_NANOS, action);
+        if (context.conflictWorkers().isFreeOfConflicts(document) && !wait.expectsReport()) {
             action.run();
-            return;
+        } else {
+            queryMarks(worker -> {}, wait::tryFinish);
         }
-        long deadlineNanos = context.loop().getNanoTime() + CHECK_TIMEOUT_NANOS;
-        queryMarks(worker -> {}, table -> {
-            if (table.countOpenMarks() > 0) {
-                respond.accept(Failures.createPermanent(
-                        ErrorCode.OPEN_CONFLICTS,
-                        "The document has openConflictCount=%d; resolve them, or freeze with ignoreConflicts"
-                                .formatted(table.countOpenMarks())));
-            } else if (respond.job().isCancelled()) {
-                respond.accept(Failures.createOverloaded("the request was cancelled while it waited for checks"));
-            } else if (context.conflictWorkers().getWorker(document).isCurrent()
-                    && !context.activeDocuments().expectsReport(document)) {
-                action.run();
-            } else if (context.loop().getNanoTime() < deadlineNanos) {
-                return false;
-            } else {
-                respond.accept(Failures.createOverloaded("edits are still being checked for conflicts"));
-            }
-            return true;
-        });
     }
 
-    private void addMark(StoredMark mark) {
+    /** {@code mark} is null if its passage no longer exists. */
+    private void addMark(@Nullable StoredMark mark) {
         if (document.isFreezeAppended()) {
             // The SDK of release 0.2.0 would repeat its request forever after document_frozen.
             document.awaitCommit(
                     () -> respond.accept(
                             Failures.createPermanent(ErrorCode.FORBIDDEN, "A frozen document takes no marks")),
                     respond::accept);
+        } else if (mark == null) {
+            respond.accept(new DocumentResponse.Committed(0));
         } else {
             commitChange(worker -> worker.addMark(mark));
         }

@@ -7,6 +7,7 @@ import dev.lattice.protocol.codec.Encodable;
 /**
  * Identifies the passage of a mark within deleted text, so that a later insert of that text can be searched for it.
  *
+ * @param user who deleted it, or empty if that is not known
  * @param wasOpen whether the deletion ended the conflict
  * @param text the passage, or only its start if {@code length} is greater
  * @param before the deleted characters that precede {@code text}, up to a limit
@@ -16,6 +17,7 @@ import dev.lattice.protocol.codec.Encodable;
  * @param otherContextLength the most characters of {@code before} and {@code after} that another occurrence had too, or -1
  */
 public record CutPassage(
+        String user,
         boolean wasOpen,
         String text,
         int length,
@@ -27,6 +29,7 @@ public record CutPassage(
         implements Encodable {
     static CutPassage readFrom(ByteReader reader) {
         return new CutPassage(
+                reader.readString(),
                 reader.readBoolean(),
                 reader.readString(),
                 reader.readVarint32(),
@@ -47,7 +50,7 @@ public record CutPassage(
 
     @Override
     public void writeTo(ByteWriter writer) {
-        writer.writeBoolean(wasOpen).writeString(text).writeVarint(length);
+        writer.writeString(user).writeBoolean(wasOpen).writeString(text).writeVarint(length);
         writer.writeString(before).writeString(after);
         writer.writeVarint(occurrenceIndex).writeVarint(occurrenceCount).writeVarint(otherContextLength + 1L);
     }

@@ -20,7 +20,7 @@ final class MarkFixture {
     private long seq = 1;
 
     MarkFixture(String text) {
-        records.add(new LogRecord.Creation(DOCUMENT_ID, 1, encodeEntry("creator", Delta.insertAt(0, text))));
+        records.add(new LogRecord.Creation(DOCUMENT_ID, 1, encodeEntry("creator", "c", Delta.insertAt(0, text))));
     }
 
     static Conflict.Wording createWording(String user, String text) {
@@ -28,7 +28,12 @@ final class MarkFixture {
     }
 
     void logEdit(String user, Delta edit) {
-        records.add(new LogRecord.Edit(DOCUMENT_ID, ++seq, encodeEntry(user, edit)));
+        records.add(new LogRecord.Edit(DOCUMENT_ID, ++seq, encodeEntry(user, "c", edit)));
+    }
+
+    void logRestore(long restoredSeq, Delta edit) {
+        byte[] entry = encodeEntry("admin", "restore:" + restoredSeq + ":" + seq, edit);
+        records.add(new LogRecord.Edit(DOCUMENT_ID, ++seq, entry));
     }
 
     MarkTable.Update runRound(List<StoredMark> additions, List<Long> dismissedIds) {
@@ -58,7 +63,7 @@ final class MarkFixture {
         records.add(LogRecord.decode(record.encode()));
     }
 
-    private static byte[] encodeEntry(String user, Delta edit) {
-        return new Entry(user, user, 1, 0, DeltaCodec.encode(edit)).toBytes();
+    private static byte[] encodeEntry(String user, String clientId, Delta edit) {
+        return new Entry(user, clientId, 1, 0, DeltaCodec.encode(edit)).toBytes();
     }
 }

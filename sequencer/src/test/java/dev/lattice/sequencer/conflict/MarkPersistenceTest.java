@@ -83,6 +83,83 @@ class MarkPersistenceTest {
     }
 
     @Test
+    void leavesEqualTextInAnotherClauseUnmarked() {
+        fixture = new MarkFixture("Pay 300500 now\nThe second clause is long.\n\n");
+        addMarks(List.of(createMark(7, 4, 10)));
+        fixture.logEdit("alice", replaceText(0, 15, ""));
+        fixture.logEdit("alice", Delta.insertAt(27, "Order 300500 is late"));
+
+        assertThat(listRanges()).isEmpty();
+    }
+
+    @Test
+    void followsARevisionThatIsPastedWhereItsClauseWasCut() {
+        String clause = "The Buyer shall pay a price of 300500 USD within thirty days of the delivery of all goods.\n";
+        fixture = new MarkFixture(clause + "\n");
+        addMarks(List.of(createMark(7, 31, 37)));
+        fixture.logEdit("alice", replaceText(0, clause.length(), ""));
+        fixture.logEdit(
+                "alice", Delta.insertAt(0, clause.replace("price", "fee").replace("thirty", "sixty")));
+
+        assertThat(listRanges()).containsExactly("29-35");
+    }
+
+    @Test
+    void endsOnAThirdUsersChoiceOfAWordingThatContainsThePassage() {
+        var conflict = new Conflict(7, 1, 4, 10, USERS, List.of(createWording("bob", "only 300500 net")));
+        addMarks(List.of(StoredMark.withoutText(conflict)));
+        fixture.logEdit("carol", replaceText(4, 6, "only 300500 net"));
+
+        assertThat(listRanges()).isEmpty();
+    }
+
+    @Test
+    void reopensAMovedAndResolvedConflictWhereARestorePutsIt() {
+        fixture = new MarkFixture("Pay 300500 now\nB\n");
+        addMarks(List.of(createMark(7, 4, 10)));
+        fixture.logEdit("alice", parseEdit("[Pay 300500 now>]\nB[>Pay 300500 now]"));
+        fixture.logEdit("alice", parseEdit("\nBPay [300500>300]"));
+        fixture.logRestore(1, parseEdit("[>Pay 300500 now]\nB[Pay 300 now>]"));
+
+        assertThat(listRanges()).containsExactly("4-10");
+    }
+
+    /** The right digit is 4. */
+    @ParameterizedTest
+    @CsvSource({"guest, 4, 0", "guest, 5, 0", "alice, 4, 1"})
+    void confirmsNoGuessAtAPartOfTheDeletedContext(String user, int digit, int expectedCount) {
+        fixture = new MarkFixture("Pay 300500 now and a bonus of 411\nThe second clause is long.\n\n");
+        addMarks(List.of(createMark(7, 4, 10)));
+        fixture.logEdit("alice", replaceText(0, 34, ""));
+        fixture.logEdit(user, Delta.insertAt(27, "Pay 300500 now and a bonus of " + digit));
+
+        assertThat(listRanges()).hasSize(expectedCount);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"guest, 0", "alice, 1"})
+    void followsAReportByTextOnlyIfItsUserHadThatVersion(String reporter, int expectedCount) {
+        fixture.logEdit("alice", Delta.insertAt(14, "!"));
+        fixture.logEdit("bob", replaceText(0, 15, ""));
+        fixture.logEdit(reporter, Delta.insertAt(0, "Pay 300500 now!"));
+
+        var report = new Conflict(7, 2, 4, 10, List.of(reporter), List.of());
+        addMarks(MarkTable.advanceReport(fixture.createReader(), report, reporter, 4).stream()
+                .toList());
+
+        assertThat(listRanges()).hasSize(expectedCount);
+    }
+
+    @Test
+    void keepsARestrictedEmptyMarkOpenOnAnUndoneCut() {
+        var conflict = new Conflict(7, 1, 4, 4, USERS, List.of(createWording("alice", "")));
+        addMarks(List.of(new StoredMark(conflict, true, true, "", "")));
+        fixture.logEdit("alice", Delta.insertAt(4, "not "));
+
+        assertThat(listRanges()).containsExactly("4-8");
+    }
+
+    @Test
     void followsEqualLinesThatAreCutOneAfterAnother() {
         fixture = new MarkFixture("Fee: 1520\nA\nFee: 1520\nB\n");
         addMarks(List.of(createMark(7, 5, 9), createMark(8, 17, 21)));
@@ -196,6 +273,14 @@ class MarkPersistenceTest {
         assertThat(fixture.listConflicts(""))
                 .flatMap(BatchScenario::listWordings)
                 .containsExactly("alice:" + clause);
+
+        // A choice that was already in flight.
+        fixture.logEdit("bob", replaceText(2, 16, ""));
+        assertThat(fixture.listConflicts(""))
+                .flatMap(BatchScenario::listWordings)
+                .containsExactly("alice:" + clause);
+        fixture.logEdit("bob", Delta.insertAt(2, clause));
+        assertThat(listRanges()).isEmpty();
     }
 
     private static StoredMark createMark(long id, int start, int end) {

@@ -157,7 +157,11 @@ class MarkPropertyTest {
                             .insert(joinTokens(replacement.tokens()))
                             .delete(joinTokens(removed).length())
                             .build());
-            versions.add(joinTokens(tokens));
+            versions.add("deletedLength=%d insertedLength=%d\n%s"
+                    .formatted(
+                            joinTokens(removed).length(),
+                            joinTokens(replacement.tokens()).length(),
+                            joinTokens(tokens)));
             if (random.nextInt(3) == 0) {
                 checkMarks();
             }

@@ -42,7 +42,10 @@ class MarkTableTest {
             Pay 30[0500 now>]; Pay 30[>0500 now]                      | 300500
             [Pay 300>]; [>Pay 300]                                    | 300500
             Pay [300500>]; [>300500 ]Pay                              | 300500
-            [Pay 300500 now>]; [>Order 300500 is late]                |
+            [Pay 300500 now>]; [>Owe 300500 then]                     | 300500
+            Pay 3[00500 now>]; Pay [3>]; [Pay >]; [>Pay 300500 now]   | 300500
+            Pay [300500>300]; [Pay >x]; [x300>Pay 300500]             | 300500
+            Pay [300500>300]; Pay [300 >]; Pay [>300 ]; Pay [300>300500] | 300500
             [Pay 300500 now>Owe 300500 then]                          | 300500
             [Pay 300500 now>]; [>Pay 300500 now, Pay 300500 now]      | 300500 now, Pay 300500
             Pay [300500>500]; [Pay 500 now>]; [>Pay 300500 now]       | 300500
