@@ -22,4 +22,7 @@ shard. The node still exits, and sequencers that do so together stop editing unt
 **Tests.** `StoreSalvageTest`, `SequencerDiskTest.keepsReadableValuesOfDamagedStoreAlsoAfterInterruptedRepair` and
 `DamagedReplicasTest.replicaWithLostKeysIsRepairedWithoutAnyRead`.
 
+The tester's script kept 60 of 60 documents in three runs, but at most two sequencers exited together in them. In a fourth, all three were killed and
+given the damage marker at once: every document was readable 25 s later, and `admin verify` passed.
+
 **Cost.** That start reads and writes the whole store.

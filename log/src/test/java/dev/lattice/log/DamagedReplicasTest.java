@@ -9,13 +9,14 @@ import dev.lattice.runtime.storage.KeyValueStore;
 import dev.lattice.runtime.storage.StorageException;
 import dev.lattice.runtime.storage.WriteBatch;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Objects;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Bad blocks that a copy meets, or that a store knows of at its start. */
 class DamagedReplicasTest {
@@ -68,6 +69,18 @@ class DamagedReplicasTest {
         assertThat(nodes.get(1).getCount("copies")).isOne();
     }
 
+    @Test
+    @ExpectedToFail(
+            value = "Replicas are not merged, so the shard waits for force-recover",
+            withExceptions = AssertionError.class)
+    void shardStaysServedIfEachKeyIsReadableOnTwoReplicas() {
+        nodes.forEach(node -> restartWithBadBlock(node, false));
+
+        nodes.get(0).getLog().reportCorruption(0);
+
+        assertShardStaysServed();
+    }
+
     private void assertShardStaysServed() {
         cluster.runFor(Duration.ofSeconds(20));
         assertThat(cluster.isServed(0)).isTrue();
@@ -77,10 +90,11 @@ class DamagedReplicasTest {
     private void restartWithBadBlock(TestNode node, boolean isKnown) {
         node.kill();
         KeyValueStore store = node.getDisk().getStore();
-        byte[] lastKey = Objects.requireNonNull(
-                        store.findLast(EntryApplier.createKeyPrefix(0), EntryApplier.createKeyPrefix(1)))
-                .key();
-        node.replaceStorage(node.getDisk().getJournal(), new DamagedStore(store, store, lastKey, isKnown));
+        List<byte[]> keys = new ArrayList<>();
+        store.scanRange(
+                EntryApplier.createKeyPrefix(0), EntryApplier.createKeyPrefix(1), value -> keys.add(value.key()));
+        byte[] badKey = keys.get(keys.size() - 1 - nodes.indexOf(node));
+        node.replaceStorage(node.getDisk().getJournal(), new DamagedStore(store, store, badKey, isKnown));
         node.start();
         cluster.runFor(Duration.ofSeconds(15));
     }
