@@ -17,7 +17,8 @@ final class BaseCarets {
     /** A pause of 2 s ends a run of typing, and each of its edits may take as long to reach the log. */
     private static final long MAX_PAUSE_MILLIS = 4000;
 
-    private record Caret(int index, boolean followsDeletion, long timeMillis) {}
+    /** Its user has typed {@code [runStart, index)} without a pause. */
+    private record Caret(int runStart, int index, boolean followsDeletion, long timeMillis) {}
 
     private final Map<String, Caret> carets = new HashMap<>();
 
@@ -30,19 +31,44 @@ final class BaseCarets {
             Delta delta = DeltaCodec.decode(entry.delta());
             meter.addCost((long) entry.delta().length + carets.size());
             carets.replaceAll((user, caret) -> new Caret(
-                    delta.transformPosition(caret.index(), true), caret.followsDeletion(), caret.timeMillis()));
+                    delta.transformPosition(caret.runStart(), caret.runStart() == caret.index()),
+                    delta.transformPosition(caret.index(), true),
+                    caret.followsDeletion(),
+                    caret.timeMillis()));
             List<TextChange> changes = TextChange.listChanges(delta);
             if (users.contains(entry.user()) && changes.size() == 1) {
                 TextChange change = changes.get(0);
+                Caret previous = carets.get(entry.user());
+                int runStart =
+                        previous != null && previous.index() == change.start() ? previous.runStart() : change.start();
                 carets.put(
                         entry.user(),
                         new Caret(
+                                runStart,
                                 change.start() + change.text().length(),
                                 change.text().isEmpty(),
                                 entry.timeMillis()));
             }
             return true;
         });
+    }
+
+    /** Returns the start of the typed runs that end at {@code index}, or {@code index}. */
+    int skipRunsBefore(int index) {
+        return carets.values().stream()
+                .filter(caret -> caret.runStart() < index && caret.index() == index)
+                .findFirst()
+                .map(caret -> skipRunsBefore(caret.runStart()))
+                .orElse(index);
+    }
+
+    /** Returns the end of the typed runs that start at {@code index}, or {@code index}. */
+    int skipRunsAfter(int index) {
+        return carets.values().stream()
+                .filter(caret -> caret.runStart() == index && caret.index() > index)
+                .findFirst()
+                .map(caret -> skipRunsAfter(caret.index()))
+                .orElse(index);
     }
 
     /** Returns the index in the base at which {@code side} continues a word of {@code user} in {@code passage}, or -1. */

@@ -86,7 +86,7 @@ final class CutContext {
     }
 
     /** Returns the far end of up to three words from {@code index} toward {@code limit}. */
-    private static int skipWords(DocumentText base, int index, int limit) {
+    static int skipWords(DocumentText base, int index, int limit) {
         int step = Integer.signum(limit - index);
         int position = index;
         for (int wordCount = 0; wordCount < CONTEXT_WORD_COUNT && position != limit; ) {

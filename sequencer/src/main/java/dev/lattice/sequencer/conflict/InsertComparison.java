@@ -8,10 +8,22 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 
-/** Decides whether the inserts of both sides in one passage, in which neither deleted, can stand together. */
-record InsertComparison(DocumentText base, Passage passage, Side mine, Side theirs, CostMeter meter) {
+/**
+ * Decides whether the inserts of both sides in one passage, in which neither deleted, can stand together.
+ *
+ * @param isTyped whether theirs came as several keystrokes, so that more may follow
+ */
+record InsertComparison(
+        DocumentText base,
+        Passage passage,
+        Side mine,
+        Side theirs,
+        boolean isTyped,
+        Supplier<BaseCarets> carets,
+        CostMeter meter) {
     /** Divides a text into words or sentences. */
     private interface Splitter {
         void visitParts(String text, Consumer<String> visitor);
@@ -96,12 +108,20 @@ record InsertComparison(DocumentText base, Passage passage, Side mine, Side thei
         return false;
     }
 
-    /** Two typists after the last sentence of a line may each be in the middle of their own. */
+    /** Two typists who began at the end of a sentence may each be in the middle of their own. The base can have its beginning. */
     private boolean areUnfinishedSentences(WordChange earlier, WordChange later) {
-        String before = base.subSequence(Math.max(0, earlier.start() - CONTEXT_LENGTH), earlier.start());
-        String after = base.subSequence(later.end(), base.skipSpaces(later.end(), base.length()));
-        boolean hasSpace = (earlier.getText() + later.getText()).chars().anyMatch(DocumentText::isSpace);
-        return hasSpace && after.indexOf('\n') >= 0 && endsWithSentence(before);
+        int earlierIndex = earlier.parts().get(0).start();
+        int laterIndex = later.parts().get(0).start();
+        int start = carets.get().skipRunsBefore(Math.min(earlierIndex, laterIndex));
+        int end = carets.get().skipRunsAfter(Math.max(earlierIndex, laterIndex));
+        boolean startsSentence = endsWithSentence(base.subSequence(Math.max(0, start - CONTEXT_LENGTH), start))
+                || (start < earlier.start() && base.charAt(start) == '\n');
+        String after = base.subSequence(end, base.skipSpaces(end, base.length()));
+        boolean hasSpace = earlier.end() < later.start()
+                || (earlier.getText() + later.getText()).chars().anyMatch(DocumentText::isSpace);
+        return hasSpace
+                && startsSentence
+                && ((isTyped || end > laterIndex) ? !after.isEmpty() : after.indexOf('\n') >= 0);
     }
 
     private static boolean endsWithSentence(String text) {

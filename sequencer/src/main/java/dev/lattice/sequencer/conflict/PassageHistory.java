@@ -37,6 +37,7 @@ final class PassageHistory {
     boolean isInterleaved;
 
     boolean isChangedByBatch;
+    int remoteChangeCount;
 
     /** How many of {@link #users} had changed the passage by the first entry that deleted in it. */
     int earlyUserCount = Integer.MAX_VALUE;
@@ -97,6 +98,7 @@ final class PassageHistory {
             }
             return;
         }
+        remoteChangeCount++;
         isInterleaved = isChangedByBatch;
         if (theirContent == null) {
             // Whoever replaces the whole passage has seen it.

@@ -168,7 +168,7 @@ final class WordComparison {
                 }
             }
         }
-        boolean isConflict = hasHiddenText || isRewritten(passage, moves) || hasUnwrittenText(passage);
+        boolean isConflict = hasHiddenText || isRewritten(passage, moves) || hasUnwrittenText(reader, passage);
         int firstIndex = findings.size();
         moves.stream().filter(move -> move.copy().isMoved() || !isConflict).forEach(move -> markCopy(passage, move));
         if (isConflict) {
@@ -188,17 +188,21 @@ final class WordComparison {
                         hasDeletedText || !finding.isOpen() ? finding.limitReaders(history.earlyUserCount) : finding);
     }
 
-    /** Returns whether one side has kept a part of a word that the other was still typing in the base. */
-    private boolean hasUnfinishedBase(DocumentReader reader, Passage passage, boolean isMoved) {
+    private BaseCarets loadCarets(DocumentReader reader) {
         if (carets == null) {
             Set<String> users = histories.values().stream()
                     .flatMap(history -> history.users.stream())
                     .collect(Collectors.toSet());
             carets = new BaseCarets(reader, batch.baseSeq(), users, meter);
         }
+        return carets;
+    }
+
+    /** Returns whether one side has kept a part of a word that the other was still typing in the base. */
+    private boolean hasUnfinishedBase(DocumentReader reader, Passage passage, boolean isMoved) {
         for (String user : getHistory(passage).users) {
             boolean isMine = user.equals(batch.client().user());
-            int index = carets.findUnfinishedIndex(base, passage, isMine ? mine : theirs, user);
+            int index = loadCarets(reader).findUnfinishedIndex(base, passage, isMine ? mine : theirs, user);
             if (index >= 0
                     && (isMoved
                             || passage.listParts(isMine ? theirs : mine).stream()
@@ -264,7 +268,7 @@ final class WordComparison {
                         .anyMatch(move -> !move.copy().isMoved() && !move.copy().isCertain());
     }
 
-    private boolean hasUnwrittenText(Passage passage) {
+    private boolean hasUnwrittenText(DocumentReader reader, Passage passage) {
         PassageHistory history = getHistory(passage);
         String text = merged.subSequence(history.start, history.end);
         String myText = passage.getText(mine);
@@ -278,7 +282,14 @@ final class WordComparison {
                     && !passage.hasSeparateLines(base, text);
         }
         return passage.hasOnlyInserts()
-                ? !new InsertComparison(base, passage, mine, theirs, meter)
+                ? !new InsertComparison(
+                                base,
+                                passage,
+                                mine,
+                                theirs,
+                                history.remoteChangeCount > 1,
+                                () -> loadCarets(reader),
+                                meter)
                         .areCompatible(text, List.of(myText, theirText, passage.getText(theirs)))
                 : !passage.hasSeparateLines(base, text);
     }
@@ -346,6 +357,7 @@ final class WordComparison {
         int start = mover.mergedIndexes.mapStart(copy.sideStart());
         int end = mover.mergedIndexes.mapEnd(copy.sideEnd());
         boolean hasWordings = copy.isCertain()
+                && !copy.isPhrase()
                 && !history.isInterleaved
                 && start <= end
                 && merged.subSequence(start, end).equals(mover.text.subSequence(copy.sideStart(), copy.sideEnd()));
@@ -355,7 +367,9 @@ final class WordComparison {
                 Math.max(start, end),
                 hasWordings
                         ? List.of(
-                                createWording(history, mover, merged.getSlice(start, end)),
+                                // Of several users who changed the source, any may have made the copy.
+                                createWording(history, mover, merged.getSlice(start, end))
+                                        .filter(wording -> mover == mine || history.users.size() <= 2),
                                 finder.findChangedContent(move)
                                         .flatMap(content -> createWording(
                                                 history, move.overlap().change().side(), content)))

@@ -48,9 +48,16 @@ class CommonPhraseTest {
 
     @Test
     void marksAWordThatWasDeletedFromThePhraseItself() {
+        assertThat(BatchScenario.mergeEdits("A\nGoods are packed [in >]", REPLACEMENT)
+                        .findMarks())
+                .map(mark -> mark.text() + BatchScenario.listWordings(mark.conflict()))
+                .containsExactly("in []");
+    }
+
+    @Test
+    void marksNoWordWithFewerThanThreeEqualWordsOnEachSide() {
         assertThat(BatchScenario.mergeEdits("A\nGoods are packed in [accordance >]", REPLACEMENT)
                         .findMarks())
-                .map(StoredMark::text)
-                .containsExactly("accordance ");
+                .isEmpty();
     }
 }

@@ -94,6 +94,21 @@ class DeletedWordPropertyTest {
         assertThat(wordingCount).isGreaterThan(SEED_COUNT / 2);
     }
 
+    @Test
+    void creditsAMoveToNoUserWhoOnlyChangedItsSource() {
+        var scenario = new BatchScenario("A\nIt is not due in ten days\nB\nC\n");
+        scenario.addLocalEdit(BatchScenario.parseEdit("A\nIt is [not >]"));
+        scenario.logRemoteEdit(
+                "mover",
+                BatchScenario.parseEdit("A\n[It is not due in ten days>x]\nB\n[>It is not due in ten days\n]"));
+        scenario.logRemoteEdit("other", BatchScenario.parseEdit("A\n[x>y]"));
+        scenario.logLocalEdit();
+
+        assertThat(scenario.findMarks())
+                .flatMap(mark -> BatchScenario.listWordings(mark.conflict()))
+                .containsExactly("me:");
+    }
+
     static List<StoredMark> findMarks(BatchScenario scenario, long firstReadableSeq) {
         var check = new PendingCheck(
                 scenario.versions.size(),

@@ -1,0 +1,60 @@
+package dev.lattice.sequencer.conflict;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.lattice.ot.Delta;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** A check can run while two users are each in the middle of a sentence. A slash is a newline, and {@code ^} their caret. */
+class TwoTypistsTest {
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            It is due.^ No tax.  | " Late fees ap"  | 0 | " No set-off i" | 0
+            It is due.^ No tax.  | " Late fees ap"  | 7 | " No set-off i" | 0
+            It is due.^          | " Late fees ap"  | 7 | " No set-off i" | 0
+            Payment^/End         | "/Late fees ap"  | 7 | "/No set-off i" | 0
+            It pays the^ now.    | " Seller"        | 0 | " Buyer"        | 1
+            It pays the^ now.    | " Seller"        | 3 | " Buyer"        | 1
+            It pays the^         | " Seller"        | 3 | " Buyer"        | 1
+            Due. ^Buyer may sue. | "No "            | 0 | "Each "         | 1
+            """)
+    void marksOnlyWithinASentence(String base, String theirKeys, int seenCount, String mine, int expectedCount) {
+        assertThat(mergeTyping(base, theirKeys, seenCount, mine).findMarks()).hasSize(expectedCount);
+    }
+
+    @Test
+    void marksWholeEditsThatEachPrefixTheNextSentence() {
+        assertThat(BatchScenario.mergeEdits("Due.[> No] Buyer may sue.\n", "Due.[> Each] Buyer may sue.\n")
+                        .findMarks())
+                .hasSize(1);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "Two unfinished sentences directly before a word are marked",
+            withExceptions = AssertionError.class)
+    void marksNoSentencesThatAreTypedBeforeAParagraph() {
+        assertThat(mergeTyping("Fees/^The price is due.", "Late fees ap", 0, "No set-off i")
+                        .findMarks())
+                .isEmpty();
+    }
+
+    /** The base has the first {@code seenCount} of {@code theirKeys}, and {@code mine} follows those. */
+    private static BatchScenario mergeTyping(String base, String theirKeys, int seenCount, String mine) {
+        int index = base.indexOf('^');
+        String keys = theirKeys.replace('/', '\n');
+        var scenario = new BatchScenario(base.replace("^", "").replace('/', '\n') + "\n");
+        for (int count = 0; count < seenCount; count++) {
+            scenario.logBaseEdit("them", Delta.insertAt(index + count, keys.substring(count, count + 1)));
+        }
+        scenario.addLocalEdit(Delta.insertAt(index + seenCount, mine.replace('/', '\n')));
+        for (int count = seenCount; count < keys.length(); count++) {
+            scenario.logRemoteEdit("them", Delta.insertAt(index + count, keys.substring(count, count + 1)));
+        }
+        scenario.logLocalEdit();
+        return scenario;
+    }
+}
