@@ -51,7 +51,7 @@ the apply path of every document, for a rare query (not built). The scan takes 6
 edits for the list. Its cost is linear, so at ten million edits it will need that index.
 
 "The last entry stamped at or before T" can return a version that contains edits stamped after T, so the rule is the version before the first
-entry stamped after T. Its price is that one stamp far in the future hides later versions from time queries.
+entry stamped after T. A stamp far in the future is [disregarded](bugs/future-stamp-hides-versions.md), or it would hide all later versions.
 
 ## Freeze and deletion are records without a number
 

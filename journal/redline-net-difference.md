@@ -12,7 +12,7 @@ this change added the worst case: pasting the other side's revision over a contr
 |---|---|
 | Cancel a deletion against an equal adjacent insertion, and widen to words | Not built. It leaves the pasted revision, and a passage that was retyped with one change |
 | Diff the two whole texts | Not built. Quadratic in the number of changes, and it may align text against what people did, which credits the wrong author |
-| **Chosen:** untouched text of at least 24 characters aligns the versions, and only the gaps are diffed | Below |
+| **Chosen:** untouched text of at least 24 characters aligns the versions, and only the gaps are diffed | Below. That minimum [hid changes](bugs/api-10.md), and is now one word |
 
 A gap is matched by lines, then by unique words if it is long, then by words, each time with java-diff-utils' Myers search. The library has no limit of its own, so its
 equality callback and step listener charge a budget and abort. The budget counts comparisons and not time, so every replica gives the same redline. Tokens that the
