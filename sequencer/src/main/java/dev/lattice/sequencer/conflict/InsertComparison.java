@@ -117,11 +117,10 @@ record InsertComparison(
         boolean startsSentence = endsWithSentence(base.subSequence(Math.max(0, start - CONTEXT_LENGTH), start))
                 || (start < earlier.start() && base.charAt(start) == '\n');
         String after = base.subSequence(end, base.skipSpaces(end, base.length()));
+        boolean hasLaterRun = carets.get().skipRunsAfter(earlierIndex) > earlierIndex;
         boolean hasSpace = earlier.end() < later.start()
                 || (earlier.getText() + later.getText()).chars().anyMatch(DocumentText::isSpace);
-        return hasSpace
-                && startsSentence
-                && ((isTyped || end > laterIndex) ? !after.isEmpty() : after.indexOf('\n') >= 0);
+        return hasSpace && startsSentence && ((isTyped || hasLaterRun) ? !after.isEmpty() : after.indexOf('\n') >= 0);
     }
 
     private static boolean endsWithSentence(String text) {

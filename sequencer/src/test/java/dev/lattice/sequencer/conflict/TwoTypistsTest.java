@@ -26,6 +26,18 @@ class TwoTypistsTest {
     }
 
     @Test
+    void marksNoSentencesOfWhichTheBaseHasBothFirstKeys() {
+        var scenario = new BatchScenario("Due. No tax.\n");
+        scenario.logBaseEdit("them", Delta.insertAt(4, " "));
+        scenario.logBaseEdit("me", Delta.insertAt(4, " "));
+        scenario.addLocalEdit(Delta.insertAt(5, "Late fees ap"));
+        scenario.logRemoteEdit("them", Delta.insertAt(6, "N"));
+        scenario.logLocalEdit();
+
+        assertThat(scenario.findMarks()).isEmpty();
+    }
+
+    @Test
     void marksWholeEditsThatEachPrefixTheNextSentence() {
         assertThat(BatchScenario.mergeEdits("Due.[> No] Buyer may sue.\n", "Due.[> Each] Buyer may sue.\n")
                         .findMarks())
