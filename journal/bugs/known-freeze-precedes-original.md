@@ -5,6 +5,7 @@ The journal of release 0.3.0 named it, and a model tester reproduced it at a rou
 **Cause.** A client learns that its edit was overtaken only from the log, so its original follows the edit by a round trip. Until then no check was pending. If the client was lost, none ever was.
 
 **Fix.** The owner's bridge already is an original. From feature level 4 the owner logs it as a provisional one, if the edit has lost a deletion, or has missed a late entry and one near it. Such a batch can end in the middle of a word, so its marks offer no wordings.
+The owner cannot see what a client has transformed itself, so both clients copy an original into the edits that precede its carrier. Those of 0.3.0 do not.
 
 That leaves timely edits that delete nothing twice, such as two digits added to one number. Only the client can tell those from two typists. So a freeze also waits until 4 s after the last edit before its request that was concurrent with an entry within 32 characters.
 

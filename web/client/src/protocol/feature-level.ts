@@ -1,7 +1,7 @@
 /** The level of gateways that know no levels. */
 export const INITIAL_FEATURE_LEVEL = 1;
 /** The highest level that this SDK supports. */
-export const HIGHEST_FEATURE_LEVEL = 3;
+export const HIGHEST_FEATURE_LEVEL = 4;
 
 /** The messages and fields that older gateways would misread, with the level in OPENED that enables each. */
 export const FEATURE_LEVELS = {
@@ -12,4 +12,5 @@ export const FEATURE_LEVELS = {
   latencyReports: 3,
   presenceLists: 3,
   stableHeartbeatInterval: 3,
+  provisionalOriginals: 4,
 } as const;

@@ -184,7 +184,9 @@ export class EditSender {
     this.#upload.sendParts(connection, this.#attempt);
   }
 
-  #createSubmission({ clientSeq, edit, isContinuation, originals }: PendingEdit): Submission {
+  #createSubmission(pendingEdit: PendingEdit): Submission {
+    const { clientSeq, edit, isContinuation } = pendingEdit;
+    const originals = this.#state.originals.collectOriginals(pendingEdit);
     const { seq: baseSeq, featureLevel } = this.#state;
     const originalsBytes = featureLevel < FEATURE_LEVELS.originals ? 0 : originals.length;
     let delta = encodeEdit(edit);

@@ -3,11 +3,13 @@ import { encodeOriginal, type Original } from "../protocol/client-messages.js";
 import { ByteWriter } from "../protocol/byte-writer.js";
 import { FEATURE_LEVELS } from "../protocol/feature-level.js";
 import type { PendingEdit, SyncState } from "./sync-state.js";
+import { PART_BYTES } from "./upload.js";
 
 /** A user watches an edit for this long. The owner checks one that is pending for longer. */
 export const WATCH_MILLIS = 2000;
 const MAX_CARRIER_COUNT = 8;
 const MAX_ORIGINALS_BYTES = 4 << 20;
+const PROVISIONAL_SEPARATOR = 0;
 
 /** Copies the pending edits before remote entries transform them, by the rules under "Originals" in docs/protocol.md. */
 export class Originals {
@@ -46,6 +48,20 @@ export class Originals {
   prepareOwnEntry(clientSeq: number): void {
     this.#reportIfLate();
     if (this.#held !== null && clientSeq === this.#held.firstClientSeq + this.#held.edits.length - 1) this.#held = null;
+  }
+
+  /** Returns what travels with `pendingEdit`. The later edits may never arrive, so it takes a provisional copy of their originals. */
+  collectOriginals(pendingEdit: PendingEdit): Uint8Array {
+    if (this.#state.featureLevel < FEATURE_LEVELS.provisionalOriginals) return pendingEdit.originals;
+    let writer: ByteWriter | null = null;
+    let remainingBytes = Math.min(PART_BYTES, MAX_ORIGINALS_BYTES - 1 - pendingEdit.originals.length);
+    for (const { clientSeq, originals } of this.#state.pendingEdits) {
+      if (clientSeq <= pendingEdit.clientSeq || originals.length === 0 || originals.length > remainingBytes) continue;
+      writer ??= new ByteWriter().writeRaw(pendingEdit.originals).writeVarint(PROVISIONAL_SEPARATOR);
+      writer.writeRaw(originals);
+      remainingBytes -= originals.length;
+    }
+    return writer?.toBytes() ?? pendingEdit.originals;
   }
 
   /** Call when the pending edits are renumbered or lost. */

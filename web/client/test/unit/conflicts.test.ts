@@ -98,6 +98,20 @@ describe("the original of an edit", () => {
     expect(listOriginals(cluster)).toHaveLength(1);
   });
 
+  it("travels provisionally with each earlier edit, because the last may never arrive", async () => {
+    const { cluster, alice, bob } = await openPair("Pay 250.\n");
+    cluster.featureLevel = 4;
+    alice.disconnect();
+    applyChange(alice, "[250|500]");
+    void alice.submit(insertAt(0, "So "), { startsEntry: true });
+    applyChange(bob, "[250|300]");
+    await advanceTime(SETTLE_MILLIS);
+    alice.reconnect();
+    await advanceTime(SETTLE_MILLIS);
+    const [first, last] = listOriginals(cluster);
+    expect([first, last!.clientSeq]).toEqual([{ clientSeq: 1, bytes: [0, ...last!.bytes] }, 2]);
+  });
+
   it("is reported by another client ID if the closed tab's edit was logged without it", async () => {
     const cluster = new FakeCluster("Pay 250.\n");
     const store = new MemoryStore();

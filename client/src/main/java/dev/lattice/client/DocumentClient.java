@@ -210,7 +210,7 @@ public final class DocumentClient {
         user = opened.user();
         setRole(opened.role());
         featureLevel = opened.featureLevel();
-        pendingEdits.handleOpened(Feature.CONFLICT_CHECKS.isEnabledAt(featureLevel));
+        pendingEdits.handleOpened(featureLevel);
         presence.handleOpened(Feature.PRESENCE_LISTS.isEnabledAt(featureLevel));
         stream.setAuthor(user, clientId);
         sender.stop();

@@ -3,6 +3,7 @@ package dev.lattice.client;
 import dev.lattice.ot.Delta;
 import dev.lattice.ot.InvalidDeltaException;
 import dev.lattice.ot.Schema;
+import dev.lattice.protocol.Feature;
 import dev.lattice.protocol.Limits;
 import dev.lattice.protocol.Originals;
 import dev.lattice.protocol.client.ClientMessage;
@@ -54,6 +55,7 @@ final class PendingEdits {
     private final LongConsumer onEmptyEdit;
     private final OriginalKeeper originals;
     private long lastClientSeq;
+    private boolean sendsProvisionalOriginals;
 
     /** {@code onEmptyEdit} gets the {@code clientSeq} of each edit that is added only to carry an original. */
     PendingEdits(LongSupplier clock, LongConsumer onEmptyEdit) {
@@ -62,15 +64,28 @@ final class PendingEdits {
         this.originals = new OriginalKeeper(clock);
     }
 
-    void handleOpened(boolean checksConflicts) {
-        originals.handleOpened(checksConflicts);
+    void handleOpened(int featureLevel) {
+        originals.handleOpened(Feature.CONFLICT_CHECKS.isEnabledAt(featureLevel));
+        sendsProvisionalOriginals = Feature.PROVISIONAL_ORIGINALS.isEnabledAt(featureLevel);
     }
 
     ClientMessage.Submit createSubmit(Edit edit, long baseSeq, long attempt) {
         byte[] delta = DeltaCodec.encode(edit.delta);
-        int originalsBytes = originals.isEnabled() ? edit.originals.length : 0;
-        byte[] payload = originalsBytes == 0 ? delta : joinBytes(delta, edit.originals);
-        return new ClientMessage.Submit(edit.clientSeq, baseSeq, attempt, payload, edit.continuation, originalsBytes);
+        byte[] carried = originals.isEnabled() ? collectOriginals(edit) : Originals.NONE.encoded();
+        byte[] payload = carried.length == 0 ? delta : joinBytes(delta, carried);
+        return new ClientMessage.Submit(edit.clientSeq, baseSeq, attempt, payload, edit.continuation, carried.length);
+    }
+
+    /** The later edits may never arrive, so {@code edit} takes a provisional copy of their originals. */
+    private byte[] collectOriginals(Edit edit) {
+        byte[] provisional = Originals.NONE.encoded();
+        for (int index = edits.indexOf(edit) + 1; sendsProvisionalOriginals && index < edits.size(); index++) {
+            byte[] later = edits.get(index).originals;
+            if (later.length > 0 && provisional.length + later.length <= Limits.PART_BYTES) {
+                provisional = joinBytes(provisional, later);
+            }
+        }
+        return Originals.appendProvisional(edit.originals, provisional);
     }
 
     boolean isEmpty() {

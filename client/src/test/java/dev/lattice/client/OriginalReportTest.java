@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.lattice.ot.Delta;
 import dev.lattice.protocol.Entry;
 import dev.lattice.protocol.Original;
+import dev.lattice.protocol.Originals;
 import dev.lattice.protocol.client.ClientMessage;
 import dev.lattice.protocol.client.ServerMessage;
 import dev.lattice.protocol.codec.ByteReader;
@@ -26,6 +27,20 @@ class OriginalReportTest {
                 socket.getMessages(ClientMessage.Submit.class).get(0);
         assertThat(DeltaCodec.readDelta(new ByteReader(submit.delta()))).isEqualTo(insertAt(5, "0"));
         assertThat(getOriginals(submit)).isEqualTo(encodeOriginal(insertAt(3, "0")));
+    }
+
+    @Test
+    void resendsAnEarlierEditWithAProvisionalOriginal() {
+        FakeTransport.FakeSocket lostSocket = fixture.openDocument("250\n");
+        fixture.submit(insertAt(3, "0"));
+        lostSocket.listener.onClose("Connection reset");
+
+        List<ClientMessage.Submit> submits = resumeAfterRemoteEntries().getMessages(ClientMessage.Submit.class);
+
+        byte[] original = encodeOriginal(insertAt(3, "0"));
+        assertThat(submits)
+                .map(OriginalReportTest::getOriginals)
+                .containsExactly(Originals.appendProvisional(new byte[0], original), original);
     }
 
     @Test
@@ -57,6 +72,10 @@ class OriginalReportTest {
     private FakeTransport.FakeSocket editOffline() {
         fixture.openDocument("250\n").listener.onClose("Connection reset");
         fixture.submit(insertAt(3, "0"));
+        return resumeAfterRemoteEntries();
+    }
+
+    private FakeTransport.FakeSocket resumeAfterRemoteEntries() {
         FakeTransport.FakeSocket socket = fixture.waitForOpenMessage();
         socket.deliverMessages(fixture.createOpened(3, false));
         fixture.deliverEntries(createRemoteEntry(insertAt(0, "1")), createRemoteEntry(insertAt(0, "$")));

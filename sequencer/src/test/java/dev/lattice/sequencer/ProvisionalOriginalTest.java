@@ -16,6 +16,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A stream's edits are logged, and their client reports no original before the freeze. */
 class ProvisionalOriginalTest {
@@ -129,6 +130,18 @@ class ProvisionalOriginalTest {
         gateway.submitEdit("b", 2, 3, Delta.EMPTY, Originals.encodeEdit(1, 1, insert));
 
         assertThat(FakeGateway.getErrorCode(gateway.awaitResponse(freezeId))).isEqualTo(ErrorCode.OPEN_CONFLICTS);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "Only the client reports a timely collision of inserts",
+            withExceptions = AssertionError.class)
+    void marksTimelyDigitsOfAClientThatIsLost() {
+        fixture.clusterLevel.raiseTo(FeatureLevel.HIGHEST);
+        gateway.submitEdit("a", 1, 1, Delta.insertAt(7, "0"));
+        gateway.submitEdit("b", 1, 1, Delta.insertAt(7, "0"));
+
+        assertRefusesFreeze(4, 9);
     }
 
     private void assertRefusesFreeze(int start, int end) {

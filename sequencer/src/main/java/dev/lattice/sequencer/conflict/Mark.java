@@ -8,15 +8,10 @@ import dev.lattice.runtime.budget.TextSearch;
 import dev.lattice.sequencer.conflict.PassageSearch.Match;
 import dev.lattice.sequencer.history.WordBoundaries;
 import dev.lattice.sequencer.store.CutPassage;
-import dev.lattice.sequencer.store.DocumentReader;
 import dev.lattice.sequencer.store.StoredMark;
-import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Comparator;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -41,6 +36,15 @@ final class Mark {
     int start;
     int end;
     boolean isOpen;
+    List<String> users;
+
+    @Nullable
+    String text;
+
+    @Nullable
+    CutPassage cut;
+
+    boolean needsText;
 
     /** The version in which this mark was last stored. */
     long storedSeq;
@@ -58,14 +62,10 @@ final class Mark {
     private final int readerCount;
     private final boolean isProvisional;
     private boolean isExtended;
-    private List<String> users;
     private List<Conflict.Wording> wordings = List.of();
     private List<String> wordingTexts = List.of();
     private long wordingBytes;
-    private @Nullable String text;
     private @Nullable String markedText;
-    private @Nullable CutPassage cut;
-    private boolean needsText;
 
     /** The last entry in which a search found the passage. */
     private long foundSeq;
@@ -94,74 +94,8 @@ final class Mark {
                 : details.cut();
     }
 
-    /** Applies the entries through {@code lastSeq} that each of {@code marks} lacks. Blocks. */
-    static void advanceMarks(DocumentReader reader, VersionCursor versions, Collection<Mark> marks, long lastSeq) {
-        long firstSeq = marks.stream().mapToLong(mark -> mark.seq).min().orElse(lastSeq);
-        readTexts(reader, versions, marks, firstSeq);
-        reader.visitEntries(firstSeq, lastSeq, (seq, entry) -> {
-            applyEntry(marks, seq, new EntryChanges(entry, () -> versions.readVersion(reader, seq - 1)));
-            readTexts(reader, versions, marks, seq);
-            return true;
-        });
-    }
-
-    /** Reads each missing text in its own version, so that no result depends on where a round ends. */
-    private static void readTexts(DocumentReader reader, VersionCursor versions, Collection<Mark> marks, long seq) {
-        for (Mark mark : marks) {
-            if (mark.needsText && mark.readsContent && mark.isOpen && mark.seq == seq) {
-                mark.readText(versions.readVersion(reader, seq));
-            }
-        }
-    }
-
-    private static void applyEntry(Collection<Mark> marks, long seq, EntryChanges entry) {
-        Set<TextChange> choices = new HashSet<>();
-        Set<Mark> decided = new HashSet<>();
-        for (Mark mark : marks) {
-            List<TextChange> changes = entry.listChangesAt(mark.start, mark.end);
-            if (mark.seq < seq && changes.size() == 1 && mark.isChoice(entry.user, changes.get(0))) {
-                choices.add(changes.get(0));
-                decided.add(mark);
-                marks.stream().filter(mark::subsumes).forEach(decided::add);
-            }
-        }
-        Map<Mark, RestoredText> restorations = new LinkedHashMap<>();
-        List<Mark> cutMarks = new ArrayList<>();
-        for (Mark mark : marks) {
-            if (mark.seq < seq) {
-                CutPassage earlierCut = mark.cut;
-                if (entry.hasPaste() && mark.mayBeRestored(entry)) {
-                    restorations.put(mark, RestoredText.fromMark(entry, mark));
-                }
-                mark.seq = seq;
-                String earlierText = mark.text;
-                boolean offeredWordings = mark.offersWordings();
-                boolean isUndecided = !choices.isEmpty() && mark.isOpen && !decided.contains(mark);
-                if (mark.applyChanges(entry, isUndecided ? choices : Set.of()) && earlierText != null) {
-                    marks.forEach(other -> other.removeUnfinishedWordings(mark.users, entry.user, earlierText));
-                }
-                if (offeredWordings && !mark.isOpen && mark.start == mark.end && mark.isMovedCopy()) {
-                    marks.forEach(other -> other.keepLastCopy(mark));
-                }
-                mark.isChanged |= mark.isOpen && mark.offersWordings() != offeredWordings;
-                if (entry.hasPaste() && earlierCut != null && earlierCut.equals(mark.cut)) {
-                    cutMarks.add(mark);
-                }
-            }
-        }
-        // Of equal passages that were cut one after another, an insert has only the latest.
-        cutMarks.sort(Comparator.comparingLong(mark -> -mark.endedSeq));
-        for (Mark mark : cutMarks) {
-            mark.followPassage(
-                    new PassageSearch(Objects.requireNonNull(mark.cut), entry),
-                    null,
-                    match -> mark.isUnmarked(match, marks));
-        }
-        restorations.forEach((mark, restored) -> mark.reopenInPlace(restored, marks));
-    }
-
     /** Returns whether no conflict that ended at another time is open on {@code match}. */
-    private boolean isUnmarked(Match match, Collection<Mark> marks) {
+    boolean isUnmarked(Match match, Collection<Mark> marks) {
         return marks.stream()
                 .noneMatch(other -> other.isOpen
                         && other.seq == seq
@@ -263,7 +197,7 @@ final class Mark {
     }
 
     /** A choice replaces the whole passage, so it would revert a deletion there. */
-    private boolean offersWordings() {
+    boolean offersWordings() {
         return hasWordings() && !isExtended && Objects.equals(text, markedText);
     }
 
@@ -273,7 +207,7 @@ final class Mark {
     }
 
     /** Reads the passage from {@code content}, which must be this mark's version. */
-    private void readText(DocumentText content) {
+    void readText(DocumentText content) {
         int earlierLength = end - start;
         end = Math.min(end, content.length() - 1);
         start = Math.min(start, end);
@@ -299,7 +233,7 @@ final class Mark {
     }
 
     /** Returns whether {@code change} may replace exactly this passage by a wording, or undoes a resolution. */
-    private boolean isChoice(String user, TextChange change) {
+    boolean isChoice(String user, TextChange change) {
         return isReplacedBy(change)
                 && (isOpen
                         ? hasWordings() && (!isReader(user) || wordingTexts.contains(change.text()))
@@ -355,7 +289,7 @@ final class Mark {
     }
 
     /** Returns whether new text has removed the wordings. {@code otherChoices} are changes that resolve other marks. */
-    private boolean applyChanges(EntryChanges entry, Set<TextChange> otherChoices) {
+    boolean applyChanges(EntryChanges entry, Set<TextChange> otherChoices) {
         if (!wordings.isEmpty() && entry.hasFormatIn(start, end)) {
             // A choice would revert the format.
             withdrawWordings();
@@ -439,7 +373,7 @@ final class Mark {
     }
 
     /** What {@code user} typed in moved text stays behind, so it continues {@code typedText} in another mark than this. */
-    private void removeUnfinishedWordings(List<String> conflictUsers, String user, String typedText) {
+    void removeUnfinishedWordings(List<String> conflictUsers, String user, String typedText) {
         for (int index = 0; index < wordings.size() && isOpen && users.equals(conflictUsers); index++) {
             if (wordings.get(index).user().equals(user)
                     && !typedText.isBlank()
@@ -450,7 +384,7 @@ final class Mark {
     }
 
     /** Returns whether the conflict is between the passage and its absence, as where both sides moved it. */
-    private boolean isMovedCopy() {
+    boolean isMovedCopy() {
         return markedText != null && wordingTexts.contains(markedText) && wordingTexts.contains("");
     }
 
@@ -462,7 +396,7 @@ final class Mark {
     }
 
     /** Stops offering the absence of this passage if it may be the other copy of {@code deleted}. */
-    private void keepLastCopy(Mark deleted) {
+    void keepLastCopy(Mark deleted) {
         if (!isOpen || !isMovedCopy() || !users.equals(deleted.users)) {
             return;
         }
@@ -518,7 +452,7 @@ final class Mark {
      *
      * @param deletion the change that has deleted the passage, or null if that is in an earlier entry
      */
-    private void followPassage(PassageSearch search, @Nullable TextChange deletion, Predicate<Match> isUnmarked) {
+    void followPassage(PassageSearch search, @Nullable TextChange deletion, Predicate<Match> isUnmarked) {
         CutPassage passage = search.cut();
         String marked = markedText;
         Match match;
@@ -550,7 +484,7 @@ final class Mark {
     }
 
     /** Returns whether the conflict has ended, and the text that resolved it is absent or changed by {@code entry}. */
-    private boolean mayBeRestored(EntryChanges entry) {
+    boolean mayBeRestored(EntryChanges entry) {
         return !isOpen
                 && (start == end
                         || cut != null
@@ -559,7 +493,7 @@ final class Mark {
     }
 
     /** Opens the conflict again if its text is back where it was, whatever has become of the text around it. */
-    private void reopenInPlace(RestoredText restored, Collection<Mark> marks) {
+    void reopenInPlace(RestoredText restored, Collection<Mark> marks) {
         String marked = markedText;
         if (isOpen || foundSeq == seq || marked == null || marked.isBlank()) {
             return;

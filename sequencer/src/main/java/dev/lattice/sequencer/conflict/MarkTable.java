@@ -65,7 +65,7 @@ public final class MarkTable {
     /** Returns {@code stored} in version {@code seq}. Blocks. */
     public static StoredMark advanceMark(DocumentReader reader, StoredMark stored, long seq) {
         var mark = new Mark(stored);
-        Mark.advanceMarks(reader, new VersionCursor(), List.of(mark), seq);
+        MarkReplay.advanceMarks(reader, new VersionCursor(), List.of(mark), seq);
         return mark.toStoredMark();
     }
 
@@ -82,7 +82,7 @@ public final class MarkTable {
         });
         var mark = new Mark(StoredMark.withoutText(report));
         mark.readsContent = hadAccess[0];
-        Mark.advanceMarks(reader, new VersionCursor(), List.of(mark), seq);
+        MarkReplay.advanceMarks(reader, new VersionCursor(), List.of(mark), seq);
         if (hadAccess[0]) {
             return Optional.of(mark.toStoredMark());
         }
@@ -148,7 +148,7 @@ public final class MarkTable {
             loadMarks(stored, update.deletedIds());
         }
         List<Mark> added = additions.stream().map(Mark::new).toList();
-        Mark.advanceMarks(
+        MarkReplay.advanceMarks(
                 reader,
                 versions,
                 Stream.concat(marks.values().stream(), added.stream()).toList(),
@@ -185,7 +185,7 @@ public final class MarkTable {
             loadMarks(stored, update.deletedIds());
         }
         // Also reads the texts of the marks that have grown.
-        Mark.advanceMarks(reader, versions, marks.values(), seq);
+        MarkReplay.advanceMarks(reader, versions, marks.values(), seq);
         collectChanges(update);
         return update;
     }

@@ -14,6 +14,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a table still knows of a mark after a reload. */
 class MarkPersistenceTest {
@@ -120,6 +121,16 @@ class MarkPersistenceTest {
         fixture.logEdit("alice", parseEdit("[Pay 300500 now>]\nB[>Pay 300500 now]"));
         fixture.logEdit("alice", parseEdit("\nBPay [300500>300]"));
         fixture.logRestore(1, parseEdit("[>Pay 300500 now]\nB[Pay 300 now>]"));
+
+        assertThat(listRanges()).containsExactly("4-10");
+    }
+
+    @Test
+    @ExpectedToFail(value = "The copy stays unmarked", withExceptions = AssertionError.class)
+    void followsAClauseThatIsPastedBeforeItIsDeleted() {
+        addMarks(List.of(createMark(7, 4, 10)));
+        fixture.logEdit("alice", Delta.insertAt(14, "\nPay 300500 now"));
+        fixture.logEdit("alice", replaceText(0, 15, ""));
 
         assertThat(listRanges()).containsExactly("4-10");
     }

@@ -1,0 +1,84 @@
+package dev.lattice.sequencer.conflict;
+
+import dev.lattice.sequencer.store.CutPassage;
+import dev.lattice.sequencer.store.DocumentReader;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+
+/** Applies the log to the marks of a document, with the rules that relate one mark to another. */
+final class MarkReplay {
+    private MarkReplay() {}
+
+    /** Applies the entries through {@code lastSeq} that each of {@code marks} lacks. Blocks. */
+    static void advanceMarks(DocumentReader reader, VersionCursor versions, Collection<Mark> marks, long lastSeq) {
+        long firstSeq = marks.stream().mapToLong(mark -> mark.seq).min().orElse(lastSeq);
+        readTexts(reader, versions, marks, firstSeq);
+        reader.visitEntries(firstSeq, lastSeq, (seq, entry) -> {
+            applyEntry(marks, seq, new EntryChanges(entry, () -> versions.readVersion(reader, seq - 1)));
+            readTexts(reader, versions, marks, seq);
+            return true;
+        });
+    }
+
+    /** Reads each missing text in its own version, so that no result depends on where a round ends. */
+    private static void readTexts(DocumentReader reader, VersionCursor versions, Collection<Mark> marks, long seq) {
+        for (Mark mark : marks) {
+            if (mark.needsText && mark.readsContent && mark.isOpen && mark.seq == seq) {
+                mark.readText(versions.readVersion(reader, seq));
+            }
+        }
+    }
+
+    private static void applyEntry(Collection<Mark> marks, long seq, EntryChanges entry) {
+        Set<TextChange> choices = new HashSet<>();
+        Set<Mark> decided = new HashSet<>();
+        for (Mark mark : marks) {
+            List<TextChange> changes = entry.listChangesAt(mark.start, mark.end);
+            if (mark.seq < seq && changes.size() == 1 && mark.isChoice(entry.user, changes.get(0))) {
+                choices.add(changes.get(0));
+                decided.add(mark);
+                marks.stream().filter(mark::subsumes).forEach(decided::add);
+            }
+        }
+        Map<Mark, RestoredText> restorations = new LinkedHashMap<>();
+        List<Mark> cutMarks = new ArrayList<>();
+        for (Mark mark : marks) {
+            if (mark.seq < seq) {
+                CutPassage earlierCut = mark.cut;
+                if (entry.hasPaste() && mark.mayBeRestored(entry)) {
+                    restorations.put(mark, RestoredText.fromMark(entry, mark));
+                }
+                mark.seq = seq;
+                String earlierText = mark.text;
+                boolean offeredWordings = mark.offersWordings();
+                boolean isUndecided = !choices.isEmpty() && mark.isOpen && !decided.contains(mark);
+                if (mark.applyChanges(entry, isUndecided ? choices : Set.of()) && earlierText != null) {
+                    marks.forEach(other -> other.removeUnfinishedWordings(mark.users, entry.user, earlierText));
+                }
+                if (offeredWordings && !mark.isOpen && mark.start == mark.end && mark.isMovedCopy()) {
+                    marks.forEach(other -> other.keepLastCopy(mark));
+                }
+                mark.isChanged |= mark.isOpen && mark.offersWordings() != offeredWordings;
+                if (entry.hasPaste() && earlierCut != null && earlierCut.equals(mark.cut)) {
+                    cutMarks.add(mark);
+                }
+            }
+        }
+        // Of equal passages that were cut one after another, an insert has only the latest.
+        cutMarks.sort(Comparator.comparingLong(mark -> -mark.endedSeq));
+        for (Mark mark : cutMarks) {
+            mark.followPassage(
+                    new PassageSearch(Objects.requireNonNull(mark.cut), entry),
+                    null,
+                    match -> mark.isUnmarked(match, marks));
+        }
+        restorations.forEach((mark, restored) -> mark.reopenInPlace(restored, marks));
+    }
+}
