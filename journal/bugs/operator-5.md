@@ -4,7 +4,7 @@
 
 **Cause.** Readiness asked only whether the replicas were verified. After a clean shutdown they are verified from the start, however far they lag.
 
-**Fix.** After a start, or an owner's order to catch up, a replica lags until an append brings it to the owner's commit index. A node with such a replica is not ready while the shard has an owner.
+**Fix.** After a start, or an owner's order to catch up, a replica lags until an append brings it to the owner's commit index. A node with such a replica is not ready, unless a peer confirms that the shard has no owner. The first attempt asked the node's own lease table instead, and a node that started cut off from the owner was ready for 1.5 s.
 
 **Test.** `ReplicaLagTest.restartedReplicaLagsUntilItHoldsWhatWasCommittedMeanwhile`.
 

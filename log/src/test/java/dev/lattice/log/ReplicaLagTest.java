@@ -58,6 +58,19 @@ class ReplicaLagTest {
     }
 
     @Test
+    void replicaThatStartsCutOffFromItsOwnerLagsThroughout() {
+        follower.stopAndWait();
+        cluster.partitionNodes(owner, follower);
+        follower.start();
+        cluster.waitUntil("the start", follower::isActive);
+
+        for (int step = 0; step < 100; step++) {
+            assertThat(countLaggingReplicas(follower)).isEqualTo(1);
+            cluster.runFor(Duration.ofMillis(50));
+        }
+    }
+
+    @Test
     void handoverUnderLoadShowsNoLag() {
         cluster.startLoad(Duration.ofMillis(5));
         cluster.setPlan(0, follower, cluster.getNodes());

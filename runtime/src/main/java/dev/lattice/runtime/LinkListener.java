@@ -12,6 +12,9 @@ public interface LinkListener {
     /** Bytes have arrived, which may be only a part of a frame. Simulated links deliver whole frames, and do not call this. */
     default void onBytesReceived(Link link) {}
 
+    /** Bytes have arrived that complete no frame. They show that the peer is alive during a large one. */
+    default void onReadProgress(Link link) {}
+
     /** The send buffer, which was full, has room again. */
     default void onWritable(Link link) {}
 

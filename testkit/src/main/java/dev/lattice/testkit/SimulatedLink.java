@@ -14,6 +14,7 @@ final class SimulatedLink implements Link {
     @SuppressWarnings("ArrayRecordComponent") // Frames are never compared.
     private record Frame(byte[] bytes, long departureNanos) {}
 
+    private static final int READ_BYTES = 64 << 10;
     private static final Frame END_OF_STREAM = new Frame(new byte[0], 0);
 
     private final SimulatedNetwork network;
@@ -45,8 +46,11 @@ final class SimulatedLink implements Link {
     public void send(Encodable frame) {
         if (!closed && !reset) {
             byte[] bytes = frame.toBytes();
-            long retransmissionNanos = network.sampleRetransmissionNanos(process.getHost())
-                    + network.reserveBandwidth(process.getHost(), peerHost, bytes.length);
+            long transmissionNanos = network.reserveBandwidth(process.getHost(), peerHost, bytes.length);
+            long retransmissionNanos = network.sampleRetransmissionNanos(process.getHost()) + transmissionNanos;
+            if (bytes.length > READ_BYTES) {
+                scheduleReadProgress(bytes.length / READ_BYTES, transmissionNanos);
+            }
             sentCount++;
             lostCount += retransmissionNanos > 0 ? 1 : 0;
             long delayNanos = network.getExtraDelayNanos(process.getHost()) + retransmissionNanos;
@@ -149,6 +153,17 @@ final class SimulatedLink implements Link {
             deliveryScheduled = true;
             network.getSimulation()
                     .schedule(getNanosUntilDeparture() + network.sampleDelayNanos(), () -> deliverFrames(receiver));
+        }
+    }
+
+    private void scheduleReadProgress(int readCount, long transmissionNanos) {
+        for (int index = 0; index < readCount && transmissionNanos > 0; index++) {
+            network.getSimulation().schedule(transmissionNanos / readCount * index, () -> {
+                SimulatedLink receiver = peer;
+                if (receiver != null && !closed && !reset && !receiver.readingPaused && !network.isBlocked(process.getHost(), peerHost)) {
+                    receiver.process.runTask(() -> receiver.notifyListener(target -> target.onReadProgress(receiver)));
+                }
+            });
         }
     }
 

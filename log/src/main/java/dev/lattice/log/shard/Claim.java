@@ -38,6 +38,12 @@ final class Claim {
         attemptCount = 0;
     }
 
+    /** Returns whether a peer agrees that the shard has no owner. */
+    boolean hasPeerVote() {
+        return getRecord().replicas().stream()
+                .anyMatch(nodeId -> !context.isLocalNode(nodeId) && votes.hasAnswer(nodeId));
+    }
+
     /** Returns whether peers keep refusing the claim. They then hear an owner that this node does not. */
     boolean isPersistentlyRefused() {
         return attemptCount > 0

@@ -62,7 +62,7 @@ final class Shard {
     /** Returns whether this node is a member that is behind the owner, or cut off from it or from every quorum. */
     boolean isLaggingMember() {
         return Quorum.isMember(getRecord(), services.context().getNodeId())
-                && ((follower.isCatchingUp() && services.leases().isHeld(shard))
+                && ((follower.isCatchingUp() && !claim.hasPeerVote())
                         || claim.isPersistentlyRefused()
                         || !services.isQuorumReachable(getRecord()));
     }

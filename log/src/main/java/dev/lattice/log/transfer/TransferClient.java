@@ -110,6 +110,12 @@ final class TransferClient {
         }
 
         @Override
+        public void onReadProgress(Link progressLink) {
+            lastProgressNanos = context.clock().getNanos();
+            receivedPageCount++;
+        }
+
+        @Override
         public void onClose(Link closedLink) {
             close();
         }

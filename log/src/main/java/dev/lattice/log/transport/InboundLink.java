@@ -26,6 +26,7 @@ public final class InboundLink implements LinkListener {
     private @Nullable FrameBuffer deferredResponses;
     private long deferredGroupNumber;
     private long lastHeardNanos;
+    private long lastKeepaliveNanos;
     private boolean live = true;
     private boolean closed;
 
@@ -105,6 +106,20 @@ public final class InboundLink implements LinkListener {
                 ShardMessage.checkShard(request, leaseEpochs.length);
                 listener.onRequest(this, request);
             }
+        }
+    }
+
+    /** Heartbeats wait behind a large frame, so its bytes renew the leases, and an empty message stands in for replies. */
+    @Override
+    public void onReadProgress(Link progressLink) {
+        if (hello == null) {
+            return;
+        }
+        lastHeardNanos = context.clock().getNanos();
+        setLive(true);
+        if (lastHeardNanos - lastKeepaliveNanos >= context.settings().tickIntervalNanos()) {
+            lastKeepaliveNanos = lastHeardNanos;
+            sendResponse(new PeerResponse.Observations(List.of()));
         }
     }
 

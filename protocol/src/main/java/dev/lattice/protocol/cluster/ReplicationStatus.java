@@ -9,7 +9,8 @@ import java.util.Map;
  * @param ownerlessLogs by shard, the node's non-empty replicas whose lease nobody renews, whether or not the shard's
  *     record names the node
  * @param laggingShardsByFollower the shards that the node serves, for each member that does not keep up with them
- * @param receivedPageCount the pages of catch-ups and copies that this process has received
+ * @param receivedPageCount the pages of catch-ups and copies that this process has received; a large page counts
+ *     once for each part
  */
 public record ReplicationStatus(
         Map<Integer, ReplicaLog> ownerlessLogs,

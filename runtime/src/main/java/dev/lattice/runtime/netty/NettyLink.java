@@ -129,9 +129,14 @@ final class NettyLink extends ChannelInboundHandlerAdapter implements Link {
             listener.onBytesReceived(this);
         }
         try {
+            boolean hasFrame = false;
             ByteReader frame;
             while (!closed && (frame = input.pollFrame(maxFrameBytes)) != null) {
+                hasFrame = true;
                 listener.onFrame(this, frame);
+            }
+            if (!hasFrame && !closed) {
+                listener.onReadProgress(this);
             }
         } catch (MalformedDataException exception) {
             LOGGER.warn("Closing the link to {}: {}", context.channel().remoteAddress(), exception.getMessage());

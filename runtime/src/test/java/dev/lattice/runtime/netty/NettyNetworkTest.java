@@ -66,6 +66,32 @@ class NettyNetworkTest {
     }
 
     @Test
+    void reportsProgressBeforeLargeFrameIsComplete() throws InterruptedException {
+        String address = "127.0.0.1:" + network.bind("127.0.0.1", 0);
+        var receiver = new LinkListener() {
+            @Override
+            public void onReadProgress(Link link) {
+                events.add("progress");
+            }
+
+            @Override
+            public void onFrame(Link link, ByteReader frame) {
+                events.add("frame");
+            }
+
+            @Override
+            public void onClose(Link link) {}
+        };
+
+        loop.execute(() -> {
+            network.listen(Service.LIVE, link -> receiver);
+            network.connect(address, Service.LIVE, recordingListener).send(writer -> writer.writeRaw(new byte[9_000_000]));
+        });
+
+        assertThat(events.poll(20, TimeUnit.SECONDS)).isEqualTo("progress");
+    }
+
+    @Test
     @EnabledOnOs(OS.LINUX)
     void countsSegments() throws InterruptedException {
         String address = "127.0.0.1:" + network.bind("127.0.0.1", 0);
