@@ -1,7 +1,7 @@
 import { getInsertedText, type LatticeError } from "@lattice-docs/client";
 import type { EditorContext } from "./context.js";
 import { createButton } from "./dom.js";
-import { canReloadHelp, describeEditFailure, describeError } from "./error-messages.js";
+import { canReloadHelp, describeEditFailure, describeStop } from "./error-messages.js";
 import type { NoticeList } from "./notices.js";
 import { reportReadOnlyState } from "./read-only-notice.js";
 
@@ -26,7 +26,7 @@ export function reportUnsavedEdits(context: EditorContext): void {
     if (liveDocument.error === null) return;
     notices.show("error", {
       title: "Editing has stopped.",
-      message: describeError(liveDocument.error),
+      message: describeStop(liveDocument.error),
       action: canReloadHelp(liveDocument.error) ? createButton("Reload", () => location.reload()) : undefined,
       isDismissible: false,
       unsavedText: getInsertedText(liveDocument.getPendingEdits()),

@@ -54,6 +54,13 @@ export function describeEditFailure({ code, message }: { code: string; message: 
   return EDIT_MESSAGES_BY_CODE.get(code) ?? MESSAGES_BY_CODE.get(code) ?? message;
 }
 
+/** Describes why an open document has stopped. */
+export function describeStop(error: LatticeError): string {
+  return error.code === "document_not_found"
+    ? "The server no longer has this document, as after a restore from an earlier backup. This window may hold the only copy, so copy its text before you close or reload it."
+    : describeError(error);
+}
+
 export function canReloadHelp(error: unknown): boolean {
   return !(error instanceof LatticeError && PERMANENT_CODES.includes(error.code));
 }

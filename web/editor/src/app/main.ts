@@ -7,6 +7,7 @@ import { mountEditorPage } from "./editor-page.js";
 import { canReloadHelp, describeError } from "./error-messages.js";
 import { createNewDocumentButton } from "./new-document.js";
 import { NoticeList } from "./notices.js";
+import { showStoredText } from "./stored-text.js";
 import { TokenRenewal } from "./token-renewal.js";
 import { connectHostPage } from "./token-sources.js";
 
@@ -54,13 +55,14 @@ async function openLinkedDocument(): Promise<void> {
     const { role, doc } = token.claims;
     const mayCreate = hasCode(error, "document_not_found") && role !== "viewer" && doc?.endsWith("*");
     const notices = new NoticeList();
-    const details = mayCreate ? [createNewDocumentButton(client, notices), notices.element] : [];
+    const details = mayCreate ? [createNewDocumentButton(client, notices), notices.element] : [notices.element];
     if (hasCode(error, "token_expired") && (await hasStoredEdits(link.documentId))) {
       details.push(
         createElement("p", {}, "Your unsaved changes stay in this browser until you open the new link here."),
       );
     }
     showOpenFailure(error, ...details);
+    showStoredText(error, token, notices).catch(console.error);
     const followToken = (value: string) => token.isRenewal(value) && (location.hash = formatHash("token", value));
     if (hasCode(error, "token_expired")) {
       client.close();

@@ -111,6 +111,10 @@ test("text that a stopped page offers for copying is not restored later", async 
   expect(await editor.getText()).toBe("kept\n");
   await editor.page.close();
 
+  const refused = await scenario.loadPage({ profile, token, gatewayIndex: 0 });
+  await refused.page.getByText("The document could not be opened").waitFor();
+  expect(await refused.page.getByLabel("Unsaved text").inputValue()).toBe("kept");
+
   // A revocation covers the tokens issued up to the second in which it happened.
   const revokedSecond = Math.floor(Date.now() / 1000);
   await expect.poll(() => Math.floor(Date.now() / 1000), POLL_OPTIONS).toBeGreaterThan(revokedSecond + 1);

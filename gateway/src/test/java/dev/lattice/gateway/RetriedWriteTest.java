@@ -36,6 +36,17 @@ class RetriedWriteTest {
     }
 
     @Test
+    void answers503IfItsOwnEarlierTransmissionMayHaveClosedTheClient() {
+        String body = "{\"clientId\":\"c\",\"clientSeq\":1,\"baseSeq\":1,\"delta\":{\"ops\":[{\"delete\":1000}]}}";
+        var closed = new DocumentResponse.Failure(ErrorCode.CLIENT_CLOSED, "closed", 0);
+        fixture.first.forcedResponses.addAll(
+                List.of(new DocumentResponse.Failure(ErrorCode.UNAVAILABLE, "quorum", 0), closed, closed));
+
+        assertThat(sendRequest("alice", "POST", "/edits", body, null)).isEqualTo(503);
+        assertThat(sendRequest("alice", "POST", "/edits", body, null)).isEqualTo(409);
+    }
+
+    @Test
     void retransmitsWriteUnderItsFirstKey() {
         fixture.first.forcedResponses.add(new DocumentResponse.Failure(ErrorCode.UNAVAILABLE, "quorum", 0));
 

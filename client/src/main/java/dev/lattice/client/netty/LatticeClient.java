@@ -4,12 +4,13 @@ import dev.lattice.client.ClientEnvironment;
 import dev.lattice.client.ClientSettings;
 import dev.lattice.client.DocumentListener;
 import dev.lattice.client.TokenProvider;
-import dev.lattice.runtime.BackgroundExecutor;
 import dev.lattice.runtime.netty.NettyEventLoop;
 import io.netty.handler.ssl.SslContext;
+import io.netty.util.concurrent.DefaultThreadFactory;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -35,7 +36,7 @@ public final class LatticeClient implements AutoCloseable {
     private final TokenProvider tokenProvider;
     private boolean closed;
 
-    /** {@code tokenSupplier} runs on a thread of its own, and may block or throw. */
+    /** {@code tokenSupplier} runs on a thread of its own, and may block or throw. It is called again if it blocks for 10 s. */
     public LatticeClient(ClientSettings settings, Supplier<String> tokenSupplier) {
         this(settings, tokenSupplier, null);
     }
@@ -43,11 +44,12 @@ public final class LatticeClient implements AutoCloseable {
     /** A null {@code sslContext} verifies TLS gateways against the JDK's trust store. */
     public LatticeClient(ClientSettings settings, Supplier<String> tokenSupplier, @Nullable SslContext sslContext) {
         environment = new ClientEnvironment(loop, new WebSocketTransport(loop, sslContext), settings);
-        BackgroundExecutor tokenExecutor = loop.createExecutor("lattice-client-token", 1);
-        tokenProvider = callback -> tokenExecutor.submit(tokenSupplier, callback, exception -> {
-            LOGGER.warn("The token supplier failed", exception);
-            callback.accept(null);
-        });
+        var threadFactory = new DefaultThreadFactory("lattice-client-token", true);
+        tokenProvider = new SharedTokenProvider(
+                loop,
+                callback -> threadFactory
+                        .newThread(() -> callSupplier(tokenSupplier, callback))
+                        .start());
     }
 
     public CompletableFuture<SharedDocument> openDocument(String documentId) {
@@ -75,5 +77,15 @@ public final class LatticeClient implements AutoCloseable {
         }
         documents.forEach(SharedDocument::close);
         loop.close();
+    }
+
+    private void callSupplier(Supplier<String> tokenSupplier, Consumer<@Nullable String> callback) {
+        try {
+            String token = tokenSupplier.get();
+            loop.execute(() -> callback.accept(token));
+        } catch (RuntimeException exception) {
+            LOGGER.warn("The token supplier failed", exception);
+            loop.execute(() -> callback.accept(null));
+        }
     }
 }

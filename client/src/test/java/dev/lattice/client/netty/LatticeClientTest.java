@@ -14,6 +14,7 @@ import java.nio.file.Path;
 import java.security.KeyStore;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import javax.net.ssl.KeyManagerFactory;
 import javax.net.ssl.TrustManagerFactory;
@@ -114,6 +115,21 @@ class LatticeClientTest {
                 .get();
 
         assertThat(emptyClientSeq).isCompletedWithValue(2L);
+    }
+
+    @Test
+    void opensAlthoughTheFirstCallOfTheSupplierNeverReturns() throws Exception {
+        var blockedToken = new CompletableFuture<String>();
+        var isFirstCall = new AtomicBoolean(true);
+        try (var blocked = new LatticeClient(
+                gateway.createSettings("ws", "localhost"),
+                () -> isFirstCall.getAndSet(false) ? blockedToken.join() : EchoGateway.TOKEN)) {
+            try {
+                assertThat(blocked.openDocument("deal-42").get().getText()).isEqualTo("\n");
+            } finally {
+                blockedToken.complete("");
+            }
+        }
     }
 
     @Test

@@ -181,9 +181,11 @@ public final class RequestClient {
             call.outcomeUnknown = true;
         } else if (call.outcomeUnknown
                 && (failure.code() == ErrorCode.DOCUMENT_EXISTS
+                        || failure.code() == ErrorCode.CLIENT_CLOSED
                         || failure.code() == ErrorCode.RATE_LIMITED
                         || failure.code() == ErrorCode.FORBIDDEN)) {
-            // A 4xx promises that nothing changed, but the earlier transmission may have committed.
+            // A 4xx promises that nothing changed, but the earlier transmission may have committed, or closed the
+            // client.
             completeAsUnavailable(call);
         } else if (failure.code() != ErrorCode.NOT_OWNER) {
             complete(call, response);
