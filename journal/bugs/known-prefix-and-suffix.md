@@ -4,7 +4,7 @@ It was a known issue of 0.3.0, and a model tester reproduced it: `reUSDs` was fr
 
 **Cause.** The SDK watched for a fused word only where two inserts were adjacent.
 
-**Fix.** For two concurrent inserts anywhere in one word, it watches the end of the first one, and marks the word if that is still fused after 2 to 4 s.
+**Fix.** For two concurrent inserts anywhere in one word, it watches the text between them, and marks it if all is still one word after 2 to 4 s.
 
 **Test.** The rows with `resellers` in `web/client/test/unit/watched-changes.test.ts`, which fail without the fix.
 

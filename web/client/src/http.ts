@@ -11,17 +11,25 @@ const RETRYABLE_STATUSES = [429, 502, 503, 504];
 const ATTEMPT_SPECIFIC_STATUSES = [401, 403, 408, 429];
 /** Longer than an owner failover, so that only a frozen gateway reaches it. */
 const ATTEMPT_TIMEOUT_MILLIS = 12_000;
-/** `fetch` reports no progress of an upload, so a body gets the time that it needs on the slowest supported link. */
+const PROBE_INTERVAL_MILLIS = 2000;
+/** The slowest supported link. */
 const MIN_BYTES_PER_MILLISECOND = 3;
 /** A gateway ends a request whose transfer takes longer. */
 const MAX_TRANSFER_MILLIS = 120_000;
 const UNKNOWN_OUTCOME_MESSAGE = "An earlier attempt may have taken effect, and the last one was refused";
+
+/** `fetch` reports no progress of an upload. For `maxMillis`, an answer from `probeUrl` counts as progress instead. */
+interface SlowUpload {
+  readonly probeUrl: string;
+  readonly maxMillis: number;
+}
 
 /** The outcome of one attempt: a complete response or a network failure, and for how long its body made progress. */
 interface Attempt {
   readonly result: Response | LatticeError;
   readonly transferMillis: number;
   readonly isFromApi?: boolean;
+  readonly hasTimedOut?: boolean;
 }
 
 /**
@@ -42,8 +50,11 @@ export async function sendRequest(
   const maxDeadlineMillis = deadlineMillis + MAX_TRANSFER_MILLIS;
   const idempotencyKey = /^(GET|HEAD)$/i.test(method) ? null : crypto.getRandomValues(new Uint32Array(4)).join("-");
   let isOutcomeUnknown = false;
+  // Behind a load balancer a probe may reach another gateway, so the first timeout is taken for a frozen one.
+  let expectsSlowUpload = !isIdempotent;
   for (let failureCount = 0; ; failureCount++) {
-    const url = urls[failureCount % urls.length]! + path;
+    const gatewayUrl = urls[failureCount % urls.length]!;
+    const url = gatewayUrl + path;
     const headers = await createHeaders(settings, deadlineMillis - performance.now(), signal).catch(
       (error: unknown) => {
         throw isOutcomeUnknown && !signal.aborted ? wrapError(error, "unavailable", UNKNOWN_OUTCOME_MESSAGE) : error;
@@ -56,14 +67,14 @@ export async function sendRequest(
       isIdempotent ? ATTEMPT_TIMEOUT_MILLIS : Infinity,
     );
     const startMillis = performance.now();
-    const { result, transferMillis, isFromApi } = await fetchResponse(
+    const { result, transferMillis, isFromApi, hasTimedOut } = await fetchResponse(
       url,
       { method, headers, body: json },
       signal,
       timeoutMillis,
-      // The first of several attempts leaves a frozen gateway early, whatever the size of its body.
-      isIdempotent && failureCount === 0 ? 0 : uploadMillis,
+      expectsSlowUpload ? { probeUrl: `${gatewayUrl}/healthz`, maxMillis: uploadMillis } : null,
     );
+    expectsSlowUpload ||= hasTimedOut === true;
     if (result instanceof Response && result.ok) {
       if (isFromApi || !path.startsWith("/v1/")) return result;
       throw new LatticeError(
@@ -91,7 +102,7 @@ export async function sendRequest(
       throw error;
     }
     isOutcomeUnknown ||= idempotencyKey !== null && !(result instanceof Response && result.status < 500);
-    await waitForResult(new Promise<never>(() => undefined), delayMillis, signal);
+    await waitForDelay(delayMillis, signal);
   }
 }
 
@@ -132,23 +143,45 @@ function throwIfAborted({ aborted, reason }: { aborted: boolean; reason: unknown
   if (aborted) throw reason instanceof LatticeError ? reason : wrapError(reason, "aborted", "The call was aborted");
 }
 
-/**
- * `timeoutMillis` bounds the wait for each part of the body, and with `uploadMillis` that for the headers. Throws if
- * `signal` aborts.
- */
+/** Calls `onAnswer` for each answer of the gateway, until `signal` aborts. */
+async function probeGateway(
+  { probeUrl, maxMillis }: SlowUpload,
+  signal: AbortSignal,
+  onAnswer: () => void,
+): Promise<void> {
+  const endMillis = performance.now() + maxMillis;
+  while (performance.now() + PROBE_INTERVAL_MILLIS < endMillis) {
+    await waitForDelay(PROBE_INTERVAL_MILLIS, signal);
+    const response = await fetch(probeUrl, { method: "HEAD", mode: "no-cors", cache: "no-store", signal }).catch(
+      () => null,
+    );
+    if (response !== null && !signal.aborted) onAnswer();
+  }
+}
+
+function waitForDelay(delayMillis: number, signal: AbortSignal): Promise<null> {
+  return waitForResult(new Promise<never>(() => undefined), delayMillis, signal);
+}
+
+/** `timeoutMillis` bounds the wait for the headers, and for each part of the body. Throws if `signal` aborts. */
 async function fetchResponse(
   url: string,
   request: RequestInit,
   signal: AbortSignal,
   timeoutMillis: number,
-  uploadMillis: number,
+  slowUpload: SlowUpload | null,
 ): Promise<Attempt> {
   const timeout = new AbortController();
   const timer = new Timer(() => timeout.abort(new Error("timed out")));
-  timer.setDelay(timeoutMillis + uploadMillis);
+  timer.setDelay(timeoutMillis);
+  const uploadEnd = new AbortController();
+  if (slowUpload)
+    probeGateway(slowUpload, uploadEnd.signal, () => timer.setDelay(timeoutMillis)).catch(() => undefined);
   let transferMillis = 0;
   try {
-    const response = await fetch(url, { ...request, signal: AbortSignal.any([signal, timeout.signal]) });
+    const response = await fetch(url, { ...request, signal: AbortSignal.any([signal, timeout.signal]) }).finally(() =>
+      uploadEnd.abort(),
+    );
     const startMillis = performance.now();
     const reader = response.body?.getReader();
     const parts: Uint8Array<ArrayBuffer>[] = [];
@@ -165,7 +198,7 @@ async function fetchResponse(
     throwIfAborted(signal);
     const message = describeFetchFailure(cause);
     const result = new LatticeError("unavailable", `The request to ${url} failed: ${message}`, { cause });
-    return { result, transferMillis };
+    return { result, transferMillis, hasTimedOut: timeout.signal.aborted };
   } finally {
     timer.cancel();
   }

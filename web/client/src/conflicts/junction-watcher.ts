@@ -1,15 +1,16 @@
 import type { Edit, RangeReader } from "../delta/edit.js";
+import type { Range } from "../delta/hunks.js";
 import { getRunText } from "../delta/runs.js";
-import { endsWithWord, startsWithWord } from "../delta/words.js";
+import { isOneWord } from "../delta/words.js";
 import { WATCH_MILLIS } from "../sync/originals.js";
 import type { Overlap } from "../types.js";
 import { Timer } from "../util/timer.js";
 
-/** The index between this user's text and a concurrent change of `user`. */
-interface Junction {
-  index: number;
-  readonly user: string;
-  /** Whether an edit has touched `index` since the timer was set. */
+const MAX_JUNCTION_COUNT = 4;
+
+/** The unchanged text, if any, between this user's change and a concurrent one of another. */
+interface Junction extends Range {
+  /** Whether an edit has touched the range since the timer was set. */
   isActive: boolean;
 }
 
@@ -20,57 +21,62 @@ interface Junction {
 export class JunctionWatcher {
   readonly #readCopy: RangeReader;
   readonly #onFusedWord: (junction: Overlap) => void;
-  readonly #timer = new Timer(() => this.#settleJunction());
-  #junction: Junction | null = null;
+  readonly #timer = new Timer(() => this.#settleJunctions());
+  /** The latest one with each other user. */
+  readonly #junctions = new Map<string, Junction>();
 
   constructor(readCopy: RangeReader, onFusedWord: (junction: Overlap) => void) {
     this.#readCopy = readCopy;
     this.#onFusedWord = onFusedWord;
   }
 
-  /** Replaces the previous junction. */
-  watchJunction(index: number, user: string): void {
+  watchJunction({ start, end }: Range, user: string): void {
+    const previous = this.#junctions.get(user);
     const isActive = this.#timer.isPending;
-    this.#junction = { index, user, isActive };
+    // What `user` types on after a junction does not widen it.
+    this.#junctions.set(user, { start, end: previous?.start === start ? Math.min(end, previous.end) : end, isActive });
+    if (this.#junctions.size > MAX_JUNCTION_COUNT) this.#junctions.delete(this.#junctions.keys().next().value!);
     if (!isActive) this.#timer.setDelay(WATCH_MILLIS);
   }
 
-  /** An insert at the junction continues the text before it. */
-  transformJunction(edit: Edit): void {
-    const junction = this.#junction;
-    if (junction === null || edit.index > junction.index) return;
-    if (edit.index + edit.baseLength < junction.index) {
-      junction.index += edit.lengthChange;
-      return;
+  /** An insert at the start of a junction continues the text before it. */
+  transformJunctions(edit: Edit): void {
+    if (this.#junctions.size === 0) return;
+    for (const [user, junction] of this.#junctions) {
+      if (edit.index > junction.end) continue;
+      if (edit.index + edit.baseLength < junction.start) {
+        junction.start += edit.lengthChange;
+        junction.end += edit.lengthChange;
+        continue;
+      }
+      const start = edit.transformPosition(junction.start, false);
+      const end = Math.max(edit.transformPosition(junction.end, true), start);
+      // Whoever deletes the text after the junction types on after it, too.
+      if (edit.transformPosition(junction.end + 1, true) <= end) this.#junctions.delete(user);
+      Object.assign(junction, { start, end, isActive: true });
     }
-    const index = edit.transformPosition(junction.index, false);
-    // Whoever deletes the text after the junction types on after it, too.
-    if (edit.transformPosition(junction.index + 1, true) <= index) this.#junction = null;
-    junction.index = index;
-    junction.isActive = true;
   }
 
-  /** Stops watching a junction from `start` to `end`. */
-  forgetJunction(start: number, end: number): void {
-    if (this.#junction !== null && start <= this.#junction.index && this.#junction.index <= end) this.#junction = null;
+  /** Stops watching the junctions that touch the range from `start` to `end`. */
+  forgetJunctions(start: number, end: number): void {
+    for (const [user, junction] of this.#junctions)
+      if (start <= junction.end && junction.start <= end) this.#junctions.delete(user);
   }
 
   clear(): void {
     this.#timer.cancel();
-    this.#junction = null;
+    this.#junctions.clear();
   }
 
-  #settleJunction(): void {
-    if (this.#junction === null) return;
-    const { index, user, isActive } = this.#junction;
-    if (isActive) {
-      this.#junction.isActive = false;
-      this.#timer.setDelay(WATCH_MILLIS);
-      return;
+  #settleJunctions(): void {
+    for (const [user, junction] of this.#junctions) {
+      const { start, end, isActive } = junction;
+      junction.isActive = false;
+      if (isActive) continue;
+      this.#junctions.delete(user);
+      if (start > 0 && isOneWord(getRunText(this.#readCopy(start - 1, end + 1))))
+        this.#onFusedWord({ user, start: start - 1, end: end + 1 });
     }
-    this.#junction = null;
-    if (index === 0) return;
-    const text = getRunText(this.#readCopy(index - 1, index + 1));
-    if (startsWithWord(text) && endsWithWord(text)) this.#onFusedWord({ user, start: index - 1, end: index + 1 });
+    if (this.#junctions.size > 0) this.#timer.setDelay(WATCH_MILLIS);
   }
 }

@@ -50,8 +50,8 @@ export class WatchedWord implements Range {
   isDisplaced = false;
   /** Whether a mark has been stored for the word as it now reads. */
   isMarked = false;
-  /** The length of the other users' text in the word. */
-  otherLength = 0;
+  /** Covers the other users' text in the word. */
+  readonly other: Range = { start: 0, end: 0 };
   /** Whether another user's change arrived while this user's was pending. */
   isConcurrent = false;
   /** Whether this user changed the word again after that arrived, too soon to have read it. */
@@ -66,15 +66,24 @@ export class WatchedWord implements Range {
     public changedAtMillis: number,
   ) {}
 
+  get hasOtherText(): boolean {
+    return this.other.start < this.other.end;
+  }
+
   transform(edit: Edit): void {
     transformRange(this, edit);
     transformRange(this.own, edit);
+    if (this.hasOtherText) transformRange(this.other, edit);
   }
 
   /** Returns how many code units of this word `hunk` deletes, other than this user's own. */
-  countDeletedLength({ from, to }: Hunk): number {
-    const countOverlap = ({ start, end }: Range) => Math.max(Math.min(end, to) - Math.max(start, from), 0);
-    return countOverlap(this) - countOverlap(this.own);
+  countDeletedLength(hunk: Hunk): number {
+    return countOverlap(this, hunk) - countOverlap(this.own, hunk);
+  }
+
+  /** Returns whether `hunk` deletes text of this word that no user has just typed. */
+  deletesEarlierText(hunk: Hunk): boolean {
+    return this.countDeletedLength(hunk) > countOverlap(this.other, hunk);
   }
 
   /** Returns whether the text of `hunk` becomes part of this word. */
@@ -90,39 +99,41 @@ export class WatchedWord implements Range {
     return from < to && from <= this.start && this.end <= to && (text !== "" || this.own.start < this.own.end);
   }
 
-  includeRange({ start, end }: Range): void {
-    this.start = Math.min(this.start, start);
-    this.end = Math.max(this.end, end);
+  includeOtherText(range: Range): void {
+    extendRange(this, range);
+    if (this.hasOtherText) extendRange(this.other, range);
+    else Object.assign(this.other, range);
+  }
+
+  forgetOtherText(): void {
+    this.other.end = this.other.start;
   }
 
   /** Takes over an `earlier` state of this word. */
   includeWord(earlier: WatchedWord): void {
-    this.includeRange(earlier);
-    if (earlier.own.start < earlier.own.end) {
-      this.own.start = Math.min(this.own.start, earlier.own.start);
-      this.own.end = Math.max(this.own.end, earlier.own.end);
-    }
+    extendRange(this, earlier);
+    if (earlier.own.start < earlier.own.end) extendRange(this.own, earlier.own);
+    if (earlier.hasOtherText) this.includeOtherText(earlier.other);
     this.otherUser ??= earlier.otherUser;
-    this.otherLength += earlier.otherLength;
     this.isContinued ||= earlier.otherUser !== null;
     for (const flag of INHERITED_FLAGS) this[flag] ||= earlier[flag];
   }
 
   /** Returns whether both users have replaced the word, which no further typing can turn into the wording of one. */
   isReplacedByBoth(): boolean {
-    return this.isConcurrent && this.hasOwnDeletion && this.own.start < this.own.end && this.otherLength > 0;
+    return this.isConcurrent && this.hasOwnDeletion && this.own.start < this.own.end && this.hasOtherText;
   }
 
   /** Returns whether the word now reads as none of its users wrote it. */
   hasCollided(readCopy: RangeReader, length: number): boolean {
     if (!this.isConcurrent && !this.isContinued) return false;
-    if (this.hasOwnDeletion && (this.otherLength > 0 || this.hasOtherDeletion)) return true;
     if (this.isDisplaced && this.isContinued && this.own.start < this.own.end) return true;
+    if (this.hasOwnDeletion && (this.hasOtherText || this.hasOtherDeletion)) return true;
     const readText = (start: number, end: number) => getRunText(readCopy(Math.max(start, 0), Math.min(end, length)));
     const ownText = readText(this.own.start, this.own.end).trim();
     if (!hasWord(ownText)) return false;
     if ((this.hasOtherDeletion || this.hasLostContext) && this.isConcurrent) return true;
-    if ((this.otherLength > 0 || this.hasOtherDeletion) && /^[\p{N}.,'’]+$/u.test(readText(this.start, this.end)))
+    if ((this.hasOtherText || this.hasOtherDeletion) && /^[\p{N}.,'’]+$/u.test(readText(this.start, this.end)))
       return true;
     // Both inserted the same words. Nothing else may touch them, because two typists can begin a word alike.
     const margin = ownText.length + 2;
@@ -135,4 +146,13 @@ export class WatchedWord implements Range {
         !startsWithWord(parts[index + 2]!),
     );
   }
+}
+
+function countOverlap({ start, end }: Range, { from, to }: Hunk): number {
+  return Math.max(Math.min(end, to) - Math.max(start, from), 0);
+}
+
+function extendRange(range: Range, { start, end }: Range): void {
+  range.start = Math.min(range.start, start);
+  range.end = Math.max(range.end, end);
 }

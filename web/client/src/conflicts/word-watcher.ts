@@ -103,7 +103,7 @@ export class WordWatcher {
   }
 
   transformWords(edit: Edit): void {
-    this.#junctions.transformJunction(edit);
+    this.#junctions.transformJunctions(edit);
     for (const word of this.#words) word.transform(edit);
     if (this.#selection !== null) transformRange(this.#selection, edit);
   }
@@ -122,7 +122,7 @@ export class WordWatcher {
   /** Stops watching the words in `range`, whose conflict this user has resolved. */
   forgetWords({ start, end }: Range): void {
     this.#words = this.#words.filter((word) => word.end < start || word.start > end);
-    this.#junctions.forgetJunction(start, end);
+    this.#junctions.forgetJunctions(start, end);
   }
 
   clear(): void {
@@ -135,15 +135,15 @@ export class WordWatcher {
   /** Adjusts `word` before this user's `hunk`. */
   #prepareWord(word: WatchedWord, hunk: Hunk): void {
     const { from, to, text } = hunk;
-    if (from < to && from <= word.start && word.end <= to) {
+    if (word.start < word.end && from <= word.start && word.end <= to) {
       // Whoever deletes the whole word has seen it.
-      Object.assign(word, { otherLength: 0, hasOtherDeletion: false });
+      word.forgetOtherText();
+      word.hasOtherDeletion = false;
     } else if (from === to && from === word.own.end && from < word.end && !startsWithWord(text)) {
       // A typist has ended its word, which had run into the following text.
       if (word.hasCollided(this.#copy.readRange, this.#copy.getLength())) this.#settleWord(word);
-      Object.assign(word, { end: from, otherLength: 0 });
-    } else {
-      word.otherLength = Math.max(word.otherLength - word.countDeletedLength(hunk), 0);
+      word.end = from;
+      word.forgetOtherText();
     }
   }
 
@@ -172,14 +172,13 @@ export class WordWatcher {
   #compareEntry(author: Author, local: Edit, hasSharedDeletion: boolean, nowMillis: number): void {
     const hunks = getHunks(local);
     const extents: [WatchedWord, Range][] = [];
-    let junctionIndex = -1;
+    let junction: Range | null = null;
     for (const [hunkIndex, hunk] of hunks.entries()) {
       const { from, to, text, resultIndex } = hunk;
       const isCorrection = this.#isCorrection(author, hunk, nowMillis);
       for (const word of this.#words) {
         if (from > word.end + 1 || to < word.start - 1) continue;
-        if (junctionIndex < 0 && this.#isWatchedAndPending(word, nowMillis))
-          junctionIndex = this.#findJunctionIndex(word, hunk);
+        if (this.#isWatchedAndPending(word, nowMillis)) junction ??= this.#findJunction(word, hunk);
         const deletedLength = word.countDeletedLength(hunk);
         const joinsText =
           word.joinsText(hunk) ||
@@ -198,8 +197,7 @@ export class WordWatcher {
         word.isConcurrent ||= this.#isWatchedAndPending(word, nowMillis);
         // A deletion that includes this user's own leaves what the other user wrote.
         const includesOwnChange = hasSharedDeletion && word.own.start === word.own.end;
-        word.hasOtherDeletion ||= deletedLength > word.otherLength && !isCorrection && !includesOwnChange;
-        word.otherLength = Math.max(word.otherLength - deletedLength, 0) + (joinsText ? text.length : 0);
+        word.hasOtherDeletion ||= word.deletesEarlierText(hunk) && !isCorrection && !includesOwnChange;
         if (joinsText) extents.push([word, { start: resultIndex, end: resultIndex + text.length }]);
       }
       const enclosed = this.#findEnclosedWord(hunk, hunks[hunkIndex + 1]);
@@ -219,8 +217,8 @@ export class WordWatcher {
       selection.start < selection.end &&
       hunks.find(({ from, to }) => from < selection.end && to > selection.start);
     this.transformWords(local);
-    if (junctionIndex >= 0) this.#junctions.watchJunction(junctionIndex, author.user);
-    for (const [word, range] of extents) word.includeRange(range);
+    if (junction !== null) this.#junctions.watchJunction(junction, author.user);
+    for (const [word, range] of extents) word.includeOtherText(range);
     if (selectedHunk) this.#watchSelection(author.user, selectedHunk, nowMillis);
   }
 
@@ -231,18 +229,17 @@ export class WordWatcher {
     return getRunText(this.#copy.readRange(gapIndex, gapIndex + 1)) !== "\n";
   }
 
-  /** Returns the index after the entry at which `hunk` meets this user's change of `word`, or -1. */
-  #findJunctionIndex(word: WatchedWord, hunk: Hunk): number {
-    const [{ own, hasOwnDeletion }, { from, to, text, resultIndex }] = [word, hunk];
+  /** Returns the part of `word` between this user's change and `hunk`, after the entry. */
+  #findJunction({ start, end, own, hasOwnDeletion }: WatchedWord, { from, to, text, resultIndex }: Hunk): Range | null {
     const resultEnd = resultIndex + text.length;
-    if (to !== own.start && from !== own.end) {
-      // Two inserts in one word, such as a prefix and a suffix, are fused as long as the first one is fused to the rest.
-      if (own.start === own.end || hasOwnDeletion || !word.joinsText(hunk)) return -1;
-      return to < own.start ? resultEnd : from > own.end ? resultIndex - (from - own.end) : -1;
+    if (own.start < own.end) {
+      if (hasOwnDeletion && text !== "") return null;
+      if (start <= to && to <= own.start) return { start: resultEnd, end: resultEnd + own.start - to };
+      return own.end <= from && from <= end ? { start: resultIndex - (from - own.end), end: resultIndex } : null;
     }
-    if (own.start < own.end) return hasOwnDeletion ? -1 : to === own.start ? resultEnd : resultIndex;
-    if (!hasOwnDeletion || text === "") return -1;
-    return [resultEnd, resultIndex].find((index) => this.#hasPendingDeletionAt(index)) ?? -1;
+    if (!hasOwnDeletion || text === "" || (to !== own.start && from !== own.end)) return null;
+    const index = [resultEnd, resultIndex].find((candidate) => this.#hasPendingDeletionAt(candidate));
+    return index === undefined ? null : { start: index, end: index };
   }
 
   #isInsidePendingDeletion({ text, resultIndex }: Hunk): boolean {
@@ -271,7 +268,8 @@ export class WordWatcher {
       0,
       nowMillis,
     );
-    Object.assign(word, { otherUser, isTouched: true, hasOwnDeletion: from < to, otherLength: text.length });
+    Object.assign(word, { otherUser, isTouched: true, hasOwnDeletion: from < to });
+    word.includeOtherText({ start: word.start, end: word.end });
     this.#selection = null;
     this.#addWord(word);
   }
@@ -307,7 +305,7 @@ export class WordWatcher {
 
   #markWord(word: WatchedWord): void {
     word.isMarked = true;
-    this.#junctions.forgetJunction(word.start, word.end);
+    this.#junctions.forgetJunctions(word.start, word.end);
     this.#listener.handleCollision({ user: word.otherUser!, start: word.start, end: word.end });
   }
 }

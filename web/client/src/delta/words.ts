@@ -1,6 +1,7 @@
 /** A letter, a digit or a separator inside a number. In scripts without spaces, each character stands alone. */
 const WORD_CHARACTER = /(?![\p{sc=Han}\p{sc=Hiragana}\p{sc=Katakana}])[\p{L}\p{M}\p{N}]|(?<=\p{N})[.,'’](?=\p{N})/u;
 const WORD_CHARACTER_AT_INDEX = new RegExp(WORD_CHARACTER, "uy");
+const ONE_WORD = new RegExp(`^(?:${WORD_CHARACTER.source})+$`, "u");
 const WORDS = new RegExp(`(?:${WORD_CHARACTER.source}){1,64}|\\p{L}`, "gu");
 /** Keeps a search in repetitive text linear. */
 const MAX_OCCURRENCE_COUNT = 64;
@@ -12,6 +13,10 @@ function isInWord(text: string, offset: number): boolean {
 
 export function hasWord(text: string): boolean {
   return WORD_CHARACTER.test(text);
+}
+
+export function isOneWord(text: string): boolean {
+  return ONE_WORD.test(text);
 }
 
 export function startsWithWord(text: string): boolean {

@@ -1,11 +1,12 @@
 // The table in docs/conflicts.md, with the conflicts that the owner finds, ends and reopens.
 import { randomUUID } from "node:crypto";
 import { setTimeout as sleep } from "node:timers/promises";
-import { afterAll, beforeAll, describe, expect, it, vi } from "vitest";
+import { afterAll, beforeAll, describe, expect, it, onTestFinished, vi } from "vitest";
 import { startLocalCluster, type LocalCluster } from "../../../test-support/local-cluster.js";
 import { Delta, LatticeClient, type LatticeDocument } from "../../src/node.js";
 import { applyChange, describeConflicts, parseEdit } from "../support/conflict-pairs.js";
 import { insertAt } from "../support/fake-cluster.js";
+import { MemoryStore } from "../support/memory-store.js";
 
 const CLAUSE = "The seller is not liable for delay.\n";
 const CONTRACT = `The price is USD 250000\nFees of 260,000 each\n\nPay 250 for 24 months.\n${CLAUSE}It is valid.\nEnd\n`;
@@ -283,4 +284,38 @@ it.for(["a choice", "a dismissal"])("makes no other client send a request for %s
   await Promise.all([alice, carol].map((copy) => waitForConflicts(copy, [])));
   await sleep(1000);
   expect(spies.flatMap((spy) => spy.mock.calls.filter(([path]) => path.includes(id)))).toEqual([]);
+});
+
+describe("known bugs", () => {
+  it.fails("a redo that restores the exact text ends the mark of its undo", async () => {
+    const { id, alice, bob } = await openCopies();
+    applyChange(alice, "valid[| for all goods]");
+    await expect.poll(() => bob.getText()).toContain("goods");
+    applyChange(bob, "all [|finished ]");
+    await expect.poll(() => alice.getText()).toContain("finished");
+    alice.undo();
+    await expect.poll(() => alice.getConflicts()).toHaveLength(1);
+    alice.redo();
+    await alice.waitUntilSaved();
+    await expect(freezeDocument(id)).resolves.toBeDefined();
+  });
+
+  it.fails("a choice that is recovered from a closed tab appears once if another user chose the same", async () => {
+    const { id, bob } = await mergeOffline("[250|500] for", "[250|300] for");
+    const store = new MemoryStore();
+    const client = new LatticeClient({
+      urls: cluster.gatewayUrls,
+      token: cluster.createShortLivedToken("alice", 600),
+      store,
+    });
+    onTestFinished(() => client.close());
+    const closing = await client.openDocument(id);
+    for (const copy of [closing, bob]) await waitForConflicts(copy, [{ text: "300500", alice: "500", bob: "300" }]);
+    closing.disconnect();
+    for (const copy of [closing, bob]) chooseWording(copy, "alice");
+    closing.close();
+    await bob.waitUntilSaved();
+    await (await client.openDocument(id)).waitUntilSaved();
+    expect((await client.openDocument(id)).getText()).toContain("Pay 500 for");
+  });
 });

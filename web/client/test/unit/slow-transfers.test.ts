@@ -27,8 +27,8 @@ async function readOutcome(call: Promise<unknown>, millis: number): Promise<unkn
 }
 
 it("finishes an upload that takes longer than an attempt's timeout and the client's", async () => {
-  vi.stubGlobal("fetch", async (_url: string, { signal }: RequestInit) => {
-    await waitForDelay(50_000, signal);
+  vi.stubGlobal("fetch", async (url: string, { signal }: RequestInit) => {
+    await waitForDelay(url.endsWith("/healthz") ? 3000 : 50_000, signal);
     return new Response(null, { status: 201, headers: { "content-type": "application/json" } });
   });
   const request = new LatticeClient(OPTIONS).request("/v1/documents/deal", {
@@ -36,6 +36,17 @@ it("finishes an upload that takes longer than an attempt's timeout and the clien
     body: { text: "a".repeat(200_000) },
   });
   expect(await readOutcome(request, 70_000)).toMatchObject({ status: 201 });
+});
+
+it("leaves two silent gateways in time for a third, whatever the size of the body", async () => {
+  const origins = new Set<string>();
+  vi.stubGlobal("fetch", async (url: string, { signal }: RequestInit) => {
+    await waitForDelay(origins.add(new URL(url).origin).size < 3 ? 1_000_000 : 10, signal);
+    return new Response(null, { status: 201, headers: { "content-type": "application/json" } });
+  });
+  const client = new LatticeClient({ ...OPTIONS, urls: [1, 2, 3].map((index) => `http://gateway-${index}.test`) });
+  const request = client.request("/v1/documents/deal", { method: "PUT", body: { text: "a".repeat(400_000) } });
+  expect(await readOutcome(request, 30_000)).toMatchObject({ status: 201 });
 });
 
 it("does not repeat a download that the gateway has ended at its time limit", async () => {

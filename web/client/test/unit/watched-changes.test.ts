@@ -43,6 +43,9 @@ describe("two changes at once", () => {
     { first: "[liable|bound]", second: "[|un]liable", expected: "boundun" },
     { first: "is [|never]", second: "is [|solely ]", expected: "neversolely" },
     { first: "[|un]liable", second: "[|re]liable", expected: "unreliable" },
+    { first: "[|re]seller", second: "seller[|s]", expected: "resellers" },
+    { first: "seller[|s]", second: "[|re]seller", expected: "resellers" },
+    { first: "sel[|l]ler", second: "seller[|s]", expected: "selllers" },
     { first: "[seller |]", second: "[|un]seller", expected: "un" },
     { first: "[|un]seller", second: "[seller |]", expected: "unis" },
     { first: "[24 |]", second: "[24|12]", expected: "12" },
@@ -173,6 +176,34 @@ describe("typing", () => {
     },
   );
 
+  it("after Backspaces that run on past another user's deletion leaves a mark", async () => {
+    const { cluster, alice, bob } = await openPair("Pay USD 250,000 now.\n", 20);
+    void typeKeys(alice, 15, "<<<<<<<44", 250);
+    await advanceTime(600);
+    applyChange(bob, "[250, |]");
+    await advanceTime(2 * SETTLE_MILLIS);
+    expect(cluster.log.getText()).toBe("Pay 44now.\n");
+    expect(cluster.conflicts.listMarkedTexts()).toEqual(["44now"]);
+  });
+
+  it("after Backspaces through a word to which another user has added a prefix leaves a mark", async () => {
+    const { cluster, alice, bob } = await openPair("Contoso pays.\n", 100);
+    void typeKeys(bob, 0, "re", 60);
+    await advanceTime(150);
+    void typeKeys(alice, 7, "<<<<<<<never", 60);
+    await advanceTime(2 * SETTLE_MILLIS);
+    expect(cluster.conflicts.listMarkedTexts()).toEqual(["renever"]);
+  });
+
+  it("after saved Backspaces, while another user deletes the following space, leaves a mark", async () => {
+    const { cluster, alice } = await openPair("Pay in 30 days.\n", 100);
+    void typeKeys(alice, 9, "<<43", 300);
+    await advanceTime(650);
+    cluster.appendRemoteEdit(new Delta().retain(7).delete(1));
+    await advanceTime(2 * SETTLE_MILLIS);
+    expect(cluster.conflicts.listMarkedTexts()).toEqual(["43days"]);
+  });
+
   it("where another user has just replaced the selection leaves a mark", async () => {
     const { cluster, alice, bob } = await openPair("The seller pays.\n");
     const overlaps = recordOverlaps(alice);
@@ -217,6 +248,38 @@ describe("typing", () => {
     expect(cluster.conflicts.requests).toEqual([]);
     await advanceTime(2 * SETTLE_MILLIS);
     expect(cluster.conflicts.listMarkedTexts()).toEqual(expected);
+  });
+
+  it.for([
+    { before: "re", after: "s", expected: ["reUSDs"] },
+    { before: "re", after: "ly net", expected: ["reUSDly"] },
+    { before: "in re", after: "s", expected: ["reUSDs"] },
+    { before: "net ", after: "s", expected: [] },
+    { before: "re", after: " net", expected: [] },
+  ])("$before before a word and $after after it marks $expected", async ({ before, after, expected }) => {
+    const { cluster, alice, bob } = await openPair("Pay USD now.\n", 200);
+    void typeKeys(alice, 4, before);
+    void typeKeys(bob, 7, after);
+    await advanceTime(2 * SETTLE_MILLIS);
+    expect(cluster.conflicts.listMarkedTexts()).toEqual(expected);
+  });
+
+  it("two numbers at one index leaves a mark, although a space separates them", async () => {
+    const { cluster, alice, bob } = await openPair("Pay in 30 days.\n", 20);
+    void typeKeys(alice, 7, "45 ");
+    void typeKeys(bob, 7, "60 ");
+    await advanceTime(2 * SETTLE_MILLIS);
+    expect(cluster.conflicts.listMarkedTexts()).not.toEqual([]);
+  });
+
+  it("two suffixes leaves a mark although a third user types before the word", async () => {
+    const { cluster, alice, bob } = await openPair("On 1 March.\n", 450);
+    const carol = await cluster.openDocument({ user: "carol" });
+    void typeKeys(alice, 10, "ed");
+    void typeKeys(bob, 10, "ly");
+    void typeKeys(carol, 5, "Acme ");
+    await advanceTime(2 * SETTLE_MILLIS);
+    expect(cluster.conflicts.listMarkedTexts()).toEqual(["Marchedly"]);
   });
 
   it("leaves no mark when another user corrects an earlier word of the run", async () => {
