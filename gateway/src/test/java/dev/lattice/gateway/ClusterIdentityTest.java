@@ -17,11 +17,31 @@ import dev.lattice.testkit.SimulatedProcess;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ClusterIdentityTest {
     private final GatewayFixture fixture = new GatewayFixture();
     private final SimulatedProcess startingProcess = new SimulatedProcess(fixture.simulation, "starting");
     private final Network startingNetwork = fixture.network.attachProcess(startingProcess);
+
+    @Test
+    @ExpectedToFail(
+            value = "A gateway stays in the only cluster that it reached at its start",
+            withExceptions = AssertionError.class)
+    void doesNotServeClusterOfOneSeedOnceTheOtherSeedsAnswer() {
+        startSequencer("foreign", 2);
+        fixture.network.partitionHosts("starting", "s1");
+        fixture.network.partitionHosts("starting", "s2");
+        ShardRouter router = startRouter("foreign", "s1", "s2");
+        fixture.runMillis(5_000);
+
+        fixture.network.healPartitions();
+        fixture.runMillis(10_000);
+
+        assertThat(router.isReady() && startingNetwork.getClusterIdentity().getClusterId() == 2)
+                .as("whether the gateway serves clusterId=2")
+                .isFalse();
+    }
 
     @Test
     void staysWithItsClusterWhileNoShardIsReachable() {

@@ -9,6 +9,7 @@ import dev.lattice.protocol.cluster.Revocation;
 import dev.lattice.protocol.codec.ByteChunks;
 import dev.lattice.protocol.codec.ByteReader;
 import dev.lattice.protocol.codec.DeltaCodec;
+import dev.lattice.protocol.history.Author;
 import dev.lattice.protocol.link.DocumentRequest;
 import dev.lattice.protocol.link.DocumentResponse;
 import dev.lattice.protocol.link.GatewayMessage;
@@ -65,6 +66,7 @@ public final class FakeSequencer {
     /** If set, converts whole documents off the loop, as an owner does, which therefore keeps answering probes. */
     public @Nullable Executor contentExecutor;
 
+    final List<Author> authors = new ArrayList<>();
     List<String> outlierGateways = List.of();
     List<byte[]> participants = List.of();
 
@@ -185,6 +187,9 @@ public final class FakeSequencer {
                     log.entries.size(),
                     log.content.getChecksum(),
                     DeltaCodec.encode(log.content.toDelta()));
+        } else if (request instanceof DocumentRequest.NameAuthor name) {
+            authors.add(name.author());
+            return new DocumentResponse.Committed(0);
         } else if (request instanceof DocumentRequest.ReadEntries read) {
             return readEntries(log, read);
         } else if (request instanceof DocumentRequest.SubmitEdit edit) {

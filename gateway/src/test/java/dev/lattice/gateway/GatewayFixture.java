@@ -63,6 +63,10 @@ final class GatewayFixture {
     }
 
     GatewayFixture(long seed, UserLimits limits, GatewayIdentity identity, int featureLevel) {
+        this(seed, limits, identity, featureLevel, new byte[32]);
+    }
+
+    GatewayFixture(long seed, UserLimits limits, GatewayIdentity identity, int featureLevel, byte[] resumeSecret) {
         simulation = new Simulation(seed);
         network = new SimulatedNetwork(simulation);
         firstProcess = new SimulatedProcess(simulation, "s1");
@@ -88,7 +92,7 @@ final class GatewayFixture {
                         budget,
                         new UploadStore(budget)),
                 // The owner is not a seed: the gateway must learn its address.
-                new GatewaySettings(identity, List.of("s2"), verifier, new byte[32], limits));
+                new GatewaySettings(identity, List.of("s2"), verifier, resumeSecret, limits));
         core.start();
         runMillis(300);
     }

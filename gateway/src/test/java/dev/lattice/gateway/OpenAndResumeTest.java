@@ -5,20 +5,45 @@ import static dev.lattice.gateway.GatewayFixture.selectByType;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lattice.gateway.auth.Role;
+import dev.lattice.gateway.auth.UserLimits;
 import dev.lattice.ot.Delta;
 import dev.lattice.protocol.ErrorCode;
+import dev.lattice.protocol.FeatureLevel;
 import dev.lattice.protocol.client.ServerMessage;
 import dev.lattice.protocol.link.DocumentRequest;
 import dev.lattice.protocol.link.DocumentResponse;
+import dev.lattice.protocol.link.GatewayIdentity;
 import dev.lattice.protocol.link.GatewayMessage;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class OpenAndResumeTest {
     private final GatewayFixture fixture = new GatewayFixture();
+
+    @Test
+    @ExpectedToFail(
+            value = "A resume token of the previous secret gets history_forbidden",
+            withExceptions = AssertionError.class)
+    void resumesAfterRotationOfSecret() {
+        FakeConnection previous = fixture.openEditor("alice");
+        byte[] newSecret = "n".repeat(32).getBytes(StandardCharsets.UTF_8);
+        var restarted = new GatewayFixture(
+                1, UserLimits.DEFAULT, new GatewayIdentity("gateway"), FeatureLevel.HIGHEST, newSecret);
+        restarted.first.commitInsert(GatewayFixture.DOCUMENT, "x");
+
+        FakeConnection resumed = restarted.startResume(restarted.createEditorToken("alice"), previous);
+        restarted.runMillis(50);
+
+        assertThat(resumed.closed)
+                .as("closed after messages=%s", resumed.received.messages)
+                .isFalse();
+        assertThat(resumed.received.getSeq()).isEqualTo(2);
+    }
 
     @Test
     void leavesNoGapBetweenSnapshotAndStreamWhileOthersType() {

@@ -13,10 +13,14 @@ import dev.lattice.protocol.client.ServerMessage;
 import dev.lattice.protocol.codec.DeltaCodec;
 import dev.lattice.protocol.link.DocumentRequest;
 import dev.lattice.protocol.link.DocumentResponse;
+import dev.lattice.protocol.link.GatewayMessage;
 import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Uploads, entries and snapshots that travel in parts, and continue on a later connection. */
 class TransferPartsTest {
@@ -25,6 +29,23 @@ class TransferPartsTest {
     private static final int HELD_BYTES = 20_000;
 
     private final GatewayFixture fixture = new GatewayFixture();
+
+    @Test
+    @ExpectedToFail(value = "The gateway forwards the whole edit at each resend", withExceptions = AssertionError.class)
+    void uploadIsForwardedOnceWhileItsAnswerIsPending() {
+        FakeConnection client = openClient("alice", "a");
+        fixture.first.editDelayNanos = TimeUnit.SECONDS.toNanos(6);
+        sendPart(client, 7, 0, LARGE_DELTA.length);
+
+        for (int attempt = 2; attempt <= 3; attempt++) {
+            fixture.runMillis(1_500);
+            resendUpload(client, attempt);
+        }
+        fixture.runMillis(4_000);
+
+        assertThat(listForwardedAttempts(fixture.first)).containsExactly(1L);
+        assertThat(client.received.getText()).isEqualTo(LARGE_TEXT + "hello\n");
+    }
 
     @Test
     void openedDoesNotWaitForTheFirstPartOfALargeSnapshot() {
@@ -189,6 +210,18 @@ class TransferPartsTest {
         var submit = new ClientMessage.Submit(1, 1, 1, Arrays.copyOfRange(LARGE_DELTA, offset, endOffset));
         client.sendToGateway(new ClientMessage.SubmitPart(uploadId, LARGE_DELTA.length, offset, submit));
         fixture.runMillis(50);
+    }
+
+    private void resendUpload(FakeConnection client, long attempt) {
+        client.sendToGateway(new ClientMessage.SubmitPart(
+                7, LARGE_DELTA.length, LARGE_DELTA.length, new ClientMessage.Submit(1, 1, attempt, new byte[0])));
+        fixture.runMillis(50);
+    }
+
+    private static List<Long> listForwardedAttempts(FakeSequencer owner) {
+        return GatewayFixture.selectByType(owner.messages, GatewayMessage.Submit.class).stream()
+                .map(GatewayMessage.Submit::attempt)
+                .toList();
     }
 
     private static int getUploadedBytes(FakeConnection client) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lattice.ot.Attributes;
 import dev.lattice.ot.Delta;
+import dev.lattice.ot.DeltaBuilder;
 import dev.lattice.protocol.ErrorCode;
 import dev.lattice.protocol.RestoreClientId;
 import dev.lattice.protocol.codec.DeltaCodec;
@@ -20,6 +21,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class HistoryTest {
     private static final String DOCUMENT_ID = "contract";
@@ -31,6 +33,46 @@ class HistoryTest {
     @BeforeEach
     void createDocument() {
         gateway.createDocument(DOCUMENT_ID, "Pay 100 now\n");
+    }
+
+    @Test
+    @ExpectedToFail(value = "The restore replaces the whole text", withExceptions = AssertionError.class)
+    void restorePastComponentLimitIsRefusedOrRetainsUnchangedText() {
+        String clause = "Seller is not liable. ";
+        submitEdit("alice", Delta.insertAt(0, clause + "ab".repeat(120_000) + " "));
+        for (int startIndex : new int[] {120_000, 0}) {
+            DeltaBuilder edit = Delta.builder().retain(clause.length() + startIndex);
+            IntStream.range(0, 60_000).forEach(index -> edit.retain(1).delete(1));
+            submitEdit("alice", edit.build());
+        }
+
+        DocumentResponse response = call(new DocumentRequest.ReadRestoringEdit(2, 4));
+
+        if (response instanceof DocumentResponse.Edit edit) {
+            assertThat(DeltaCodec.decode(edit.delta()).getInsertedText().indexOf(clause))
+                    .as("index of the unchanged clause in the inserted text")
+                    .isNegative();
+        } else {
+            assertThat(FakeGateway.getErrorCode(response)).isEqualTo(ErrorCode.EDIT_TOO_LARGE);
+            assertThat(call(new DocumentRequest.ReadRestoringEdit(3, 4))).isInstanceOf(DocumentResponse.Edit.class);
+        }
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A stamp under an hour ahead hides the later versions",
+            withExceptions = AssertionError.class)
+    void findsVersionByTimeAfterEntryStampedMinutesAhead() {
+        long creationMillis = fixture.process.getWallClockMillis();
+        long skewMillis = 30 * 60_000;
+        fixture.process.stepWallClock(skewMillis);
+        submitEdit("alice", Delta.insertAt(0, "a"));
+        fixture.process.stepWallClock(-skewMillis);
+        submitEdit("alice", Delta.insertAt(0, "b"));
+        fixture.runForMillis(3_000);
+
+        assertThat(call(new DocumentRequest.FindVersion(creationMillis + 2_000)))
+                .isEqualTo(new Committed(3));
     }
 
     @Test

@@ -53,7 +53,7 @@ final class SimulatedLink implements Link {
             }
             sentCount++;
             lostCount += retransmissionNanos > 0 ? 1 : 0;
-            long delayNanos = network.getExtraDelayNanos(process.getHost()) + retransmissionNanos;
+            long delayNanos = network.getRouteDelayNanos(process.getHost(), peerHost) + retransmissionNanos;
             framesInTransit.add(new Frame(bytes, network.getSimulation().getNanoTime() + delayNanos));
             unreadBytes += bytes.length;
             scheduleDelivery();
@@ -160,7 +160,11 @@ final class SimulatedLink implements Link {
         for (int index = 0; index < readCount && transmissionNanos > 0; index++) {
             network.getSimulation().schedule(transmissionNanos / readCount * index, () -> {
                 SimulatedLink receiver = peer;
-                if (receiver != null && !closed && !reset && !receiver.readingPaused && !network.isBlocked(process.getHost(), peerHost)) {
+                if (receiver != null
+                        && !closed
+                        && !reset
+                        && !receiver.readingPaused
+                        && !network.isBlocked(process.getHost(), peerHost)) {
                     receiver.process.runTask(() -> receiver.notifyListener(target -> target.onReadProgress(receiver)));
                 }
             });

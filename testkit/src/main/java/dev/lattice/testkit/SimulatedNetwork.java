@@ -46,6 +46,7 @@ public final class SimulatedNetwork {
     private final Map<String, Bottleneck> downlinks = new HashMap<>();
     private final Map<String, Listener> listeners = new HashMap<>();
     private final Map<String, Impairment> impairments = new HashMap<>();
+    private final Map<Route, Long> delayNanosByRoute = new HashMap<>();
     private final Set<Route> blockedRoutes = new HashSet<>();
     private final Set<SimulatedLink> links = new LinkedHashSet<>();
     private long minDelayNanos = 50_000;
@@ -107,6 +108,11 @@ public final class SimulatedNetwork {
     /** Delays what {@code host} sends, and loses frames of it. A lost frame blocks its link until it is retransmitted. */
     public void impairHost(String host, Duration delay, double lossProbability) {
         impairments.put(host, new Impairment(delay.toNanos(), lossProbability));
+    }
+
+    /** Delays only what {@code sourceHost} sends to {@code targetHost}. */
+    public void delayRoute(String sourceHost, String targetHost, Duration delay) {
+        delayNanosByRoute.put(new Route(sourceHost, targetHost), delay.toNanos());
     }
 
     /** Makes all connections of {@code host} share these rates. A frame arrives only as a whole, as in a browser. */
@@ -189,6 +195,10 @@ public final class SimulatedNetwork {
         bottleneck.busyUntilNanos = Math.max(bottleneck.busyUntilNanos, nowNanos)
                 + TimeUnit.SECONDS.toNanos(byteCount) / bottleneck.bytesPerSecond;
         return bottleneck.busyUntilNanos - nowNanos;
+    }
+
+    long getRouteDelayNanos(String sourceHost, String targetHost) {
+        return getExtraDelayNanos(sourceHost) + delayNanosByRoute.getOrDefault(new Route(sourceHost, targetHost), 0L);
     }
 
     long getExtraDelayNanos(String host) {

@@ -1,11 +1,13 @@
 package dev.lattice.gateway.netty;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import dev.lattice.gateway.ReceivedStream;
 import dev.lattice.gateway.auth.Role;
 import dev.lattice.ot.Delta;
 import dev.lattice.protocol.client.ClientMessage;
+import dev.lattice.protocol.client.ServerMessage;
 import dev.lattice.protocol.codec.ByteReader;
 import dev.lattice.protocol.codec.ByteWriter;
 import dev.lattice.protocol.codec.DeltaCodec;
@@ -14,9 +16,12 @@ import java.io.DataInputStream;
 import java.io.IOException;
 import java.net.Socket;
 import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class HttpStreamTest {
     private static final String DOCUMENT = "deal-42";
@@ -32,6 +37,28 @@ class HttpStreamTest {
     @AfterEach
     void stopServer() {
         fixture.close();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "The drain closes the port that the stream's requests need",
+            withExceptions = AssertionError.class)
+    void drainServesStreamUntilItsClientHasLeft() throws IOException {
+        CompletableFuture<?> stop;
+        try (var client = new StreamClient().open()) {
+            stop = CompletableFuture.runAsync(fixture.server::drainAndStop);
+            while (!client.received.messages.contains(new ServerMessage.Move())) {
+                assertThat(client.readFrame()).isTrue();
+            }
+
+            assertThatCode(() -> assertThat(client.post(1, createInsert("a")))
+                            .startsWith("HTTP/1.1 204")
+                            .doesNotContain("connection: close"))
+                    .doesNotThrowAnyException();
+            client.readThrough(2);
+            assertThat(client.received.getText()).isEqualTo("ahello\n");
+        }
+        assertThat(stop).succeedsWithin(Duration.ofSeconds(20));
     }
 
     @Test

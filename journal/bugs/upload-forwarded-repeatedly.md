@@ -1,0 +1,9 @@
+# upload-forwarded-repeatedly: one large paste delayed other documents for 21 s
+
+**Found by** a model tester, on real processes of 0.3.0. Gateways sent at most 15 Mbit/s, so one transfer of the paste took 6.2 s. Keystrokes in other documents waited 21.7 s.
+
+**Cause.** A client resends after 1, 2 and 4 s. That costs it one empty part, but `EditForwarder` sent the whole stored edit to the owner each time.
+
+**Test.** `TransferPartsTest.uploadIsForwardedOnceWhileItsAnswerIsPending`.
+
+**Open.**

@@ -1,0 +1,9 @@
+# warmup-during-outage: a sequencer warmed up while unserved shards waited for it
+
+**Found by** a model tester, on real processes of 0.3.0. All three sequencers lost power, and the third started last. Documents were served 17 to 18.5 s after its start, against 7.4 s without a warm-up.
+
+**Cause.** `OutageDetector` checked only that the other replicas answer. After a power loss they answer, but are unverified and form no quorum.
+
+**Test.** `OutageDetectorTest.sequencerIsAwaitedIfItsPeersAreUnverified`.
+
+**Open.**

@@ -1,0 +1,88 @@
+package dev.lattice.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.lattice.protocol.FeatureLevel;
+import dev.lattice.protocol.cluster.MetadataTable;
+import dev.lattice.protocol.cluster.RevocationBucket;
+import dev.lattice.protocol.cluster.StoredRevocation;
+import dev.lattice.simulation.cluster.SequencerHost;
+import dev.lattice.simulation.workload.Editor;
+import dev.lattice.simulation.workload.Workload;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** How the links between sequencers and gateways delay typists. */
+class GatewayLinkTest {
+    private static final Duration MAX_WAIT = Duration.ofMillis(200);
+
+    private final ScheduleContext context = new ScheduleContext(1);
+    private final ClusterRun run = new ClusterRun(
+            context,
+            ScheduleSettings.pickRealisticSettings(
+                    context.getRandom(), new Deployment(1, false, FeatureLevel.HIGHEST), 3, 4));
+
+    @BeforeEach
+    void startCluster() {
+        run.start();
+        run.workload.stopRequests();
+        run.runFor(Duration.ofSeconds(5));
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "Neither end of one slow link is degraded, so its typists stay",
+            withExceptions = AssertionError.class)
+    void typistAvoidsSlowLinkFromOwnerToItsGateway() {
+        Editor editor = run.workload.getEditors().get(0);
+        String owner = run.cluster.getRecord(Workload.getDocumentId(0)).owner();
+
+        run.cluster.getNetwork().delayRoute(owner, editor.getGatewayName(), Duration.ofMillis(400));
+        run.runFor(Duration.ofSeconds(10));
+
+        assertThat(measureLongestWait(List.of(editor), () -> false)).isLessThan(MAX_WAIT);
+    }
+
+    /** Four links at 100 Mbit/s take as long as 40 at 1 Gbit/s. */
+    @Test
+    @ExpectedToFail(
+            value = "Each new link carries the whole table, which delays the other links",
+            withExceptions = AssertionError.class)
+    void sequencerRestartWithManyRevocationsDelaysNoTypist() {
+        IntStream.range(0, 25_000)
+                .mapToObj(index -> new StoredRevocation("u".repeat(250) + index, "deal", 1, StoredRevocation.OPERATOR))
+                .collect(Collectors.groupingBy(stored -> RevocationBucket.createKey(stored.toRevocation())))
+                .forEach((key, bucket) -> run.cluster
+                        .getCoordinator()
+                        .putRecord(MetadataTable.REVOCATIONS, key, new RevocationBucket(bucket)));
+        run.runFor(Duration.ofSeconds(5));
+
+        for (SequencerHost host : run.cluster.getSequencers()) {
+            run.cluster.getNetwork().limitBandwidth(host.getName(), 12_500_000, 12_500_000);
+            host.stop();
+            host.start();
+            assertThat(measureLongestWait(run.workload.getEditors(), host::isReady))
+                    .isLessThan(MAX_WAIT);
+        }
+        assertThat(measureLongestWait(run.workload.getEditors(), () -> false)).isLessThan(MAX_WAIT);
+    }
+
+    /** Runs the cluster for 15 s, or until {@code isDone}. */
+    private Duration measureLongestWait(List<Editor> editors, BooleanSupplier isDone) {
+        long maxWaitNanos = 0;
+        for (int step = 0; step < 1_500 && !isDone.getAsBoolean(); step++) {
+            run.runFor(Duration.ofMillis(10));
+            for (Editor editor : editors) {
+                long nowNanos = context.getNanoTime();
+                maxWaitNanos = Math.max(maxWaitNanos, nowNanos - Math.min(nowNanos, editor.getOutstandingSinceNanos()));
+            }
+        }
+        return Duration.ofNanos(maxWaitNanos);
+    }
+}
