@@ -9,6 +9,9 @@ restoration. One keystroke can be such a word. If it matched the last word, the 
 ever omitted. Otherwise both stay, and a pending undo is marked if they have a word in common. Equal text can still be chance, as the `5` of `500` beside a restored `5`, so
 it is marked if its author types on at its end. Equal text beside a deletion that is itself pending is an addition, and stays.
 
+A restore changes only what differs, so it may retain parts of a replacement, such as its full stop. The first version of this fix doubled such a sentence, which a browser test showed.
+The undo of a replacement now does nothing where a restore has made the passage read as before. If the undo is already pending, the text is doubled and marked.
+
 **Rejected.** Marking every insert beside a pending undo would mark a whole contract after an offline select-all, key and undo.
 
 **Test.** `web/client/test/unit/restored-text.test.ts`, whose property test tags each character through a link attribute, over a vocabulary of five words.

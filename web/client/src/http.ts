@@ -152,9 +152,12 @@ async function probeGateway(
   const endMillis = performance.now() + maxMillis;
   while (performance.now() + PROBE_INTERVAL_MILLIS < endMillis) {
     await waitForDelay(PROBE_INTERVAL_MILLIS, signal);
-    const response = await fetch(probeUrl, { method: "HEAD", mode: "no-cors", cache: "no-store", signal }).catch(
-      () => null,
-    );
+    const response = await fetch(probeUrl, {
+      method: "HEAD",
+      mode: "no-cors",
+      cache: "no-store",
+      signal: AbortSignal.any([signal]),
+    }).catch(() => null);
     if (response !== null && !signal.aborted) onAnswer();
   }
 }

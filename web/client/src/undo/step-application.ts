@@ -91,6 +91,8 @@ function removeDuplicates(
   const result: Span[] = [];
   const isRestored = (span: Span) => span.deletedRuns !== null && span.toggles.includes(step);
   const getDeletedText = (group: Span[]) => getRunText(group.flatMap((span) => span.deletedRuns ?? []));
+  /** The end of the last passage in which the restore of a version has reverted a replacement. */
+  let revertedEnd = 0;
   for (let spanIndex = 0, index = 0; spanIndex < spans.length;) {
     // Of the tombstones at one index, only the first has a length.
     const first = spans[spanIndex++]!;
@@ -99,7 +101,13 @@ function removeDuplicates(
     const restored = group.filter(isRestored);
     const start = index;
     index += first.length;
+    if (first.deletedRuns === null && index <= revertedEnd) {
+      group[0]!.toggles = first.toggles.filter((other) => other !== step);
+    }
     if (restored.length > 0) {
+      const text = getDeletedText(restored);
+      const passageStart = first.deletedRuns === null ? index : start;
+      const passageEnd = passageStart + text.length;
       let { interference } = first;
       const hasOtherText = first.deletedRuns !== null && first.length > 0 && hasInterference(interference, step);
       const otherText = hasOtherText ? getRunText(readCopy(start, index)) : "";
@@ -107,9 +115,16 @@ function removeDuplicates(
       // Several steps may have deleted what the other user has restored at once.
       if (hasOtherText && otherText === getDeletedText(group)) interference = { ...interference!, isRestore: true };
       if (first.deletedRuns !== null) group[0]!.length = 0;
-      if (hasOtherText && restoresText(otherText, getDeletedText(restored), interference!.isRestore)) {
+      if (hasOtherText && restoresText(otherText, text, interference!.isRestore)) {
         group = group.filter((span) => !isRestored(span));
         if (typist !== null) substitutes.push({ user: typist, start, end: index });
+      } else if (
+        hasVersionRestore(spans, spanIndex, passageEnd - index, step, hasOtherText && interference!.isRestore) &&
+        restoresText(getRunText(readCopy(passageStart, passageEnd + 1)), text, true)
+      ) {
+        // That restore has retained the parts of the replacement that equal the deleted text.
+        group = group.filter((span) => !isRestored(span));
+        revertedEnd = passageEnd;
       } else {
         const replacement = [first, spans[spanIndex]!].filter(
           (span) => !isRestored(span) && span.toggles.includes(step),
@@ -130,6 +145,26 @@ function removeDuplicates(
     for (const span of group) result.push(span);
   }
   return result;
+}
+
+/**
+ * Returns whether the restore of a version has written beside text of `step`, within `length` from `spans[firstIndex]`.
+ *
+ * @param followsRestore whether it has written directly before that span
+ */
+function hasVersionRestore(
+  spans: readonly Span[],
+  firstIndex: number,
+  length: number,
+  step: Step,
+  followsRestore: boolean,
+): boolean {
+  for (let spanIndex = firstIndex, offset = 0; offset < length; offset += spans[spanIndex++]!.length) {
+    const { toggles, adjacentInsert } = spans[spanIndex]!;
+    const touchesRestore = followsRestore || (adjacentInsert?.isRestore && hasInterference(adjacentInsert, step));
+    if (toggles.includes(step) && touchesRestore) return true;
+  }
+  return false;
 }
 
 /** Returns the attributes that `step` sets on `span`, and records their inverse there. */

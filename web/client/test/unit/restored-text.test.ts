@@ -1,6 +1,6 @@
 import { describe, expect, it } from "vitest";
 import { Delta } from "../../src/delta/delta.js";
-import { applyChange, openPair, SETTLE_MILLIS, typeKeys } from "../support/conflict-pairs.js";
+import { applyChange, openPair, parseEdit, SETTLE_MILLIS, typeKeys } from "../support/conflict-pairs.js";
 import { advanceTime, useFakeTimers, type FakeCluster } from "../support/fake-cluster.js";
 import { RandomEdits } from "../support/random-edits.js";
 
@@ -65,6 +65,24 @@ it.for([
   alice.undo();
   const [text, marks] = await readOutcome(cluster);
   expect([text, marks.length > 0]).toEqual([expect.stringContaining(expected), isMarked]);
+});
+
+it.for([
+  { replacement: "No fee is due.", restore: "[No fee is due|The buyer pays]" },
+  { replacement: "The agent pays.", restore: "[agent|buyer]" },
+  { replacement: "A buyer signs!", restore: "[A|The] buyer [signs!|pays.]" },
+  { replacement: "The buyer never pays.", restore: "[never |]" },
+  { replacement: "The agent", restore: "[agent|end]", expected: "Fees\nThe buyer pays.end\n" },
+])("the undo of $replacement after a restore that retains a part of it", async ({ replacement, restore, expected }) => {
+  const original = "Fees\nThe buyer pays.\n";
+  const { cluster, alice } = await openPair(original);
+  applyChange(alice, `[The buyer pays.|${replacement}]`);
+  await advanceTime(SETTLE_MILLIS);
+  cluster.appendRemoteEdit(parseEdit(cluster.log.getText(), restore), "restore:1");
+  await advanceTime(SETTLE_MILLIS);
+  alice.undo();
+  const [text, marks] = await readOutcome(cluster);
+  expect([text, marks.length > 0]).toEqual([expected ?? original, expected !== undefined]);
 });
 
 it("an undo is marked if it finds its text typed by another user, who then types on", async () => {
