@@ -35,13 +35,14 @@ public final class RestoringEdit {
         return restore.invertChanges(restore.findNetChanges(comparison.composeEdits()));
     }
 
-    /** Returns the {@link NetDifference}, without the characters of its words that {@code edits} retain. */
+    /** Returns the {@link NetDifference} and its {@link ChanceMatches}, without the characters that {@code edits} retain. */
     ChangeList findNetChanges(ChangeList edits) {
         List<Hunk> ranges = edits.listRetainedRanges(earlier.getText().length(), meter);
         var changes = new ChangeList(1);
         int earlierIndex = 0;
         int firstRangeIndex = 0;
-        for (Hunk hunk : NetDifference.findHunks(earlier.getText(), later.getText(), ranges, meter)) {
+        List<Hunk> hunks = NetDifference.findHunks(earlier.getText(), later.getText(), ranges, meter);
+        for (Hunk hunk : ChanceMatches.extendHunks(earlier.getText(), later.getText(), hunks, ranges)) {
             changes.addSpan(ChangeList.RETAIN, NO_AUTHOR, hunk.earlierStart() - earlierIndex);
             earlierIndex = hunk.earlierStart();
             int laterIndex = hunk.laterStart();
