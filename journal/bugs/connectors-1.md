@@ -15,6 +15,8 @@ If an attempt's outcome is unknown and the next is refused for its token or its 
 | Store outcomes under the document's keys | Dropped while designing: the document may not exist, an upload's expiry would erase them, and a backup would take them for a document |
 | Store them beside the shard's upload index | Chosen. Shard copies carry them and backups do not |
 
+A second model tester found that a repeated creation of over 512 KiB still got 409, because its first part was refused. The gateway now sends the completion in that case.
+
 **Tests.** `KeyedRequestTest`, `RetriedWriteTest`, and two in the SDK's `http.test.ts`. Without the lookup, a refused deletion deletes the new document and a delayed name wins.
 
 **Cost.** Such a write waits for its document's pending commits and for one lookup, and a refusal for a commit; the time was not measured. Each name and refusal keeps a row permanently.

@@ -47,6 +47,16 @@ class RetriedWriteTest {
     }
 
     @Test
+    void letsOwnerRecognizeRepeatedCreationInParts() {
+        var exists = new DocumentResponse.Failure(ErrorCode.DOCUMENT_EXISTS, "exists", 0);
+        fixture.first.forcedResponses.addAll(List.of(exists, exists, new DocumentResponse.Committed(1)));
+
+        assertThat(sendRequest("alice", "PUT", "", "{\"text\":\"" + "x".repeat(600_000) + "\"}", "a"))
+                .isEqualTo(201);
+        assertThat(fixture.first.requests).hasAtLeastOneElementOfType(DocumentRequest.CreateFromParts.class);
+    }
+
+    @Test
     void retransmitsWriteUnderItsFirstKey() {
         fixture.first.forcedResponses.add(new DocumentResponse.Failure(ErrorCode.UNAVAILABLE, "quorum", 0));
 

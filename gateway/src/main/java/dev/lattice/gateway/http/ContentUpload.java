@@ -1,5 +1,6 @@
 package dev.lattice.gateway.http;
 
+import dev.lattice.protocol.ErrorCode;
 import dev.lattice.protocol.StagedContent;
 import dev.lattice.protocol.codec.ByteChunks;
 import dev.lattice.protocol.codec.Sha256;
@@ -49,6 +50,11 @@ final class ContentUpload {
         return CompletableFuture.allOf(IntStream.range(0, WINDOW_PART_COUNT)
                         .mapToObj(lane -> sendRemainingParts())
                         .toArray(CompletableFuture[]::new))
+                .exceptionallyCompose(failure ->
+                        // Only the completion can tell whether this is a repetition of the request that created it.
+                        HttpApi.toRefusal(failure).getCode() == ErrorCode.DOCUMENT_EXISTS
+                                ? CompletableFuture.completedFuture(null)
+                                : CompletableFuture.failedFuture(failure))
                 .thenCompose(done -> call.requestBusyOwner(completion, Committed.class));
     }
 
