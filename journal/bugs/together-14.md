@@ -1,5 +1,8 @@
 # together-14: after her own Enter, a user typed in another user's new line
 
-A model tester found it on `672cf1ba`, with real processes. The newline counted as her typing run, so her caret stayed before the whole line that he added at its index. A caret now moves after inserted whole lines in any case.
+A model tester found it on `672cf1ba`, with real processes. The newline counted as her typing run, so her caret stayed before the whole line that he added at its index. A caret now moves after inserted whole lines.
 
 **Test.** The editor's `remote-edits-and-view.test.ts`; without the fix it saves `Now Clause`.
+
+**Failed attempt.** The first version also moved after a bare newline. A second model tester showed that two concurrent Enters at one index then put both carets in one line, where the clauses fused. The two deltas are equal, so time decides:
+within 2 s of a local edit, or while one is unsaved, a caret stays before bare newlines, as in 0.3.0. The same file tests that.

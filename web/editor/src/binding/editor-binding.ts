@@ -25,6 +25,8 @@ import { isTyping, UndoGrouping } from "./undo-grouping.js";
 
 /** A hidden tab gets no animation frames, so a buffer of this many edits is rendered without one. */
 const MAX_BUFFERED_EDITS = 500;
+/** A remote edit within this time of a local one may have been made without it. */
+const CONCURRENCY_MILLIS = 2000;
 
 type UpdateListener = (transactions: readonly Transaction[]) => void;
 
@@ -59,6 +61,7 @@ export class EditorBinding {
   /** The buffered changes one by one, or null once a local edit or a partial rendering has transformed them. */
   #undisplayedChanges: Change[] | null = [];
   #frameRequestId: number | null = null;
+  #lastEditMillis = 0;
 
   constructor(container: HTMLElement, liveDocument: LatticeDocument, options: BindingOptions) {
     this.#liveDocument = liveDocument;
@@ -151,6 +154,7 @@ export class EditorBinding {
     const edit = composeDeltas(transactions.map(convertTransformToDelta));
     const hasEdit = edit.ops.length > 0;
     if (hasEdit && !this.#runEditOperation(() => this.#submitEdit(edit, rootTransaction))) return;
+    if (hasEdit) this.#lastEditMillis = rootTransaction.time;
     const hasMovedSelection = !state.selection.eq(this.view.state.selection);
     const hasChangedLineCount = state.doc.childCount !== this.view.state.doc.childCount;
     this.#updateState(state, transactions);
@@ -245,7 +249,14 @@ export class EditorBinding {
   #renderEdit(delta: Delta): void {
     this.#forgetUndisplayedChanges();
     if (delta.ops.length === 0) return;
-    const transaction = createRemoteTransaction(this.view.state, delta, (index) => this.#followsOwnTyping(index));
+    const mayBeConcurrent =
+      this.#liveDocument.status !== "saved" || Date.now() - this.#lastEditMillis < CONCURRENCY_MILLIS;
+    const transaction = createRemoteTransaction(
+      this.view.state,
+      delta,
+      (index) => this.#followsOwnTyping(index),
+      mayBeConcurrent,
+    );
     transaction.setMeta(CATCHES_UP, !this.view.composing);
     preserveVisibleText(this.view, transaction, () => this.#applyWithoutSubmitting(transaction));
     // The SDK keeps the published selection before remote inserts, so it must hear of an end that moved after one.

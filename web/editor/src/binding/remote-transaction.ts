@@ -10,11 +10,13 @@ export const CATCHES_UP = "latticeCatchesUp";
  * Returns the transaction that applies remote edits and maps the selection through them.
  *
  * @param followsOwnTyping takes an index after `delta`
+ * @param mayBeConcurrent whether the authors of `delta` may not have seen the last local edit
  */
 export function createRemoteTransaction(
   state: EditorState,
   delta: Delta,
   followsOwnTyping: (index: number) => boolean,
+  mayBeConcurrent = false,
 ): Transaction {
   const transaction = state.tr;
   applyDelta(transaction, delta);
@@ -26,10 +28,16 @@ export function createRemoteTransaction(
     // its own run. Any other moves after it, or its next key would land inside the other user's run.
     const indexBeforeInsert = mapPosition(selection.to, true);
     const indexAfterInsert = mapPosition(selection.to, false);
-    // Whole lines are inserted above the caret's line, even if its own Enter began that line.
-    const staysBefore =
-      followsOwnTyping(indexBeforeInsert) &&
-      !(isLineStart(transaction.doc, indexBeforeInsert) && isLineStart(transaction.doc, indexAfterInsert));
+    // Whole lines are inserted above the caret's line, even if its own Enter began that line. A concurrent Enter at the
+    // same index starts a line below it instead.
+    const [start, end] = [indexBeforeInsert, indexAfterInsert].map((index) =>
+      convertIndexToPosition(transaction.doc, index),
+    );
+    const addsLinesAbove =
+      isLineStart(transaction.doc, indexBeforeInsert) &&
+      isLineStart(transaction.doc, indexAfterInsert) &&
+      !(mayBeConcurrent && transaction.doc.textBetween(start!, end!) === "");
+    const staysBefore = followsOwnTyping(indexBeforeInsert) && !addsLinesAbove;
     const toIndex = !selection.empty || staysBefore ? indexBeforeInsert : indexAfterInsert;
     const to = convertIndexToPosition(transaction.doc, toIndex);
     const from = selection.empty

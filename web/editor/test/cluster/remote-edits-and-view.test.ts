@@ -17,6 +17,29 @@ test("after its own Enter, a caret stays with its line when another user adds on
   await scenario.expectConvergence(editor, "Heading\nClause\nNow The Seller\nEnd\n");
 });
 
+test.for([
+  { index: 7, expected: "Second.\nAlice\nBob\n" },
+  { index: 3, expected: "Sec\nAlice\nBobond.\n" },
+])("two users who press Enter at index $index get a line each", async ({ index, expected }, { scenario }) => {
+  const { editor, remote } = await scenario.start("Second.\n");
+  await editor.select(index);
+  // With the page's clock stopped, the two keys are simultaneous on a machine of any speed.
+  await editor.page.evaluate(() => {
+    const nowMillis = Date.now();
+    Date.now = () => nowMillis;
+  });
+  await editor.press("Enter");
+  await expect.poll(() => remote.getLength(), POLL_OPTIONS).toBe(9);
+  await remote.submit(new Delta().retain(index + 1).insert("\n"));
+  await editor.waitForText(remote.getText());
+  await remote.submit(new Delta().retain(index + 2).insert("Bob"));
+  await editor.waitForText(remote.getText());
+
+  await editor.type("Alice");
+
+  await scenario.expectConvergence(editor, expected);
+});
+
 test("other users see a selection without the text that is typed at its start", async ({ scenario }) => {
   const { editor, remote } = await scenario.start("shall deliver goods\n");
   const getSelection = () => remote.getParticipants().find(({ user }) => user === "alice")?.selection;
