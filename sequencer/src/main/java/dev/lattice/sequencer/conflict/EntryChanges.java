@@ -6,10 +6,11 @@ import dev.lattice.protocol.RestoreClientId;
 import dev.lattice.protocol.codec.DeltaCodec;
 import dev.lattice.runtime.budget.CostMeter;
 import dev.lattice.runtime.budget.Job;
+import dev.lattice.sequencer.store.DocumentReader;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.function.Predicate;
-import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** One entry, indexed so that a mark visits only the changes at its passage. Indexes are in the version before it. */
 final class EntryChanges {
@@ -36,11 +37,16 @@ final class EntryChanges {
     /** Element {@code n} is the length change of the first {@code n} changes. */
     private final int[] offsets;
 
-    private final Supplier<DocumentText> readBase;
+    private final DocumentReader reader;
+    private final VersionCursor versions;
+    private final long seq;
     private final IdentityHashMap<TextChange, String> deletedTexts = new IdentityHashMap<>(1);
+    private @Nullable RecentPastes recentPastes;
 
-    EntryChanges(Entry entry, Supplier<DocumentText> readBase) {
-        this.readBase = readBase;
+    EntryChanges(DocumentReader reader, VersionCursor versions, long seq, Entry entry) {
+        this.reader = reader;
+        this.versions = versions;
+        this.seq = seq;
         user = entry.user();
         restoredSeq = RestoreClientId.parseClientId(entry.clientId())
                 .map(RestoreClientId::seq)
@@ -89,7 +95,16 @@ final class EntryChanges {
 
     /** Returns the version before the entry. Blocks. */
     DocumentText readBase() {
-        return readBase.get();
+        return versions.readVersion(reader, seq - 1);
+    }
+
+    /** Returns the earlier pastes of this entry's user, in the version after it. Blocks. */
+    RecentPastes readRecentPastes() {
+        if (recentPastes == null) {
+            recentPastes =
+                    new RecentPastes(reader, user, seq, new CostMeter(Job.createUnmetered(user), MIN_COST_LIMIT));
+        }
+        return recentPastes;
     }
 
     /** Blocks. */

@@ -468,6 +468,14 @@ final class Mark {
                 moveMark(passage, markedMatch, marked, true);
                 return;
             }
+            // Where the passage is one side's wording, as after two moves, deleting one copy is a resolution.
+            if (match == null
+                    && deletion != null
+                    && deletion.text().isEmpty()
+                    && passage.wasOpen()
+                    && !wordingTexts.contains(passage.text())) {
+                match = search.entry().readRecentPastes().findCopy(passage, search.entry().meter);
+            }
         } catch (CostMeter.TooCostlyException exception) {
             match = search.coverInserts();
         }

@@ -21,7 +21,7 @@ final class MarkReplay {
         long firstSeq = marks.stream().mapToLong(mark -> mark.seq).min().orElse(lastSeq);
         readTexts(reader, versions, marks, firstSeq);
         reader.visitEntries(firstSeq, lastSeq, (seq, entry) -> {
-            applyEntry(marks, seq, new EntryChanges(entry, () -> versions.readVersion(reader, seq - 1)));
+            applyEntry(marks, seq, new EntryChanges(reader, versions, seq, entry));
             readTexts(reader, versions, marks, seq);
             return true;
         });

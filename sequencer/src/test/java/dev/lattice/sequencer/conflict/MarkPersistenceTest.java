@@ -14,7 +14,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a table still knows of a mark after a reload. */
 class MarkPersistenceTest {
@@ -126,7 +125,6 @@ class MarkPersistenceTest {
     }
 
     @Test
-    @ExpectedToFail(value = "The copy stays unmarked", withExceptions = AssertionError.class)
     void followsAClauseThatIsPastedBeforeItIsDeleted() {
         addMarks(List.of(createMark(7, 4, 10)));
         fixture.logEdit("alice", Delta.insertAt(14, "\nPay 300500 now"));
