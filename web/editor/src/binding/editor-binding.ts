@@ -141,11 +141,10 @@ export class EditorBinding {
       if (!view.hasFocus()) return true;
       return event.inputType === "historyUndo" ? undo() : redo();
     };
-    const compositionend = () => this.#undoGrouping.handleCompositionEnd();
     const compositionstart = () => this.#undoGrouping.handleCompositionStart();
     return [
       keymap({ "Mod-z": undo, "Mod-Shift-z": redo, "Mod-y": redo }),
-      new Plugin({ props: { handleDOMEvents: { beforeinput, compositionstart, compositionend } } }),
+      new Plugin({ props: { handleDOMEvents: { beforeinput, compositionstart } } }),
     ];
   }
 

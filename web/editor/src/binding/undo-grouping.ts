@@ -12,16 +12,11 @@ export function isTyping(transaction: Transaction): boolean {
 export class UndoGrouping {
   #previous: { isTyping: boolean; compositionId: unknown } = { isTyping: false, compositionId: undefined };
 
-  /** The edits since the running composition began, or null without one. */
-  #compositionEditCount: number | null = null;
+  #editCountSinceCompositionStart = Infinity;
 
   /** ProseMirror then deletes a selection of several lines, in a transaction without the composition's ID. */
   handleCompositionStart(): void {
-    this.#compositionEditCount = 0;
-  }
-
-  handleCompositionEnd(): void {
-    this.#compositionEditCount = null;
+    this.#editCountSinceCompositionStart = 0;
   }
 
   /** `replacesSelection` is whether a range was selected before `transaction`. */
@@ -29,8 +24,8 @@ export class UndoGrouping {
     const previous = this.#previous;
     const compositionId: unknown = transaction.getMeta("composition");
     this.#previous = { isTyping: isTyping(transaction), compositionId };
-    if (this.#compositionEditCount !== null && this.#compositionEditCount++ > 0 && previous.compositionId === undefined)
-      return "extend";
+    const isSecondEdit = ++this.#editCountSinceCompositionStart === 2;
+    if (isSecondEdit && compositionId !== undefined && previous.compositionId === undefined) return "extend";
     if (compositionId !== previous.compositionId) return "step";
     if (compositionId !== undefined) return "extend";
     return previous.isTyping && this.#previous.isTyping && !replacesSelection ? "merge" : "step";
