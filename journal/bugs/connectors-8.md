@@ -6,4 +6,6 @@
 
 **Test.** `HttpStreamTest.drainServesStreamUntilItsClientHasLeft`.
 
-**Open.**
+**Fix.** The port closes once the last HTTP stream has left, and requests for a stream keep their connection.
+
+**Cost.** Until then, a new client gets `unavailable` instead of a refused connection. `/readyz` fails from the start of the drain.

@@ -6,4 +6,6 @@
 
 **Test.** `TransferPartsTest.uploadIsForwardedOnceWhileItsAnswerIsPending`.
 
-**Open.**
+**Fix.** A connection forwards an upload again only after the owner's `RESEND`, or after a `RESET`. That `RESEND` gets the client's latest attempt, which would otherwise ignore it. A client that reconnects still causes another transfer.
+
+Refusing a resend while the link is unwritable was rejected (reasoned, not built): the link is writable before the edit commits, so a second copy would still follow.

@@ -6,4 +6,6 @@
 
 **Test.** `OutageDetectorTest.sequencerIsAwaitedIfItsPeersAreUnverified`.
 
-**Open.**
+**Fix.** The warm-up also ends if a peer's status lists a shared shard as unverified.
+
+**Cost.** One more table read for each check. A status is up to 2 s old, so a node that starts just after its peer was verified may skip the warm-up.

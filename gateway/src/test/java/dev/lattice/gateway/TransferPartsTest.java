@@ -14,13 +14,13 @@ import dev.lattice.protocol.codec.DeltaCodec;
 import dev.lattice.protocol.link.DocumentRequest;
 import dev.lattice.protocol.link.DocumentResponse;
 import dev.lattice.protocol.link.GatewayMessage;
+import dev.lattice.protocol.link.OwnerMessage;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Uploads, entries and snapshots that travel in parts, and continue on a later connection. */
 class TransferPartsTest {
@@ -31,7 +31,38 @@ class TransferPartsTest {
     private final GatewayFixture fixture = new GatewayFixture();
 
     @Test
-    @ExpectedToFail(value = "The gateway forwards the whole edit at each resend", withExceptions = AssertionError.class)
+    void refusalOfUploadAnswersLatestAttemptAndPermitsAnotherCopy() {
+        FakeConnection client = openClient("alice", "a");
+        fixture.first.editDelayNanos = TimeUnit.HOURS.toNanos(1);
+        sendPart(client, 7, 0, LARGE_DELTA.length);
+        resendUpload(client, 2);
+        long connectionId = GatewayFixture.selectByType(fixture.first.messages, GatewayMessage.Submit.class)
+                .get(0)
+                .connectionId();
+
+        fixture.first.publish(DOCUMENT, id -> new OwnerMessage.Resend(id, connectionId, 1, 0, 10));
+        fixture.runMillis(50);
+        resendUpload(client, 3);
+
+        assertThat(client.received.getAll(ServerMessage.Resend.class))
+                .containsExactly(new ServerMessage.Resend(2, 0, 10));
+        assertThat(listForwardedAttempts(fixture.first)).containsExactly(1L, 3L);
+    }
+
+    @Test
+    void uploadIsForwardedAgainToNextOwner() {
+        FakeConnection client = openClient("alice", "a");
+        fixture.first.editDelayNanos = TimeUnit.HOURS.toNanos(1);
+        sendPart(client, 7, 0, LARGE_DELTA.length);
+
+        fixture.second.announceOwner(2, "s2");
+        fixture.runMillis(300);
+        resendUpload(client, 2);
+
+        assertThat(fixture.getStoredText()).isEqualTo(LARGE_TEXT + "hello\n");
+    }
+
+    @Test
     void uploadIsForwardedOnceWhileItsAnswerIsPending() {
         FakeConnection client = openClient("alice", "a");
         fixture.first.editDelayNanos = TimeUnit.SECONDS.toNanos(6);

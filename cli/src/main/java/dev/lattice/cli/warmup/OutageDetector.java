@@ -49,7 +49,7 @@ public abstract class OutageDetector implements AutoCloseable {
     }
 
     /**
-     * A sequencer is awaited if another replica of one of its shards is down too, which leaves no majority.
+     * A sequencer is awaited if another replica of one of its shards is down too or unverified, which leaves no majority.
      *
      * @param hasReplicas whether it has run before; if not, coordinators that are down belong to a new cluster
      */
@@ -76,10 +76,20 @@ public abstract class OutageDetector implements AutoCloseable {
                             .map(node -> node.address())
                             .toList();
                     return shards.stream().anyMatch(shard -> shard.replicas().size() < ClusterView.REPLICATION_FACTOR)
+                            || hasUnverifiedPeer(shards)
                             || countGateways(peerAddresses).contains(OptionalInt.empty());
                 } catch (AdminException exception) {
                     return hasReplicas;
                 }
+            }
+
+            private boolean hasUnverifiedPeer(List<ShardRecord> shards) {
+                return admin.readTable(MetadataTable.STATUSES).values().stream()
+                        .map(Versioned::value)
+                        .filter(status -> !status.nodeId().equals(nodeId))
+                        .anyMatch(status -> shards.stream()
+                                .anyMatch(shard -> shard.replicas().contains(status.nodeId())
+                                        && status.unverifiedShards().contains(shard.shard())));
             }
 
             @Override

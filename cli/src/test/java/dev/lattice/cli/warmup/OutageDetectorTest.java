@@ -14,11 +14,9 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class OutageDetectorTest {
     @Test
-    @ExpectedToFail(value = "Peers that answer count as a quorum", withExceptions = AssertionError.class)
     void sequencerIsAwaitedIfItsPeersAreUnverified(@TempDir Path directory) throws IOException, InterruptedException {
         try (var testCluster = new TestCluster(directory, 1, 4)) {
             LocalCluster cluster = testCluster.getCluster();

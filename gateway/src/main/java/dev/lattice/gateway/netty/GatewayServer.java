@@ -24,6 +24,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** A gateway on real sockets: one port, and an independent {@link GatewayCore} on each event loop. */
@@ -78,22 +79,27 @@ public final class GatewayServer implements AutoCloseable {
                 && readyCores.size() == config.eventLoopCount();
     }
 
-    /** Refuses new connections, moves the clients to other gateways, finishes HTTP requests, and stops. Blocks until then. */
+    /** Moves the clients to other gateways, finishes HTTP requests, and stops. Blocks until then. */
     public void drainAndStop() {
         stopping = true;
+        // The client of an HTTP stream may need a new connection for any message.
+        workers.get(0).httpStreams().runWhenEmpty(serverChannel::close);
+        runOnWorkers(
+                (worker, onDone) -> worker.core().drain(config.drainDuration().toNanos(), onDone));
         serverChannel.close().awaitUninterruptibly();
-        var drains = new ArrayList<CompletableFuture<?>>();
-        for (Worker worker : workers) {
-            var drain = new CompletableFuture<Boolean>();
-            drains.add(drain);
-            worker.loop()
-                    .execute(() -> worker.core()
-                            .drain(
-                                    config.drainDuration().toNanos(),
-                                    () -> worker.api().runWhenIdle(() -> drain.complete(true))));
-        }
-        drains.forEach(CompletableFuture::join);
+        runOnWorkers((worker, onDone) -> worker.api().runWhenIdle(onDone));
         close();
+    }
+
+    /** Starts {@code task} on each worker's loop, and blocks until each has run its callback. */
+    private void runOnWorkers(BiConsumer<Worker, Runnable> task) {
+        var completions = new ArrayList<CompletableFuture<?>>();
+        for (Worker worker : workers) {
+            var completion = new CompletableFuture<Boolean>();
+            completions.add(completion);
+            worker.loop().execute(() -> task.accept(worker, () -> completion.complete(true)));
+        }
+        completions.forEach(CompletableFuture::join);
     }
 
     /** Stops at once, and drops every connection. */

@@ -247,7 +247,7 @@ final class HttpExchange {
         boolean keepAlive = HttpUtil.isKeepAlive(head)
                 && head.decoderResult().isSuccess()
                 && (admission != null || !HttpUtil.is100ContinueExpected(head))
-                && !worker.core().isDraining();
+                && (!worker.core().isDraining() || path.equals(HttpStreams.MESSAGES_PATH));
         connection.sendResponse(createResponseHead(response, keepAlive), response.body(), keepAlive);
     }
 

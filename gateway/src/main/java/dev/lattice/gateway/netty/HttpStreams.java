@@ -13,6 +13,7 @@ import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Finds the {@link HttpStream} of a request for {@link #MESSAGES_PATH}, which may arrive on any event loop. Thread-safe. */
 final class HttpStreams {
@@ -20,6 +21,7 @@ final class HttpStreams {
 
     private final String gatewayId;
     private final Map<String, HttpStream> streamsByKey = new ConcurrentHashMap<>();
+    private @Nullable Runnable onEmpty;
 
     HttpStreams(String gatewayId, MeterRegistry registry) {
         this.gatewayId = gatewayId;
@@ -35,8 +37,19 @@ final class HttpStreams {
         return key;
     }
 
-    void removeStream(String key) {
+    synchronized void removeStream(String key) {
         streamsByKey.remove(key);
+        if (onEmpty != null) {
+            runWhenEmpty(onEmpty);
+        }
+    }
+
+    /** Runs {@code task} once, as soon as no stream is open. It must not block. */
+    synchronized void runWhenEmpty(Runnable task) {
+        onEmpty = streamsByKey.isEmpty() ? null : task;
+        if (onEmpty == null) {
+            task.run();
+        }
     }
 
     /** Returns the payload of a stream's first frame. */

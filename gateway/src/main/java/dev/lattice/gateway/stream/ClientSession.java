@@ -21,6 +21,7 @@ import dev.lattice.protocol.client.ServerMessage;
 import dev.lattice.protocol.codec.ByteReader;
 import dev.lattice.protocol.codec.MalformedDataException;
 import dev.lattice.protocol.link.DocumentActivity;
+import dev.lattice.protocol.link.OwnerMessage;
 import dev.lattice.runtime.budget.Job;
 import java.util.ArrayList;
 import java.util.List;
@@ -269,7 +270,14 @@ final class ClientSession extends TimerWheel.Task implements ConnectionListener,
     /** Sends an encoded RESET, unless the client has sent no edit on this connection and so has none to resend. */
     void sendReset(byte[] message) {
         if (editForwarder != null) {
+            editForwarder.handleReset();
             sendControl(message);
+        }
+    }
+
+    void handleResend(OwnerMessage.Resend resend) {
+        if (editForwarder != null) {
+            editForwarder.handleResend(resend);
         }
     }
 

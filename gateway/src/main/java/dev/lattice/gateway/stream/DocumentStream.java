@@ -307,9 +307,10 @@ final class DocumentStream extends TimerWheel.Task implements SubscriptionListen
 
     @Override
     public void onResend(OwnerMessage.Resend resend) {
-        sendToSession(
-                resend.connectionId(),
-                new ServerMessage.Resend(resend.attempt(), resend.minBaseSeq(), resend.retryAfterMillis()));
+        ClientSession session = sessions.get(resend.connectionId());
+        if (session != null) {
+            session.handleResend(resend);
+        }
     }
 
     @Override

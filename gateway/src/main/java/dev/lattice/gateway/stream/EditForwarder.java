@@ -10,12 +10,17 @@ import dev.lattice.protocol.Originals;
 import dev.lattice.protocol.client.ClientMessage;
 import dev.lattice.protocol.client.ServerMessage;
 import dev.lattice.protocol.codec.MalformedDataException;
+import dev.lattice.protocol.link.OwnerMessage;
 import java.util.Arrays;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /** Forwards one connection's edits to the owner, or asks for a resend if the user's quota or the link is exhausted. */
 final class EditForwarder {
     private static final int OVERLOAD_RETRY_MILLIS = 100;
+
+    /** An upload that the owner has not refused. {@code latestAttempt} is that of the client's last resend. */
+    private record ForwardedUpload(long uploadId, long clientSeq, long forwardedAttempt, long latestAttempt) {}
 
     private final StreamContext context;
     private final ClientSession session;
@@ -26,6 +31,7 @@ final class EditForwarder {
     private Originals emptyOriginals = Originals.NONE;
     private long refusedAttempt = -1;
     private long refusedUntilNanos;
+    private @Nullable ForwardedUpload forwardedUpload;
 
     EditForwarder(
             StreamContext context,
@@ -53,17 +59,44 @@ final class EditForwarder {
             quota.chargePing();
         }
         session.sendControl(new ServerMessage.Uploaded(part.uploadId(), progress.byteCount()).toBytes());
-        if (delta != null) {
-            forwardEdit(part.submit().withDelta(delta), nowNanos);
+        if (delta == null) {
+            return;
+        }
+        ClientMessage.Submit submit = part.submit();
+        if (forwardedUpload != null
+                && forwardedUpload.uploadId() == part.uploadId()
+                && forwardedUpload.clientSeq() == submit.clientSeq()) {
+            // The link loses an edit only before a RESET, so another copy would only delay other documents.
+            forwardedUpload = new ForwardedUpload(
+                    part.uploadId(), submit.clientSeq(), forwardedUpload.forwardedAttempt(), submit.attempt());
+        } else if (forwardEdit(submit.withDelta(delta), nowNanos)) {
+            forwardedUpload =
+                    new ForwardedUpload(part.uploadId(), submit.clientSeq(), submit.attempt(), submit.attempt());
         }
     }
 
-    /** Throws a {@link RefusalException} if {@code submit} is too large. */
-    void forwardEdit(ClientMessage.Submit submit, long nowNanos) {
+    /** Relays the owner's request. That for an upload also answers the resends that were not forwarded. */
+    void handleResend(OwnerMessage.Resend resend) {
+        long attempt = resend.attempt();
+        if (forwardedUpload != null && forwardedUpload.forwardedAttempt() == attempt) {
+            attempt = forwardedUpload.latestAttempt();
+            forwardedUpload = null;
+        }
+        session.sendControl(
+                new ServerMessage.Resend(attempt, resend.minBaseSeq(), resend.retryAfterMillis()).toBytes());
+    }
+
+    /** The owner or the link to it has changed, so forwarded edits may be lost. */
+    void handleReset() {
+        forwardedUpload = null;
+    }
+
+    /** Returns false if the client must resend. Throws a {@link RefusalException} if {@code submit} is too large. */
+    boolean forwardEdit(ClientMessage.Submit submit, long nowNanos) {
         requireValidSize(submit.delta().length, submit.originalsBytes());
         if (submit.attempt() == refusedAttempt && nowNanos < refusedUntilNanos) {
             // These edits follow a refused one, so the owner could not accept them either.
-            return;
+            return false;
         }
         int retryAfterMillis = quota.chargeEdit(submit.delta().length);
         if (retryAfterMillis > 0) {
@@ -71,10 +104,12 @@ final class EditForwarder {
         } else if (submitEdit(submit)) {
             context.metrics().submits.increment();
             session.prepareLatency().recordSubmit(submit.clientSeq(), nowNanos);
+            return true;
         } else {
             int jitterMillis = context.loop().getRandom().nextInt(OVERLOAD_RETRY_MILLIS);
             requestResend(submit, ErrorCode.OVERLOADED, OVERLOAD_RETRY_MILLIS + jitterMillis, nowNanos);
         }
+        return false;
     }
 
     void handleClose() {

@@ -21,7 +21,6 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class HttpStreamTest {
     private static final String DOCUMENT = "deal-42";
@@ -40,9 +39,6 @@ class HttpStreamTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "The drain closes the port that the stream's requests need",
-            withExceptions = AssertionError.class)
     void drainServesStreamUntilItsClientHasLeft() throws IOException {
         CompletableFuture<?> stop;
         try (var client = new StreamClient().open()) {
