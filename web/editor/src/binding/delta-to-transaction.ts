@@ -1,12 +1,14 @@
-import { type Attributes, type Delta, isLineAttribute, type Op } from "@lattice-docs/client";
+import { type Attributes, Delta, type Op } from "@lattice-docs/client";
 import { Fragment, Slice } from "prosemirror-model";
 import { ReplaceStep, type Transform } from "prosemirror-transform";
-import { createMark, getDeltaLength, parseLines } from "./conversion.js";
+import { parseLines } from "./conversion.js";
+import { applyFormats } from "./format-step.js";
 import { convertIndexToPosition, findLineStart, FIRST_LINE, type LineStart } from "./line-search.js";
-import { getLineFormat, schema } from "./schema.js";
+import { getLineFormat } from "./schema.js";
 
 /** Adds the steps that apply `delta` to `transform.doc`. */
 export function applyDelta(transform: Transform, delta: Delta): void {
+  applyFormats(transform, extractFormats(delta));
   let index = 0;
   // The operations ascend, so one pass over the lines finds all their positions.
   let line = FIRST_LINE;
@@ -26,12 +28,19 @@ export function applyDelta(transform: Transform, delta: Delta): void {
     if (operation.delete !== undefined) {
       applyDelete(transform, advanceLine(), index, operation.delete);
     } else {
-      const length = operation.retain as number;
-      if (operation.attributes) applyFormat(transform, advanceLine(), index, length, operation.attributes);
-      index += length;
+      index += operation.retain as number;
     }
   }
   flushInserts();
+}
+
+/** Returns the edit that only formats the characters that `delta` retains. */
+function extractFormats(delta: Delta): Delta {
+  const formats = new Delta();
+  for (const operation of delta.ops) {
+    if (operation.insert === undefined) formats.retain(Delta.Op.length(operation), operation.attributes);
+  }
+  return formats;
 }
 
 /** Returns the inserted length. */
@@ -56,35 +65,8 @@ function applyDelete(transform: Transform, line: LineStart, index: number, lengt
   }
 }
 
-function applyFormat(
-  transform: Transform,
-  start: LineStart,
-  index: number,
-  length: number,
-  attributes: Attributes,
-): void {
-  const { doc } = transform;
-  const from = convertIndexToPosition(doc, index, start);
-  const to = convertIndexToPosition(doc, index + length, start);
-  const includesFinalNewline = index + length === getDeltaLength(doc);
-  // A removal may span text and newlines, and concerns only the characters in its key's scope.
-  for (const [key, value] of Object.entries(attributes)) {
-    if (isLineAttribute(key)) {
-      doc.nodesBetween(from, to, (line, position) => {
-        const includesNewline = position + line.nodeSize <= to || includesFinalNewline;
-        if (includesNewline) setLineAttributes(transform, position, { [key]: value });
-        return false;
-      });
-    } else if (value === null) {
-      transform.removeMark(from, to, schema.marks[key]);
-    } else {
-      transform.addMark(from, to, createMark(key, value));
-    }
-  }
-}
-
 /** Sets those of `attributes` that differ, on the line that starts at `linePosition`. */
-export function setLineAttributes(transform: Transform, linePosition: number, attributes: Attributes): void {
+function setLineAttributes(transform: Transform, linePosition: number, attributes: Attributes): void {
   const { attrs } = transform.doc.nodeAt(linePosition)!;
   for (const [key, value] of Object.entries(attributes)) {
     if (attrs[key] !== value) transform.setNodeAttribute(linePosition, key, value);

@@ -1,6 +1,7 @@
+import { Delta } from "@lattice-docs/client";
 import type { Mark } from "prosemirror-model";
 import type { Command, EditorState } from "prosemirror-state";
-import { setLineAttributes } from "../binding/delta-to-transaction.js";
+import { applyFormats, formatText } from "../binding/format-step.js";
 import {
   type BlockType,
   clampIndent,
@@ -29,13 +30,18 @@ export function formatLines(getChange: (format: LineFormat) => Partial<LineForma
   return (state, dispatch) => {
     const transaction = state.tr;
     const { from, to } = state.selection;
-    state.doc.nodesBetween(from, to, (line, position) => {
+    const formats = new Delta();
+    let endIndex = 0;
+    state.doc.nodesBetween(from, to, (line, position, _parent, lineIndex) => {
       // A selection that ends at the start of a line does not include that line.
       if (position < from || position + 1 < to || line.content.size === 0) {
-        setLineAttributes(transaction, position, getChange(getLineFormat(line)));
+        const newlineIndex = position - lineIndex + line.content.size;
+        formats.retain(newlineIndex - endIndex).retain(1, getChange(getLineFormat(line)));
+        endIndex = newlineIndex + 1;
       }
       return false;
     });
+    applyFormats(transaction, formats);
     dispatch?.(transaction);
     return true;
   };
@@ -75,14 +81,20 @@ export function toggleInlineFormat(mark: Mark): Command {
     if (empty) {
       dispatch?.(isActive ? state.tr.removeStoredMark(mark) : state.tr.addStoredMark(mark));
     } else {
-      dispatch?.(isActive ? state.tr.removeMark(from, to, mark) : state.tr.addMark(from, to, mark));
+      const transaction = state.tr;
+      const value: unknown = isActive ? null : (mark.attrs.value ?? true);
+      formatText(transaction, from, to, { [mark.type.name]: value }, isActive ? mark : undefined);
+      dispatch?.(transaction);
     }
     return true;
   };
 }
 
 export const clearInlineFormats: Command = (state, dispatch) => {
-  dispatch?.(state.tr.removeMark(state.selection.from, state.selection.to).setStoredMarks([]));
+  const transaction = state.tr;
+  const removals = Object.fromEntries(Object.keys(schema.marks).map((key) => [key, null]));
+  formatText(transaction, state.selection.from, state.selection.to, removals);
+  dispatch?.(transaction.setStoredMarks([]));
   return true;
 };
 

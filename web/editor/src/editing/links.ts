@@ -1,6 +1,7 @@
 import type { Node, ResolvedPos } from "prosemirror-model";
 import type { Command, EditorState } from "prosemirror-state";
 import { createInlineNodes, createMark } from "../binding/conversion.js";
+import { formatText } from "../binding/format-step.js";
 import { normalizeLink, schema } from "../binding/schema.js";
 import { clampToText, type TextRange } from "./replace-lines.js";
 
@@ -15,7 +16,7 @@ const IPV4_ADDRESS = /^[\d.]+$/;
 
 /** Returns the link for a typed `address`, or null if there is none. Completes a domain name or email address. */
 export function parseAddress(address: string): string | null {
-  if (!PROTOCOL.test(address) && /^[^/]+@/.test(address)) return normalizeLink(`mailto:${address}`);
+  if (!PROTOCOL.test(address) && /^[^/?#]+@/.test(address)) return normalizeLink(`mailto:${address}`);
   const url = normalizeLink(PROTOCOL.test(address) ? address : `https://${address}`);
   if (url === null) return null;
   const { hostname } = new URL(url);
@@ -80,10 +81,10 @@ export function setLink(url: string | null, address = url ?? ""): Command {
     const range = findLink(state) ?? extendToLinks(state);
     const { from, to } = range;
     const transaction = state.tr;
-    if (url === null) transaction.removeMark(from, to, schema.marks.link);
+    if (url === null) formatText(transaction, from, to, { link: null });
     else if (from === to) transaction.insert(from, schema.text(url, [createMark("link", url)]));
     else {
-      transaction.addMark(from, to, createMark("link", url));
+      formatText(transaction, from, to, { link: url });
       for (const link of listSelfDescribingLinks(state.doc, range).reverse()) {
         if (link.url === url) continue;
         const { marks } = transaction.doc.nodeAt(link.from)!;

@@ -110,3 +110,38 @@ describe("local transactions", () => {
     );
   });
 });
+
+describe("formatting many lines", () => {
+  const base = new Delta();
+  for (let count = 0; count < 300; count++)
+    base
+      .insert("a")
+      .insert("b", { bold: true })
+      .insert("\n", { indent: 1 + (count % 2) });
+
+  // Each step takes time and memory linear in the number of lines.
+  test.for(["justify", "indent", "italic", "bold", "clearFormats"] as const)(
+    "takes one step for %s, locally, remotely and in its undo",
+    (name) => {
+      const local = runCommand(createState(base, 0, base.length() - 1), ACTIONS[name].command);
+      const edit = convertTransformToDelta(local);
+      const remote = new Transform(convertDeltaToNode(base));
+      applyDelta(remote, edit);
+      expect(convertNodeToDelta(remote.doc)).toEqual(convertNodeToDelta(local.doc));
+      applyDelta(remote, edit.invert(base));
+
+      expect(convertNodeToDelta(remote.doc)).toEqual(base);
+      expect([local.steps.length, remote.steps.length]).toEqual([1, 2]);
+    },
+  );
+
+  test("keeps a subscript when it removes a superscript", () => {
+    const scripts = new Delta()
+      .insert("a", { script: "super" })
+      .insert("\n")
+      .insert("b", { script: "sub" })
+      .insert("\n");
+    const transform = runCommand(createState(scripts, 0, 3), ACTIONS.superscript.command);
+    expect(convertTransformToDelta(transform)).toEqual(new Delta().retain(1, { script: null }));
+  });
+});

@@ -6,6 +6,8 @@ import { createState, runCommand } from "../support/editor-state.js";
 
 test.for([
   ["example.com/terms", "https://example.com/terms"],
+  ["example.com?mail=a@b.c", "https://example.com/?mail=a@b.c"],
+  ["example.com#a@b.c", "https://example.com/#a@b.c"],
   ["example.com:8443", "https://example.com:8443/"],
   ["bücher.de", "https://xn--bcher-kva.de/"],
   ["пример.рф", "https://xn--e1afmkfd.xn--p1ai/"],
