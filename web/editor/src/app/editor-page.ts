@@ -16,6 +16,7 @@ import logoUrl from "./logo.svg";
 import { createNewDocumentButton } from "./new-document.js";
 import { NoticeList } from "./notices.js";
 import { createOutline } from "./outline.js";
+import { confineCopyToDocument } from "./page-copy.js";
 import { createParticipantList } from "./participant-list.js";
 import { reportPaste } from "./paste-notice.js";
 import { createSaveStatus } from "./save-status.js";
@@ -54,6 +55,7 @@ export function mountEditorPage(client: Client, liveDocument: LatticeDocument): 
   reportUnsavedEdits(context);
   reportRestores(context);
   keepFocusInText(binding.view);
+  confineCopyToDocument(binding.view, historyPanel.preview);
   binding.view.focus();
   return context;
 }

@@ -1,4 +1,4 @@
-import { type Delta, normalizeText } from "@lattice-docs/client";
+import type { Delta } from "@lattice-docs/client";
 import { DOMSerializer, Fragment, type Node, type ResolvedPos, Slice } from "prosemirror-model";
 import { Plugin, TextSelection, type Transaction } from "prosemirror-state";
 import type { EditorView } from "prosemirror-view";
@@ -11,7 +11,8 @@ import { closeWholeLines, cutWholeLines, NumberingSerializer, serializeText } fr
 import { draggedRangeField, draggedRangeKey, getDraggedRange, recordDraggedRange } from "./dragged-range.js";
 import { type ConvertedHtml, convertHtmlToDelta } from "./html-to-delta.js";
 import { describeRenumbering, DROPPED_FILES } from "./paste-conversions.js";
-import { isUnescapedText, restoreEdgeSpaces } from "./plain-text.js";
+import { isUnescapedText, normalizePlainText, restoreEdgeSpaces } from "./plain-text.js";
+import { insertTextAcrossLines, narrowAllSelection } from "./text-input.js";
 
 export interface ClipboardOptions {
   /** Called after each paste or drop, with a sentence for each thing that it omitted, converted or renumbered. */
@@ -20,11 +21,6 @@ export interface ClipboardOptions {
 
 function parseWholeLines({ ops }: Delta): Node[] {
   return parseLines(ops, DEFAULT_LINE_FORMAT).slice(0, -1);
-}
-
-/** Word and Google Docs write a soft break in plain text as a vertical tab. */
-function normalizePlainText(text: string): string {
-  return normalizeText(text.replaceAll("\v", SOFT_BREAK).replaceAll("\u2029", "\n"));
 }
 
 /** Serializes converted HTML as the schema's own, which ProseMirror then parses without loss. */
@@ -67,13 +63,20 @@ class PasteHandler {
   readonly #options: ClipboardOptions;
   /** The source of the slice that ProseMirror is parsing, if that is HTML. */
   #source: ConvertedHtml | null = null;
+  /** The data of the latest paste or drop, which is readable only during that event. */
+  #eventData: DataTransfer | null = null;
 
   constructor(options: ClipboardOptions) {
     this.#options = options;
   }
 
+  /** ProseMirror passes only the HTML to `rewriteHtml`. */
+  setEventData(data: DataTransfer | null): void {
+    this.#eventData = data;
+  }
+
   rewriteHtml(html: string): string {
-    this.#source = convertHtmlToDelta(html);
+    this.#source = convertHtmlToDelta(html, this.#eventData?.getData("text/plain") ?? "");
     return serializeHtml(this.#source);
   }
 
@@ -144,7 +147,8 @@ class PasteHandler {
       if (source) transaction.insert(endsBeforeLine ? $to.before() : $to.after(), parseWholeLines(source.notes));
       view.dispatch(transaction);
       if (view.state.doc === oldDoc) return;
-      if (source?.isForeign) {
+      const isPhrase = lines.length === 1 && !endsBeforeLine && $to.parent.content.size > lines[0]!.content.size;
+      if (source && !isPhrase) {
         const actualNumbers = computeClauseNumbers(view.state.doc).slice(nextLineIndex - lines.length);
         const renumbering = describeRenumbering(source.clauseNumbers, actualNumbers);
         if (renumbering !== null) messages.push(renumbering);
@@ -162,7 +166,7 @@ export function createClipboardPlugin(options: ClipboardOptions = {}): Plugin {
     key: draggedRangeKey,
     state: draggedRangeField,
     view(view) {
-      clipboardSerializer.view = view;
+      clipboardSerializer.getSelection = () => view.state.selection;
       return {};
     },
     props: {
@@ -170,10 +174,17 @@ export function createClipboardPlugin(options: ClipboardOptions = {}): Plugin {
       clipboardTextParser: parseText,
       handlePaste: (view, event, slice) => (pasteHandler.handlePaste(view, event, slice), true),
       handleDrop: (view, event, slice, isMove) => (pasteHandler.handleDrop(view, event, slice, Boolean(isMove)), true),
-      handleDOMEvents: { dragstart: recordDraggedRange, cut: cutWholeLines, paste: pasteAfterComposition },
-      transformCopied: closeWholeLines,
+      handleDOMEvents: {
+        dragstart: recordDraggedRange,
+        cut: cutWholeLines,
+        paste: (view, event) => (pasteHandler.setEventData(event.clipboardData), pasteAfterComposition(view, event)),
+        drop: (_view, event) => pasteHandler.setEventData(event.dataTransfer),
+        beforeinput: insertTextAcrossLines,
+        compositionstart: narrowAllSelection,
+      },
+      transformCopied: (slice, { state }) => closeWholeLines(slice, state.selection),
       clipboardSerializer,
-      clipboardTextSerializer: serializeText,
+      clipboardTextSerializer: (slice, { state }) => serializeText(slice, state.selection),
       handleTextInput(view, from, to, text) {
         // Input methods and text expanders may deliver line breaks and control characters as typed text.
         const validText = normalizePlainText(text);

@@ -1,19 +1,25 @@
 import { DOMSerializer, type Slice } from "prosemirror-model";
-import type { EditorState } from "prosemirror-state";
+import type { Selection } from "prosemirror-state";
 import type { EditorView } from "prosemirror-view";
-import { schema, SOFT_BREAK } from "../binding/schema.js";
+import { getLineFormat, schema, SOFT_BREAK } from "../binding/schema.js";
 import { computeClauseNumbers } from "../editing/clause-numbers.js";
 import { clampToText } from "../editing/replace-lines.js";
 import { deleteWholeLines, findWholeLines } from "../editing/whole-lines.js";
+import { formatLineText } from "./text-notation.js";
 
 const serializer = DOMSerializer.fromSchema(schema);
 
-/** Returns the numbers to copy with the selected lines: none for a part of a clause. */
-function getCopiedNumbers({ doc, selection }: EditorState): (string | null)[] {
+const BULLET = "•";
+
+/** Returns the numbers and bullets to copy with the selected lines: none for a part of a line. */
+function getCopiedNumbers(selection: Selection): (string | null)[] {
+  const { doc } = selection.$from;
   const wholeLines = findWholeLines(doc, selection);
   const { from, to } = wholeLines ?? clampToText(doc, selection);
   const [$from, $to] = [doc.resolve(from), doc.resolve(to)];
-  const numbers = computeClauseNumbers(doc).slice($from.index(0), $to.index(0) + 1);
+  const numbers = computeClauseNumbers(doc)
+    .map((number, index) => (getLineFormat(doc.child(index)).block === "bullet" ? BULLET : number))
+    .slice($from.index(0), $to.index(0) + 1);
   if (wholeLines) return numbers;
   if ($from.parentOffset > 0 || numbers.length === 1) numbers[0] = null;
   if ($to.parentOffset === 0) numbers[numbers.length - 1] = null;
@@ -21,7 +27,8 @@ function getCopiedNumbers({ doc, selection }: EditorState): (string | null)[] {
 }
 
 /** Copies whole lines as a closed slice, by which a paste recognizes them. */
-export function closeWholeLines(slice: Slice, { state: { doc, selection } }: EditorView): Slice {
+export function closeWholeLines(slice: Slice, selection: Selection): Slice {
+  const { doc } = selection.$from;
   const wholeLines = findWholeLines(doc, selection);
   return wholeLines ? doc.slice(wholeLines.from - 1, wholeLines.to + 1) : slice;
 }
@@ -39,19 +46,31 @@ export function cutWholeLines(view: EditorView, event: ClipboardEvent): boolean 
   return true;
 }
 
-export function serializeText(slice: Slice, view: EditorView): string {
-  const numbers = getCopiedNumbers(view.state);
+/** Writes what a view with the clipboard plugin copies for `selection`, whose document need not be in a view. */
+export function writeSelection(selection: Selection, data: DataTransfer): void {
+  const slice = closeWholeLines(selection.content(), selection);
+  const numberingSerializer = new NumberingSerializer();
+  numberingSerializer.getSelection = () => selection;
+  const container = document.createElement("div");
+  container.append(numberingSerializer.serializeFragment(slice.content));
+  container.firstElementChild?.setAttribute("data-pm-slice", `${slice.openStart} ${slice.openEnd} []`);
+  data.setData("text/html", container.innerHTML);
+  data.setData("text/plain", serializeText(slice, selection));
+}
+
+export function serializeText(slice: Slice, selection: Selection): string {
+  const numbers = getCopiedNumbers(selection);
   const text = slice.content.content
-    .map((line, index) => (numbers[index] ? `${numbers[index]}\t` : "") + line.textContent)
+    .map((line, index) => (numbers[index] ? `${numbers[index]}\t` : "") + formatLineText(line))
     .join("\n");
-  const { $to } = view.state.selection;
+  const { $to } = selection;
   const includesLineEnd = slice.openEnd === 0 && $to.depth > 0 && $to.parentOffset === 0;
   return text.replaceAll(SOFT_BREAK, "\n") + (includesLineEnd ? "\n" : "");
 }
 
 /** Writes clause numbers as text for other applications. Pasting here drops them again. */
 export class NumberingSerializer extends DOMSerializer {
-  view: EditorView | null = null;
+  getSelection: (() => Selection) | null = null;
 
   constructor() {
     super(serializer.nodes, serializer.marks);
@@ -59,7 +78,7 @@ export class NumberingSerializer extends DOMSerializer {
 
   override serializeFragment(...parameters: Parameters<DOMSerializer["serializeFragment"]>) {
     const output = serializer.serializeFragment(...parameters);
-    const numbers = this.view ? getCopiedNumbers(this.view.state) : [];
+    const numbers = this.getSelection ? getCopiedNumbers(this.getSelection()) : [];
     [...output.children].forEach((line, index) => {
       if (!numbers[index]) return;
       const marker = line.ownerDocument.createElement("span");

@@ -7,7 +7,7 @@ import {
   normalizeLink,
   readLineFormat,
 } from "../binding/schema.js";
-import type { Style } from "./html-styles.js";
+import { readPoints, type Style } from "./html-styles.js";
 import type { ListLabel } from "./list-labels.js";
 
 const TAG_ATTRIBUTES = new Map<string, Attributes>([
@@ -23,16 +23,14 @@ const TAG_ATTRIBUTES = new Map<string, Attributes>([
 ]);
 const MIN_BOLD_WEIGHT = 600;
 const MIN_SCRIPT_RAISE_POINTS = 2;
+/** About the width of a space. */
+const MIN_GAP_POINTS = 3;
 const POINTS_PER_INDENT = 36;
-const POINTS_PER_UNIT = new Map([
-  ["pt", 1],
-  ["px", 0.75],
-  ["in", 72],
-  ["cm", 72 / 2.54],
-]);
 
 /** Returns the inline attributes of the text inside `element`. A style overrides the tag. */
 export function readInlineAttributes(element: Element, style: Style, inherited: Attributes): Attributes {
+  // Google Docs states the format of an item's marker on the item.
+  if (element.matches("li[aria-level]:has(> p)")) return inherited;
   const attributes = { ...inherited, ...TAG_ATTRIBUTES.get(element.localName) };
   const weight = style.get("font-weight");
   // Google Docs wraps everything in <b style="font-weight:normal">.
@@ -43,13 +41,31 @@ export function readInlineAttributes(element: Element, style: Style, inherited: 
   // Sources underline links explicitly, which is not a format that the author chose.
   if (decoration.includes("underline") && !attributes.link) attributes.underline = true;
   if (decoration.includes("line-through")) attributes.strike = true;
+  // In CSS, `text-decoration: none` does not cancel an ancestor's decoration. Word's own properties do.
+  if (style.get("text-underline") === "none") attributes.underline = false;
+  if (style.get("text-line-through") === "none") attributes.strike = false;
   const verticalAlign = style.get("vertical-align");
   if (verticalAlign === "sub" || verticalAlign === "super") attributes.script = verticalAlign;
-  // Word's raised and lowered text, with which people also write exponents.
-  const raise = Number.parseFloat(style.get("mso-text-raise") ?? "");
+  const raise = readRaisePoints(element, style);
   if (Math.abs(raise) >= MIN_SCRIPT_RAISE_POINTS) attributes.script = raise > 0 ? "super" : "sub";
   if (element.localName === "a") attributes.link = normalizeLink(element.getAttribute("href") ?? "");
   return Object.fromEntries(Object.entries(attributes).filter(([, value]) => value));
+}
+
+/** Returns how far `element` is above the baseline. Exponents and the marks of notes are also written this way. */
+function readRaisePoints(element: Element, style: Style): number {
+  const wordRaise = readPoints(style, "mso-text-raise");
+  // The offset of a box is only layout.
+  if (!element.matches("span, font, a, small") || (style.get("display") ?? "inline") !== "inline") return wordRaise;
+  const offset = style.get("position") === "relative" ? -readPoints(style, "top") || readPoints(style, "bottom") : 0;
+  return wordRaise || offset + readPoints(style, "vertical-align");
+}
+
+/** Returns whether an inline element with `style` is displayed apart from the text on its `side`. */
+export function hasGap(style: Style, side: "left" | "right"): boolean {
+  const hasFixedWidth = style.get("display") === "inline-block" && (style.has("width") || style.has("min-width"));
+  const points = readPoints(style, `margin-${side}`) + readPoints(style, `padding-${side}`);
+  return hasFixedWidth || points >= MIN_GAP_POINTS;
 }
 
 /** Returns the format of the lines inside the block `element`. */
@@ -78,7 +94,5 @@ function readBlockType({ localName, classList }: Element): LineFormat["block"] {
 }
 
 function readMarginIndent(style: Style): number | null {
-  const [, amount, unit = ""] = /^([\d.]+)([a-z]+)$/.exec(style.get("margin-left") ?? "") ?? [];
-  const points = Number(amount) * (POINTS_PER_UNIT.get(unit) ?? 0);
-  return clampIndent(Math.round(points / POINTS_PER_INDENT));
+  return clampIndent(Math.round(readPoints(style, "margin-left") / POINTS_PER_INDENT));
 }

@@ -1,15 +1,39 @@
 export type Style = ReadonlyMap<string, string>;
 export type StyleReader = (element: Element) => Style;
 
-/** Only these are read from style sheets, since they change what text says. Word's others would underline insertions. */
-const SHEET_DECLARATION =
-  /^(display|visibility|mso-hide|mso-list|list-style(-type)?|font-family|vertical-align|text-transform):|:.*line-through/;
+/** The rules that underline links and tracked insertions, which is not a format that the author chose. */
+const AUTOMATIC_UNDERLINE_SELECTOR = /^(a|ins)$|\.mso(ins|hyperlink)/;
+/** Relative units assume a font of 12 points. */
+const POINTS_PER_UNIT = new Map([
+  ["pt", 1],
+  ["px", 0.75],
+  ["in", 72],
+  ["cm", 72 / 2.54],
+  ["mm", 72 / 25.4],
+  ["em", 12],
+  ["rem", 12],
+]);
+
+/** Returns the length `property` in points, or 0 if it is absent or not a length. */
+export function readPoints(style: Style, property: string): number {
+  const [, amount, unit = ""] = /^(-?[\d.]+)([a-z]+)$/.exec(style.get(property) ?? "") ?? [];
+  return Number(amount) * (POINTS_PER_UNIT.get(unit) ?? 0) || 0;
+}
+
+/** Replaces `margin` and `padding` by their horizontal components. */
+function expandShorthand(name: string, value: string): [name: string, value: string][] {
+  if (name !== "margin" && name !== "padding") return [[name, value]];
+  const [top = "", right = top, , left = right] = value.split(/\s+/);
+  return [
+    [`${name}-left`, left],
+    [`${name}-right`, right],
+  ];
+}
 
 function parseDeclarations(declarations: string): [name: string, value: string][] {
-  return [...declarations.toLowerCase().matchAll(/(?:^|;)\s*([\w-]+)\s*:([^;]*)/g)].map(([, name, value]) => [
-    name!,
-    value!.replace("!important", "").trim(),
-  ]);
+  return [...declarations.toLowerCase().matchAll(/(?:^|;)\s*([\w-]+)\s*:([^;]*)/g)].flatMap(([, name, value]) =>
+    expandShorthand(name!, value!.replace("!important", "").trim()),
+  );
 }
 
 /** Returns the declarations of the rules that are outside any at-rule, by selector. */
@@ -21,11 +45,12 @@ function parseStyleSheets(source: Document): Map<string, [string, string][]> {
   tokens.forEach((token, index) => {
     if (token === "}") depth = Math.max(0, depth - 1);
     if (token !== "{" || depth++ > 0 || tokens[index + 2] !== "}") return;
-    const declarations = parseDeclarations(tokens[index + 1]!).filter((pair) => SHEET_DECLARATION.test(pair.join(":")));
+    const declarations = parseDeclarations(tokens[index + 1]!);
     for (const selector of tokens[index - 1]!.split(";").at(-1)!.split(",")) {
       const key = selector.trim().toLowerCase();
       if (!declarationsBySelector.has(key)) declarationsBySelector.set(key, []);
-      declarationsBySelector.get(key)!.push(...declarations);
+      const isAutomatic = (value: string) => value.includes("underline") && AUTOMATIC_UNDERLINE_SELECTOR.test(key);
+      declarationsBySelector.get(key)!.push(...declarations.filter(([, value]) => !isAutomatic(value)));
     }
   });
   return declarationsBySelector;

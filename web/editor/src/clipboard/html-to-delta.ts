@@ -1,15 +1,18 @@
 import { type Attributes, type Delta, normalizeText } from "@lattice-docs/client";
 import { clampIndent, DEFAULT_LINE_FORMAT, HEADING_TYPES, type LineFormat, SOFT_BREAK } from "../binding/schema.js";
-import { readBlockFormat, readInlineAttributes } from "./html-formats.js";
+import { hasGap, readBlockFormat, readInlineAttributes } from "./html-formats.js";
 import { createStyleReader, type Style, type StyleReader } from "./html-styles.js";
+import { isFromLibreOffice, parseLibreOfficeHtml } from "./libreoffice.js";
 import { LineBuilder } from "./line-builder.js";
 import { formatCheckBox, isListMarker, type ListLabel, readListLabel } from "./list-labels.js";
 import {
   APPROXIMATE_LABELS,
   findConversion,
+  isHidden,
   LITERAL_LABELS,
   NOTES,
   type PasteConversion,
+  UNKNOWN_LIST_START,
   UNKNOWN_SYMBOLS,
 } from "./paste-conversions.js";
 import { decodeSymbols, readFontName } from "./symbol-fonts.js";
@@ -65,11 +68,15 @@ interface Context {
 /**
  * Converts HTML to whole lines with the formats of the schema. A table row becomes one line with
  * tabs between its columns. `DOMParser` runs no script and loads no resource.
+ *
+ * @param plainText the text that the source has put beside `html`, or the empty string
  */
-export function convertHtmlToDelta(html: string): ConvertedHtml {
+export function convertHtmlToDelta(html: string, plainText: string): ConvertedHtml {
   // Outside a table, the parser would drop these tags and join the cells.
   const startsInTable = /^(\s|<meta[^>]*>|<!--[^>]*>)*<(t[rdh]|tbody|thead|col|colgroup)\b/i.test(html);
-  const source = new DOMParser().parseFromString(startsInTable ? `<table>${html}` : html, "text/html");
+  const source = isFromLibreOffice(html)
+    ? parseLibreOfficeHtml(html, plainText)
+    : new DOMParser().parseFromString(startsInTable ? `<table>${html}` : html, "text/html");
   return new HtmlConverter(source).convertBody(source.body);
 }
 
@@ -78,6 +85,7 @@ class HtmlConverter {
   readonly #conversions = new Set<PasteConversion>();
   readonly #notes = new LineBuilder();
   #droppedElementCount = 0;
+  #mayStartWithinList = false;
 
   constructor(source: Document) {
     this.#readStyle = createStyleReader(source);
@@ -104,6 +112,7 @@ class HtmlConverter {
     // Applications wrap even a single copied word in its list item or heading, but include no marker then.
     const isPhrase = lineCount === 1 && ![...body.querySelectorAll("span")].some((span) => this.#isMarker(span));
     if (isPhrase) clauseNumbers.clear();
+    else if (this.#mayStartWithinList) this.#conversions.add(UNKNOWN_LIST_START);
     const hasWholeLines = isForeign
       ? !isPhrase && (structuredLineIndexes.has(0) || structuredLineIndexes.has(lineCount - 1))
       : sliceDepths.startsWith("0 0");
@@ -138,11 +147,19 @@ class HtmlConverter {
     if (collapsed.endsWith(" ")) builder.appendSpace(attributes);
   }
 
-  #visitElement(element: HTMLElement, outer: Context): void {
-    const style = this.#readStyle(element);
+  #recordConversion(element: Element, style: Style): PasteConversion | undefined {
     const conversion = findConversion(element, style);
     if (conversion) this.#conversions.add(conversion);
     if (conversion?.dropsContent) this.#droppedElementCount++;
+    return conversion;
+  }
+
+  #visitElement(element: HTMLElement, outer: Context): void {
+    const style = this.#readStyle(element);
+    const conversion = this.#recordConversion(element, style);
+    if (isListMarker(element, style)) {
+      for (const part of element.querySelectorAll("*")) this.#recordConversion(part, this.#readStyle(part));
+    }
     if (conversion?.dropsContent || isIgnored(element, style)) return;
     const context = createInnerContext(element, style, outer);
     const { builder, attributes } = context;
@@ -164,9 +181,11 @@ class HtmlConverter {
       this.#visitBlock(element, style, outer, context);
     } else {
       const [, prefix = "", suffix = ""] = AFFIXES_BY_SELECTOR.find(([selector]) => element.matches(selector)) ?? [];
+      if (hasGap(style, "left")) builder.appendGap(outer.attributes);
       builder.appendText(prefix, attributes);
       this.#visitChildren(element, context);
       this.#visitText(suffix, context);
+      if (hasGap(style, "right")) builder.appendGap(outer.attributes);
     }
   }
 
@@ -217,6 +236,8 @@ class HtmlConverter {
     const label = readListLabel(element, this.#readStyle);
     if (label === null) return null;
     if (label.isApproximate) this.#conversions.add(APPROXIMATE_LABELS);
+    const isFirstLine = builder !== this.#notes && builder.lineCount === 0 && !builder.lineHasContent;
+    if (label.assumesListStart && isFirstLine) this.#mayStartWithinList = true;
     // A row is one line, and a note is not a clause, so neither has computed labels.
     const block = isInsideCell || builder === this.#notes ? null : label.block;
     if (block === null && label.text !== "") this.#conversions.add(LITERAL_LABELS);
@@ -233,7 +254,7 @@ function createInnerContext(element: Element, style: Style, outer: Context): Con
     isUppercase: textTransform ? textTransform === "uppercase" : outer.isUppercase,
     preservesWhitespace:
       outer.preservesWhitespace ||
-      element.localName === "pre" ||
+      element.matches("pre, [data-exact-whitespace]") ||
       /^(pre|break-spaces)/.test(style.get("white-space") ?? style.get("white-space-collapse") ?? ""),
   };
 }
@@ -271,10 +292,10 @@ function endLine({ builder, lineFormat, itemLineIndex = Infinity }: Context): vo
 }
 
 function isIgnored(element: Element, style: Style): boolean {
-  // Word fills an empty paragraph with <o:p>&nbsp;</o:p>.
-  const isWordFiller = element.localName === "o:p" && element.textContent.trim() === "";
-  const isHidden = style.get("display") === "none" || style.get("visibility") === "hidden";
-  return isWordFiller || isHidden || isListMarker(element, style) || element.matches(IGNORED_SELECTOR);
+  // Word fills an empty paragraph with <o:p>&nbsp;</o:p>. Word for the web ends every paragraph with such a span.
+  const isWordFiller =
+    (element.localName === "o:p" || element.matches("span.EOP")) && element.textContent.trim() === "";
+  return isWordFiller || isHidden(style) || isListMarker(element, style) || element.matches(IGNORED_SELECTOR);
 }
 
 /** Returns the text that `element` displays, if that is not its content. */

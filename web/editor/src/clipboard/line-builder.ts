@@ -15,10 +15,17 @@ export class LineBuilder {
   #pendingSpace: Attributes | null = null;
   #pendingBreaks: Attributes[] = [];
   #pendingLabel = "";
+  #pendingGap: Attributes | null = null;
+  #lastCharacter = "";
 
   /** `text` has no newline. */
   appendText(text: string, attributes: Attributes): void {
     if (text === "") return;
+    const separatesWords =
+      /[^\s\p{Ps}\p{Pi}\p{Sc}"'/-]/u.test(this.#lastCharacter) && /^[\p{L}\p{N}\p{Sc}\p{Ps}\p{Pi}]/u.test(text);
+    if (separatesWords) this.#pendingSpace ??= this.#pendingGap;
+    this.#pendingGap = null;
+    this.#lastCharacter = text.slice(-1);
     this.#flushBreaks();
     this.delta.insert(this.#pendingLabel);
     const acceptsSpace = this.#acceptsSpace && this.#pendingLabel === "";
@@ -32,6 +39,11 @@ export class LineBuilder {
   /** Appends a space, if text is on both sides of it. */
   appendSpace(attributes: Attributes): void {
     this.#pendingSpace ??= attributes;
+  }
+
+  /** Appends a space, if two words would otherwise be joined. Punctuation stays with its word. */
+  appendGap(attributes: Attributes): void {
+    this.#pendingGap ??= attributes;
   }
 
   /** Appends a soft break, if text of this line or cell follows it. LibreOffice writes an empty paragraph as two breaks. */

@@ -1,6 +1,7 @@
 import { clampIndent, HEADING_TYPES, isListItem, readLineFormat } from "../binding/schema.js";
 import { formatLetters, formatRoman } from "../editing/clause-numbers.js";
 import type { Style, StyleReader } from "./html-styles.js";
+import { findConversion } from "./paste-conversions.js";
 import { decodeSymbols, readFontName } from "./symbol-fonts.js";
 
 /** The number or bullet that the source displays before a paragraph. */
@@ -11,6 +12,8 @@ export interface ListLabel {
   readonly text: string;
   /** Whether the source displays another label than `text`, which the clipboard does not contain. */
   readonly isApproximate?: boolean;
+  /** Whether the label is wrong if the copy began within its list. Browsers omit the earlier items without a trace. */
+  readonly assumesListStart?: boolean;
 }
 
 const WORD_PARAGRAPH_SELECTOR = ["p", ...HEADING_TYPES].join(", ");
@@ -29,6 +32,9 @@ const LIST_TYPE_NAMES = new Map([
   ["i", "lower-roman"],
   ["I", "upper-roman"],
 ]);
+
+/** Without this cache, counting the items of a list takes quadratic time. */
+const ordinalsByItem = new WeakMap<Element, number>();
 
 /** Whether `element` holds a list item's number or bullet as text, as Word and Lattice write it. */
 export function isListMarker(element: Element, style: Style): boolean {
@@ -51,12 +57,22 @@ export function readListLabel(element: HTMLElement, readStyle: StyleReader): Lis
 }
 
 function readMarkerText(item: Element, readStyle: StyleReader): string {
-  const marker = [...item.querySelectorAll("span")].find((span) => isListMarker(span, readStyle(span)));
+  const isDropped = (element: Element): boolean =>
+    element !== item &&
+    (findConversion(element, readStyle(element))?.dropsContent || isDropped(element.parentElement!));
+  const marker = [...item.querySelectorAll("span")].find(
+    (span) => isListMarker(span, readStyle(span)) && !isDropped(span),
+  );
   let fontName: string | undefined;
   for (let element: Element | null | undefined = marker; element && !fontName; element = element.parentElement) {
     fontName = readFontName(readStyle(element));
   }
-  return decodeSymbols(marker?.textContent.replace(/\s+/g, " ").trim() ?? "", fontName ?? "");
+  // A tracked renumbering has the earlier number as a deletion, within the marker or around it.
+  const readText = (node: Node): string => {
+    if (!(node instanceof Element)) return node instanceof Text ? node.data : "";
+    return isDropped(node) ? "" : [...node.childNodes].map(readText).join("");
+  };
+  return marker ? decodeSymbols(readText(marker).replace(/\s+/g, " ").trim(), fontName ?? "") : "";
 }
 
 function readHtmlLabel(item: HTMLLIElement, readStyle: StyleReader): ListLabel {
@@ -74,14 +90,18 @@ function readHtmlLabel(item: HTMLLIElement, readStyle: StyleReader): ListLabel {
   const type =
     readListType(item, readStyle) ?? (list && readListType(list, readStyle)) ?? (isOrdered ? "decimal" : "disc");
   if (/disc|circle|square/.test(type) || (!isOrdered && !/decimal|alpha|latin|roman/.test(type))) {
-    return { block: "bullet", indent, text: BULLET };
+    // Firefox copies items without their list.
+    return { block: "bullet", indent, text: BULLET, assumesListStart: !list };
   }
   if (type === "none" && TYPED_LABEL.test(item.textContent)) return { block: null, indent, text: "" };
-  const count = formatCount(countItems(item), type);
+  const ordinal = countItems(item);
+  ordinalsByItem.set(item, ordinal);
+  const count = formatCount(ordinal, type);
   // Word for the web states the pattern, such as "第%1条".
   const text = item.dataset.leveltext?.replace(/%\d(?!.*%\d)/, count).replace(/%\d\.?/g, "") ?? `${count}.`;
   const isApproximate = !/(^|\s)(decimal|(lower|upper)-(alpha|latin|roman))/.test(type);
-  return { block: CLAUSE_NUMBER.test(text) ? "ordered" : null, indent, text, isApproximate };
+  const assumesListStart = statedLevel === null && !item.matches("[value], [data-leveltext], [start] > *");
+  return { block: CLAUSE_NUMBER.test(text) ? "ordered" : null, indent, text, isApproximate, assumesListStart };
 }
 
 export function formatCheckBox(isChecked: boolean): string {
@@ -104,7 +124,8 @@ function countItems(item: HTMLLIElement): number {
   let offset = 0;
   for (let sibling: Element | null = item; sibling; sibling = sibling.previousElementSibling) {
     if (!(sibling instanceof HTMLLIElement)) continue;
-    if (sibling.hasAttribute("value")) return sibling.value + offset;
+    const ordinal = sibling.hasAttribute("value") ? sibling.value : ordinalsByItem.get(sibling);
+    if (ordinal !== undefined) return ordinal + offset;
     offset += step;
   }
   const defaultStart = list.reversed ? list.querySelectorAll(":scope > li").length : 1;

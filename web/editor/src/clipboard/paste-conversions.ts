@@ -17,6 +17,8 @@ const COMMENT_SELECTOR = [
   "comment, a[href^='#cmnt'], div:has(> p > a[href^='#cmnt_ref'])",
 ].join(", ");
 
+const DELETION_SELECTOR = "del, .msoDel, .TrackChangeTextDeletion";
+
 export const DROPPED_FILES: PasteConversion = {
   message: "Images and embedded files were left out.",
   dropsContent: true,
@@ -45,6 +47,11 @@ export const APPROXIMATE_LABELS: PasteConversion = {
   dropsContent: false,
 };
 
+export const UNKNOWN_LIST_START: PasteConversion = {
+  message: "The clipboard does not say how the first list was numbered, so check its labels.",
+  dropsContent: false,
+};
+
 export const UNKNOWN_SYMBOLS: PasteConversion = {
   message: "Some symbols depend on their font, so check them.",
   dropsContent: false,
@@ -62,7 +69,7 @@ const CONVERSIONS: readonly PasteConversion[] = [
   {
     message: "Tracked deletions were left out.",
     dropsContent: true,
-    matches: (element) => element.matches("del, .msoDel, .TrackChangeTextDeletion"),
+    matches: (element) => element.matches(DELETION_SELECTOR) || isDeletedRow(element),
   },
   {
     message: "Tracked insertions became ordinary text.",
@@ -72,7 +79,8 @@ const CONVERSIONS: readonly PasteConversion[] = [
   {
     message: "Hidden text was left out.",
     dropsContent: true,
-    matches: (element, style) => style.get("mso-hide") === "all" && element.textContent.trim() !== "",
+    matches: (element, style) =>
+      (style.get("mso-hide") === "all" || isHidden(style)) && element.textContent.trim() !== "",
   },
   DROPPED_FILES,
   NOTES,
@@ -93,6 +101,19 @@ const CONVERSIONS: readonly PasteConversion[] = [
       element.matches("a[href]:not([href^='#'])") && normalizeLink(element.getAttribute("href")!) === null,
   },
 ];
+
+export function isHidden(style: Style): boolean {
+  return style.get("display") === "none" || style.get("visibility") === "hidden";
+}
+
+function isDeletedRow(element: Element): boolean {
+  if (element.localName !== "tr" || !element.querySelector(DELETION_SELECTOR)) return false;
+  const hasLiveContent = (node: Node): boolean =>
+    node instanceof Element
+      ? !node.matches(DELETION_SELECTOR) && (node.matches("input, img") || [...node.childNodes].some(hasLiveContent))
+      : node instanceof Text && node.data.trim() !== "";
+  return !hasLiveContent(element);
+}
 
 export function findConversion(element: Element, style: Style): PasteConversion | undefined {
   return CONVERSIONS.find(({ matches }) => matches?.(element, style));

@@ -1,9 +1,15 @@
-// Corrects pasted HTML by the plain text that its source has put beside it.
+// Normalizes a source's plain text, and corrects its HTML by that text.
+import { normalizeText } from "@lattice-docs/client";
 import { Fragment, type Node } from "prosemirror-model";
-import { schema } from "../binding/schema.js";
+import { schema, SOFT_BREAK } from "../binding/schema.js";
 
 /** What a browser or an operating system puts around the HTML of a source. */
 const CLIPBOARD_WRAPPER = /<\/?(html|head|body|meta)\b[^<>]*>|<!--(Start|End)Fragment-->|[\s\0]+/gi;
+
+/** Word and Google Docs write a soft break in plain text as a vertical tab. */
+export function normalizePlainText(text: string): string {
+  return normalizeText(text.replaceAll("\v", SOFT_BREAK).replaceAll("\u2029", "\n"));
+}
 
 /** Returns whether `html` is `text` without escapes or markup, as Chromium's PDF viewer writes it. */
 export function isUnescapedText(html: string, text: string): boolean {

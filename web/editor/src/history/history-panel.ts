@@ -11,6 +11,7 @@ import { VersionList } from "./version-list.js";
 import { VersionPreview } from "./version-preview.js";
 
 const FILE_EXTENSIONS = { text: "txt", html: "html", json: "json" };
+const EXPORT_NOTICE_DELAY_MILLIS = 2000;
 const REFRESH_INTERVAL_MILLIS = 2000;
 /** A change of a name has no event, so the list is also reloaded at this age. */
 const MAX_LIST_AGE_MILLIS = 15_000;
@@ -162,9 +163,16 @@ export class HistoryPanel {
 
   async #downloadExport(format: ExportFormat, seq = this.#selectedSeq): Promise<void> {
     const { liveDocument, notices } = this.#context;
+    const reportDelay = () =>
+      notices.show("export", {
+        title: "The export is waiting.",
+        message: "It needs a connection, and your changes to be saved.",
+      });
+    const noticeTimer = setTimeout(reportDelay, EXPORT_NOTICE_DELAY_MILLIS);
     try {
       if (seq === null && liveDocument.frozenSeq === null) await liveDocument.waitUntilSaved();
       const content = await this.#history.exportDocument(format, seq === null ? undefined : { seq });
+      notices.hide("export");
       // This type keeps a browser from ever rendering the file in the editor's origin.
       const href = URL.createObjectURL(new Blob([content], { type: "application/octet-stream" }));
       const download = `${liveDocument.id}${seq === null ? "" : `-v${seq}`}.${FILE_EXTENSIONS[format]}`;
@@ -172,6 +180,8 @@ export class HistoryPanel {
       URL.revokeObjectURL(href);
     } catch (error) {
       notices.show("export", { title: "The export failed.", message: describeError(error) });
+    } finally {
+      clearTimeout(noticeTimer);
     }
   }
 }

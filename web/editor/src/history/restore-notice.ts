@@ -12,7 +12,7 @@ export function reportRestores({ client, liveDocument, notices }: EditorContext)
     return participant?.name ?? (await readNameLookup(client.getHistory(liveDocument.id)))(user);
   };
   let latestSeq = 0;
-  liveDocument.on("change", ({ clientId, user, seq }) => {
+  liveDocument.on("change", ({ clientId, user, seq, delta }) => {
     const restoredSeq = RESTORE_CLIENT_ID.exec(clientId)?.[1];
     if (restoredSeq === undefined) return;
     latestSeq = seq;
@@ -20,7 +20,10 @@ export function reportRestores({ client, liveDocument, notices }: EditorContext)
       if (seq !== latestSeq) return;
       notices.show("restore", {
         title: `${name} restored version ${restoredSeq}.`,
-        message: "The changes since that version were reverted, and remain in the history.",
+        message:
+          delta.ops.length === 0
+            ? "Nothing changed, since the document was equal to that version."
+            : "The changes since that version were reverted, and remain in the history.",
       });
     });
   });

@@ -11,6 +11,8 @@ export class VersionPreview {
   readonly element: HTMLElement;
   /** The version on the screen: null while the preview is hidden, loading or has failed. */
   displayedSeq: number | null = null;
+  /** Those of the version on the screen. */
+  passages: readonly Passage[] = [];
   readonly #history: DocumentHistory;
   readonly #bar = createElement("div", { className: "preview-bar" });
   readonly #title = createElement("strong");
@@ -66,6 +68,7 @@ export class VersionPreview {
 
   #clearPage(): number {
     this.displayedSeq = null;
+    this.passages = [];
     this.#page.replaceChildren(createElement("p", { role: "status" }, "Loading…"));
     return ++this.#requestNumber;
   }
@@ -78,6 +81,7 @@ export class VersionPreview {
       this.#page.replaceChildren(renderPassages(passages));
       this.#page.querySelector("ins, del, mark")?.scrollIntoView({ block: "center" });
       this.displayedSeq = seq;
+      this.passages = passages;
     } catch (error) {
       if (requestNumber !== this.#requestNumber) return;
       this.#page.replaceChildren(createElement("p", { role: "alert" }, describeError(error)));

@@ -60,6 +60,7 @@ const PASTES: { name: string; html: string; expected: Delta; notice?: string }[]
       "<p class=Level2><span style='mso-list:Ignore'>1.1 </span><span class=Caps>as is</span>" +
       "<span class=Old>not</span><span class=Off>draft</span></p>",
     expected: new Delta().insert("AS IS").insert("not", { strike: true }).insert("\n", SUBCLAUSE),
+    notice: "Hidden text",
   },
   {
     name: "ordinals that an item or a reversed list states",
@@ -123,6 +124,84 @@ const PASTES: { name: string; html: string; expected: Delta; notice?: string }[]
     notice: "Formulas",
   },
 ];
+
+const STYLED_PASTES: typeof PASTES = [
+  {
+    name: "a tracked renumbering",
+    html:
+      createWordItem("<span class=msoDel><del>4.</del></span><span class=msoIns><ins>1.</ins></span>", "Fees") +
+      createWordItem("<del>(b)</del><ins>(a)</ins>", "Law") +
+      createWordItem("<del>3.</del>", "Signed"),
+    expected: createLines(["Fees", CLAUSE], ["Law", CLAUSE], ["Signed"]),
+    notice:
+      "Tracked deletions were left out. Tracked insertions became ordinary text. " +
+      "Clauses were renumbered, so check the references to them: (a) is now 2.",
+  },
+  {
+    name: "a deleted table row",
+    html: "<table><tr><td>a<td>1<tr><td><p><del>b</del></p><td><del>2</del><o:p>&nbsp;</o:p><tr><td><del>c</del><td>3</table>",
+    expected: createLines(["a\t1"], ["\t3"]),
+    notice: "Tracked deletions",
+  },
+  {
+    name: "the paragraph marks of Word for the web",
+    html: '<p>a<span class="EOP">&nbsp;</span></p><p><span class="EOP">&nbsp;</span></p><p>b</p>',
+    expected: createLines(["a"], [""], ["b"]),
+  },
+  {
+    name: "formats from named styles",
+    html:
+      "<style><!-- p.Centered {text-align:center;font-weight:bold} span.Latin {font-style:italic} p.Indented {margin-left:1.0in}" +
+      "span.Term, span.msoIns, span.MsoHyperlink {text-decoration:underline} --></style><p class=Centered>a</p>" +
+      "<p class=Indented><span class=Latin>b</span><span class=Term>c</span><span class=msoIns><ins>d</ins></span></p>" +
+      "<p class=Indented style='margin:0in'><span class=MsoHyperlink><a href='https://example.com/'>e</a></span></p>",
+    expected: new Delta()
+      .insert("a", { bold: true })
+      .insert("\n", { align: "center" })
+      .insert("b", { italic: true })
+      .insert("c", { underline: true })
+      .insert("d")
+      .insert("\n", { indent: 2 })
+      .insert("e", { link: "https://example.com/" })
+      .insert("\n"),
+    notice: "Tracked insertions",
+  },
+  {
+    name: "strikethrough that Word cancels and CSS does not",
+    html:
+      "<style>p.Struck {text-decoration:line-through}</style><p class=Struck>a<span style='text-decoration:none'>b</span>" +
+      "<span style='text-decoration:none;text-line-through:none'>c</span></p>",
+    expected: new Delta().insert("ab", { strike: true }).insert("c\n"),
+  },
+  {
+    name: "a struck marker from Google Docs",
+    html:
+      '<ol><li style="text-decoration:line-through" aria-level="1"><p><span style="text-decoration:line-through">a</span>' +
+      '<span style="text-decoration:none">b</span></p></li><li aria-level="1"><p>c</p></li></ol>',
+    expected: new Delta().insert("a", { strike: true }).concat(createLines(["b", CLAUSE], ["c", CLAUSE])),
+  },
+];
+
+test.for(STYLED_PASTES)("a paste of $name is stored as displayed", async ({ html, expected, notice }, { scenario }) => {
+  const { editor } = await scenario.start("\n");
+
+  await editor.pasteFromClipboard({ "text/html": html });
+
+  await scenario.expectConvergence(editor, expected);
+  const notices = await editor.page.getByRole("alert").allTextContents();
+  expect(notices).toEqual(notice ? [expect.stringContaining(notice)] : []);
+});
+
+test("an exact paste removes the notice of the previous paste", async ({ scenario }) => {
+  const { editor } = await scenario.start("\n");
+  await editor.pasteFromClipboard({ "text/html": "<p>a<del>b</del></p>" });
+  await editor.page.getByRole("alert").waitFor();
+
+  await editor.pasteFromClipboard({ "text/plain": "c" });
+
+  await scenario.expectConvergence(editor, "ac\n");
+  expect(await editor.page.getByRole("alert").count()).toBe(0);
+});
 
 test("a paste keeps the meaning of its source, or says what it changed", async ({ scenario }) => {
   const { editor } = await scenario.start("\n");

@@ -1,0 +1,24 @@
+// Text that an input method or a text expander delivers without a key press.
+import { AllSelection, TextSelection } from "prosemirror-state";
+import type { EditorView } from "prosemirror-view";
+import { clampToText, replaceWithText } from "../editing/replace-lines.js";
+import { normalizePlainText } from "./plain-text.js";
+
+/** The browser would join and split the lines itself, and reorder text or turn soft breaks into paragraphs. */
+export function insertTextAcrossLines(view: EditorView, event: InputEvent): boolean {
+  const { inputType, data, cancelable } = event;
+  if (inputType !== "insertText" || !data || !cancelable || view.composing) return false;
+  const { selection } = view.state;
+  if (selection.$from.depth > 0 && selection.$from.sameParent(selection.$to) && !/[\r\n]/.test(data)) return false;
+  event.preventDefault();
+  view.dispatch(replaceWithText(view.state, selection, normalizePlainText(data)));
+  return true;
+}
+
+/** Deleting an `AllSelection` leaves no caret within a line, so Firefox would commit the composition's first character. */
+export function narrowAllSelection(view: EditorView): void {
+  const { doc, selection, tr } = view.state;
+  if (!(selection instanceof AllSelection)) return;
+  const { from, to } = clampToText(doc, selection);
+  view.dispatch(tr.setSelection(TextSelection.create(doc, from, to)));
+}

@@ -1,0 +1,39 @@
+// The notation of the server's text export, for the formats that change what text means. See docs/history.md.
+import type { MarkType, Node } from "prosemirror-model";
+import { schema } from "../binding/schema.js";
+
+const SCRIPT_BASES = "0123456789+-−=()";
+const SUPERSCRIPTS = "⁰¹²³⁴⁵⁶⁷⁸⁹⁺⁻⁻⁼⁽⁾";
+const SUBSCRIPTS = "₀₁₂₃₄₅₆₇₈₉₊₋₋₌₍₎";
+
+export function formatLineText(line: Node): string {
+  return formatGroups(line.children, schema.marks.strike, (nodes, isStruck) => {
+    const text = formatGroups(nodes, schema.marks.script, formatScript);
+    return isStruck ? `[struck: ${text}]` : text;
+  });
+}
+
+function formatScript(nodes: readonly Node[], script: unknown): string {
+  const text = nodes.map((node) => node.textContent).join("");
+  if (!script || text.trim() === "") return text;
+  const [forms, prefix] = script === "super" ? [SUPERSCRIPTS, "^"] : [SUBSCRIPTS, "_"];
+  const characters = Array.from(text, (character) => forms[SCRIPT_BASES.indexOf(character)]);
+  return characters.includes(undefined) ? `${prefix}(${text})` : characters.join("");
+}
+
+/** Concatenates the results of `format` for each maximal sequence of `nodes` with one value of `type`. */
+function formatGroups(
+  nodes: readonly Node[],
+  type: MarkType,
+  format: (group: readonly Node[], value: unknown) => string,
+): string {
+  const groups: { members: Node[]; value: unknown }[] = [];
+  for (const node of nodes) {
+    const mark = type.isInSet(node.marks);
+    const value: unknown = mark && (mark.attrs.value ?? true);
+    const lastGroup = groups.at(-1);
+    if (lastGroup && lastGroup.value === value) lastGroup.members.push(node);
+    else groups.push({ members: [node], value });
+  }
+  return groups.map(({ members, value }) => format(members, value)).join("");
+}
