@@ -60,7 +60,7 @@ class HistoryTest {
 
     @Test
     @ExpectedToFail(
-            value = "A stamp under an hour ahead hides the later versions",
+            value = "A stamp under 15 hours ahead hides the later versions",
             withExceptions = AssertionError.class)
     void findsVersionByTimeAfterEntryStampedMinutesAhead() {
         long creationMillis = fixture.process.getWallClockMillis();
@@ -112,6 +112,33 @@ class HistoryTest {
                 .isEqualTo(new Committed(3));
         assertThat(call(new DocumentRequest.FindVersion(creationMillis + 250_000)))
                 .isEqualTo(new Committed(4));
+    }
+
+    @Test
+    void findsVersionByTimeWhileClockIsBehindByUtcOffset() {
+        assertThat(findVersionAfterClockStepsBack(14, 13)).isEqualTo(new Committed(1));
+    }
+
+    @Test
+    void findsVersionByRecentTimeWhileClockIsMonthsBehind() {
+        assertThat(findVersionAfterClockStepsBack(2000, 1)).isEqualTo(new Committed(1));
+    }
+
+    @Test
+    @ExpectedToFail(value = "The correct stamp is disregarded", withExceptions = AssertionError.class)
+    void findsVersionByTimeNearClockThatIsDaysBehind() {
+        assertThat(findVersionAfterClockStepsBack(48, 47)).isEqualTo(new Committed(1));
+    }
+
+    /** Edits before and after a step of {@code stepHours}, and queries the time {@code ageHours} before both edits. */
+    private DocumentResponse findVersionAfterClockStepsBack(int stepHours, int ageHours) {
+        long hourMillis = 3_600_000;
+        fixture.process.stepWallClock(100 * hourMillis);
+        long editMillis = fixture.process.getWallClockMillis();
+        submitEdit("alice", Delta.insertAt(0, "a"));
+        fixture.process.stepWallClock(-stepHours * hourMillis);
+        submitEdit("alice", Delta.insertAt(0, "b"));
+        return call(new DocumentRequest.FindVersion(editMillis - ageHours * hourMillis));
     }
 
     @Test

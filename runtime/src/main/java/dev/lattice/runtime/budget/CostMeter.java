@@ -15,7 +15,7 @@ public final class CostMeter {
     private static final int SCANNED_LENGTH_PER_COST = 8;
 
     private final Job job;
-    private final long maxCost;
+    private long maxCost;
     private long cost;
     private long byteCount;
 
@@ -43,6 +43,31 @@ public final class CostMeter {
 
     public long getByteCount() {
         return byteCount;
+    }
+
+    public long getMaxBytes() {
+        return job.getMaxBytes();
+    }
+
+    /**
+     * Runs {@code step} with at most {@code costFraction} of the remaining cost. If it reaches a limit, returns false and releases
+     * its memory, so the caller must discard its results.
+     */
+    public boolean tryOptionalStep(double costFraction, Runnable step) {
+        long taskMaxCost = maxCost;
+        long initialBytes = byteCount;
+        maxCost = cost + (long) (costFraction * (maxCost - cost));
+        try {
+            step.run();
+            return true;
+        } catch (TooCostlyException exception) {
+            // The work of the refused charge has not run.
+            cost = Math.min(cost, maxCost);
+            releaseBytes(byteCount - initialBytes);
+            return false;
+        } finally {
+            maxCost = taskMaxCost;
+        }
     }
 
     public void addCost(long addedCost) {

@@ -85,7 +85,8 @@ class NettyNetworkTest {
 
         loop.execute(() -> {
             network.listen(Service.LIVE, link -> receiver);
-            network.connect(address, Service.LIVE, recordingListener).send(writer -> writer.writeRaw(new byte[9_000_000]));
+            network.connect(address, Service.LIVE, recordingListener)
+                    .send(writer -> writer.writeRaw(new byte[9_000_000]));
         });
 
         assertThat(events.poll(20, TimeUnit.SECONDS)).isEqualTo("progress");

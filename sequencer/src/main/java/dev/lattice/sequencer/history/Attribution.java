@@ -97,6 +97,11 @@ final class Attribution {
         return spans.getByteCount() + deleters.getByteCount();
     }
 
+    /** Returns the memory of the spans and the deletions to the meter. No other call may follow. */
+    void releaseMemory() {
+        meter.releaseBytes(getSpanBytes() + recentDeletions.getByteCount());
+    }
+
     /** Returns the memory that the results of {@link #getContent} and {@link #listSpans} can hold. */
     long estimateVersionBytes() {
         return content.estimateHeapBytes() + spans.getByteCount();

@@ -11,6 +11,7 @@ final class Authors {
     private final Map<String, Integer> authorsByUser = new HashMap<>();
     private final List<String> users = new ArrayList<>(List.of(""));
     private final IntArrayList insertedLengths = new IntArrayList();
+    private int[] lengthsBeforeComparison = {};
 
     Authors() {
         insertedLengths.addInt(0);
@@ -27,6 +28,18 @@ final class Authors {
     /** Returns the empty string for {@link ChangeList#NO_AUTHOR}. */
     String getUser(int author) {
         return users.get(author);
+    }
+
+    /** Records that all characters so far were written before the compared edits. */
+    void markComparisonStart() {
+        lengthsBeforeComparison = insertedLengths.toIntArray();
+    }
+
+    /** Returns who restored {@code span} from a version before the compared ones, or {@link ChangeList#NO_AUTHOR}. */
+    int findRestorer(Span span) {
+        boolean precedesComparison = span.writer() < lengthsBeforeComparison.length
+                && span.offset() < lengthsBeforeComparison[span.writer()];
+        return precedesComparison ? span.reinserter() : ChangeList.NO_AUTHOR;
     }
 
     /** Returns the next {@code length} characters that {@code author} writes. */

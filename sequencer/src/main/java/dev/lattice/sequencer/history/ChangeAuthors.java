@@ -2,6 +2,8 @@ package dev.lattice.sequencer.history;
 
 import static dev.lattice.sequencer.history.ChangeList.NO_AUTHOR;
 
+import java.util.List;
+
 /** Who changed which words of two versions. The untouched rest of a changed word is credited to an edit of that word. */
 final class ChangeAuthors {
     private final AuthorIndex deleters = new AuthorIndex();
@@ -9,14 +11,19 @@ final class ChangeAuthors {
     private final ChunkedText earlier;
     private final ChunkedText later;
     private final ChangeList edits;
+
+    /** For each span of {@code edits}, its author, or the restorer of text whose writer precedes both versions. */
+    private final int[] editors;
+
     private int earlierIndex;
     private int laterIndex;
 
-    /** {@code edits} must cover both texts. */
-    ChangeAuthors(ChunkedText earlier, ChunkedText later, ChangeList edits) {
+    /** {@code edits} must cover both texts, and {@code laterSpans} the later one. */
+    ChangeAuthors(ChunkedText earlier, ChunkedText later, ChangeList edits, List<Span> laterSpans, Authors authors) {
         this.earlier = earlier;
         this.later = later;
         this.edits = edits;
+        editors = listEditors(edits, laterSpans, authors);
         for (int index = 0; index < edits.getSpanCount(); index++) {
             int kind = edits.getKind(index);
             int earlierLength = kind == ChangeList.INSERT ? 0 : edits.getLength(index);
@@ -24,12 +31,27 @@ final class ChangeAuthors {
             if (kind == ChangeList.RETAIN) {
                 addWordParts(index);
             } else {
-                deleters.addRange(earlierIndex, earlierLength, edits.getAuthor(index));
+                deleters.addRange(earlierIndex, earlierLength, editors[index]);
                 inserters.addRange(laterIndex, laterLength, edits.getAuthor(index));
             }
             earlierIndex += earlierLength;
             laterIndex += laterLength;
         }
+    }
+
+    private static int[] listEditors(ChangeList edits, List<Span> laterSpans, Authors authors) {
+        var cursor = new Span.Cursor(laterSpans);
+        int[] editors = new int[edits.getSpanCount()];
+        for (int index = 0; index < editors.length; index++) {
+            editors[index] = edits.getAuthor(index);
+            for (Span span : cursor.readSpans(edits.getKind(index) == ChangeList.DELETE ? 0 : edits.getLength(index))) {
+                int restorer = authors.findRestorer(span);
+                if (restorer != NO_AUTHOR) {
+                    editors[index] = restorer;
+                }
+            }
+        }
+        return editors;
     }
 
     /** Covers the earlier text. */
@@ -54,31 +76,31 @@ final class ChangeAuthors {
             end--;
         }
         if (start > 0) {
-            addWordPart(0, start, findEditor(spanIndex, -1, laterIndex));
+            addWordPart(0, start, findWordEdit(spanIndex, -1, laterIndex));
         }
         if (end < length) {
-            addWordPart(end, length, findEditor(spanIndex, 1, laterIndex + length));
+            addWordPart(end, length, findWordEdit(spanIndex, 1, laterIndex + length));
         }
     }
 
-    private void addWordPart(int start, int end, int author) {
-        deleters.addRange(earlierIndex + start, end - start, author);
-        inserters.addRange(laterIndex + start, end - start, author);
+    private void addWordPart(int start, int end, int editIndex) {
+        deleters.addRange(earlierIndex + start, end - start, editors[editIndex]);
+        inserters.addRange(laterIndex + start, end - start, edits.getAuthor(editIndex));
     }
 
-    /** Returns who continued a word at {@code laterPosition}, or else who deleted its rest, among the edits in {@code direction}. */
-    private int findEditor(int spanIndex, int direction, int laterPosition) {
+    /** Returns the index of the edit in {@code direction} that continued a word at {@code laterPosition}, or else deleted its rest. */
+    private int findWordEdit(int spanIndex, int direction, int laterPosition) {
         int preferredKind = WordBoundaries.isBoundary(later, laterPosition) ? ChangeList.DELETE : ChangeList.INSERT;
-        int author = NO_AUTHOR;
+        int nearestIndex = spanIndex;
         for (int index = spanIndex + direction;
                 index >= 0 && edits.getKind(index) != ChangeList.RETAIN;
                 index += direction) {
             if (edits.getKind(index) == preferredKind) {
-                return edits.getAuthor(index);
+                return index;
             }
-            author = author == NO_AUTHOR ? edits.getAuthor(index) : author;
+            nearestIndex = edits.getAuthor(nearestIndex) == NO_AUTHOR ? index : nearestIndex;
         }
-        return author;
+        return nearestIndex;
     }
 
     private boolean isBoundary(int offset) {

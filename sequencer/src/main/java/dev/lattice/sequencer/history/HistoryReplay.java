@@ -22,6 +22,9 @@ import org.jspecify.annotations.Nullable;
 final class HistoryReplay {
     private static final int RESTORE_BYTES = 256;
 
+    /** The part of the cost limit for the entries before the compared versions. */
+    private static final double EARLIER_COST_FRACTION = 0.75;
+
     /** A version that later restores refer to. */
     private static final class SavedVersion {
         int referenceCount;
@@ -40,9 +43,9 @@ final class HistoryReplay {
     private final DocumentReader reader;
     private final Authors authors;
     private final CostMeter meter;
-    private final WordEditors wordEditors;
     private final Map<Long, RestoreClientId> restoresBySeq = new HashMap<>();
     private final TreeMap<Long, SavedVersion> versionsBySeq = new TreeMap<>();
+    private WordEditors wordEditors;
 
     HistoryReplay(DocumentReader reader, Authors authors, CostMeter meter) {
         this.reader = reader;
@@ -52,22 +55,32 @@ final class HistoryReplay {
     }
 
     Attribution replayEdits(long fromSeq, long toSeq, Document earlier) {
-        findRestores(fromSeq, toSeq);
+        findRestores(fromSeq, toSeq, 1);
         // The authors of a source version before fromSeq are in the entries since the creation.
         Long lastEarlierSeq = versionsBySeq.lowerKey(fromSeq);
-        if (lastEarlierSeq != null) {
-            findRestores(1, lastEarlierSeq);
-            int creator = authors.registerUser(reader.readFirstEntry().header().user());
-            replayRange(1, lastEarlierSeq, reader.readContent(1), creator);
+        if (lastEarlierSeq != null
+                && !meter.tryOptionalStep(EARLIER_COST_FRACTION, () -> replayFromCreation(lastEarlierSeq))) {
+            // Closer versions would cost as much, so the restores of those versions count as ordinary edits.
+            restoresBySeq.clear();
+            versionsBySeq.clear();
+            wordEditors = new WordEditors(meter);
+            findRestores(fromSeq, toSeq, fromSeq);
         }
+        authors.markComparisonStart();
         return replayRange(fromSeq, toSeq, earlier, NO_AUTHOR);
     }
 
-    private void findRestores(long fromSeq, long toSeq) {
+    private void replayFromCreation(long toSeq) {
+        findRestores(1, toSeq, 1);
+        int creator = authors.registerUser(reader.readFirstEntry().header().user());
+        replayRange(1, toSeq, reader.readContent(1), creator).releaseMemory();
+    }
+
+    private void findRestores(long fromSeq, long toSeq, long minSourceSeq) {
         reader.visitEntries(fromSeq, toSeq, (seq, entry) -> {
             meter.addScanCost(entry.delta().length);
             RestoreClientId.parseClientId(entry.clientId())
-                    .filter(id -> 0 < id.seq() && id.seq() < id.baseSeq() && id.baseSeq() < seq)
+                    .filter(id -> minSourceSeq <= id.seq() && id.seq() < id.baseSeq() && id.baseSeq() < seq)
                     .ifPresent(id -> {
                         meter.addBytes(RESTORE_BYTES);
                         restoresBySeq.put(seq, id);

@@ -36,13 +36,23 @@ final class RecentDeletions {
     private final Int2ObjectHashMap<Deletion> lastDeletions = new Int2ObjectHashMap<>();
     private final CostMeter meter;
     private int totalLength;
+    private long totalBytes;
 
     RecentDeletions(CostMeter meter) {
         this.meter = meter;
     }
 
     void addDeletion(Deletion deletion) {
-        meter.addBytes(deletion.estimateBytes());
+        long addedBytes = deletion.estimateBytes();
+        // The other half of the memory is for the spans and the versions.
+        while (!deletions.isEmpty()
+                && (deletions.size() >= MAX_COUNT
+                        || totalLength + deletion.text.length() > Schema.MAX_DOCUMENT_LENGTH
+                        || totalBytes + addedBytes > meter.getMaxBytes() / 2)) {
+            evictOldestDeletion();
+        }
+        meter.addBytes(addedBytes);
+        totalBytes += addedBytes;
         deletions.addLast(deletion);
         totalLength += deletion.text.length();
         ArrayDeque<Deletion> neighbours =
@@ -55,12 +65,19 @@ final class RecentDeletions {
             deletionsByText.put(new Text(deletion.author, deletion.text), deletion);
             lastDeletions.put(deletion.author, deletion);
         }
-        while (deletions.size() > MAX_COUNT || totalLength > Schema.MAX_DOCUMENT_LENGTH) {
-            Deletion oldest = deletions.removeFirst();
-            totalLength -= oldest.text.length();
-            removeDeletion(oldest);
-            meter.releaseBytes(oldest.estimateBytes());
-        }
+    }
+
+    private void evictOldestDeletion() {
+        Deletion oldest = deletions.removeFirst();
+        long releasedBytes = oldest.estimateBytes();
+        totalLength -= oldest.text.length();
+        totalBytes -= releasedBytes;
+        removeDeletion(oldest);
+        meter.releaseBytes(releasedBytes);
+    }
+
+    long getByteCount() {
+        return totalBytes;
     }
 
     /** Removes and returns, in document order, the deletions that an insertion of {@code text} at {@code anchor} undoes. */

@@ -47,7 +47,7 @@ public final class RedlineWriter {
         ChunkedText earlierText = earlierCursor.getText();
         ChunkedText laterText = laterCursor.getText();
         ChangeList edits = NetChanges.listChanges(attribution, spans, laterText);
-        var changeAuthors = new ChangeAuthors(earlierText, laterText, edits);
+        var changeAuthors = new ChangeAuthors(earlierText, laterText, edits, spans, authors);
         deleters = changeAuthors.getDeleters();
         inserters = changeAuthors.getInserters();
         List<Hunk> hunks = NetDifference.findHunks(

@@ -22,8 +22,10 @@ final class RestoredVersion {
      */
     RestoredVersion(List<Span> spans, ChangeList changes, ChangeList laterChanges, boolean precedesReplay) {
         this.precedesReplay = precedesReplay;
-        insertedSpans = selectSpans(spans, changes, true);
-        existingSpans = selectSpans(spans, changes.compose(laterChanges), false);
+        List<Span> sources =
+                precedesReplay ? spans.stream().map(RestoredVersion::clearMove).toList() : spans;
+        insertedSpans = selectSpans(sources, changes, true);
+        existingSpans = selectSpans(sources, changes.compose(laterChanges), false);
     }
 
     /** Returns the history of the restore's next {@code length} inserted characters. */
@@ -42,6 +44,13 @@ final class RestoredVersion {
             return false;
         }
         return current.getFirstId() != source.getFirstId() || current.isMoved() != source.isMoved();
+    }
+
+    /** A move before the replay must not keep the restorer from becoming the span's {@code reinserter}. */
+    private static Span clearMove(Span span) {
+        return span.isMoved()
+                ? Span.create(span.length(), span.writer(), span.offset()).withFormats(span.formats())
+                : span;
     }
 
     /** Returns the spans that {@code changes} delete, or else those of their result. */

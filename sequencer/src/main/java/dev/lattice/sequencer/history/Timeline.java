@@ -21,8 +21,10 @@ import java.util.concurrent.TimeUnit;
 public final class Timeline {
     private static final long MAX_PAUSE_MILLIS = TimeUnit.MINUTES.toMillis(2);
     private static final long MAX_RUN_MILLIS = TimeUnit.MINUTES.toMillis(15);
-    private static final long MAX_CLOCK_SKEW_MILLIS = TimeUnit.HOURS.toMillis(1);
     private static final int MAX_USER_COUNT = 8;
+
+    /** Exceeds every UTC offset, which is the error of a clock that was set to local time. */
+    private static final long MAX_CLOCK_SKEW_MILLIS = TimeUnit.HOURS.toMillis(15);
 
     /** Users who alternate faster than this are typing together. */
     private static final long MAX_TURN_PAUSE_MILLIS = TimeUnit.SECONDS.toMillis(10);
@@ -49,15 +51,18 @@ public final class Timeline {
 
     /**
      * Returns the last version that contains no entry stamped after {@code timeMillis}, or 0 if there is none. A stamp far
-     * after {@code nowMillis} is wrong, so a later entry's stamp decides for it.
+     * after {@code nowMillis} is wrong, so a later entry's stamp decides for it. If {@code timeMillis} is that far
+     * ahead too, {@code nowMillis} may be behind, and every stamp counts.
      */
     public static long findVersion(DocumentReader reader, long lastSeq, long timeMillis, long nowMillis) {
+        long maxPlausibleMillis = nowMillis + MAX_CLOCK_SKEW_MILLIS;
+        boolean trustsClock = timeMillis <= maxPlausibleMillis;
         long[] foundSeq = {0};
         reader.visitEntries(0, lastSeq, (seq, entry) -> {
             if (entry.timeMillis() <= timeMillis) {
                 foundSeq[0] = seq;
             }
-            return foundSeq[0] == seq || entry.timeMillis() > nowMillis + MAX_CLOCK_SKEW_MILLIS;
+            return foundSeq[0] == seq || (trustsClock && entry.timeMillis() > maxPlausibleMillis);
         });
         return foundSeq[0];
     }

@@ -224,6 +224,27 @@ class RedlineAuthorsTest {
         assertThat(draft.pressKeys("a", 11, "<<<<").formatRedline()).isEqualTo("Pay now[~¶~]bEnd¶");
     }
 
+    @ParameterizedTest
+    @CsvSource({"4, 678", "5, 578", "7, 567"})
+    void creditsRestorerWithDeletingWordThatRestoredCharacterExtends(int index, String shortened) {
+        Draft draft = new Draft("Pay now¶")
+                .replaceRange("a", 4, 0, "5678 ")
+                .replaceRange("b", index, 1, "")
+                .restoreVersion("d", 2);
+
+        assertThat(draft.formatRedline(3)).isEqualTo("Pay [-" + shortened + "-]d[+5678+]a now¶");
+    }
+
+    @Test
+    void creditsWriterWithDeletingWordThatWasExtendedAfterFromSeq() {
+        Draft draft = new Draft("Pay 500 now¶")
+                .replaceRange("a", 7, 0, "0")
+                .replaceRange("b", 7, 1, "")
+                .restoreVersion("d", 2);
+
+        assertThat(draft.formatRedline()).isEqualTo("Pay [-500-]a[+5000+]a now¶");
+    }
+
     @Test
     void keepsAuthorsOfLineFormatsThroughJoinAndItsUndo() {
         Draft draft = new Draft("Pay ¶now¶")

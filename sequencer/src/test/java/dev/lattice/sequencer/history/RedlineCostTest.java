@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.lattice.ot.Delta;
 import dev.lattice.ot.DeltaBuilder;
+import dev.lattice.protocol.history.Passage;
 import dev.lattice.runtime.budget.CostMeter;
 import dev.lattice.runtime.budget.MemoryBudget;
+import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -15,9 +17,13 @@ import org.junit.jupiter.api.Test;
 /** Short logs whose redlines need much time or memory, against limits of 10 million units and 20 MB. */
 class RedlineCostTest {
     private static void computeRedline(Draft draft) {
+        computeRedline(draft, 1);
+    }
+
+    private static List<Passage> computeRedline(Draft draft, long fromSeq) {
         var meter = new CostMeter(new MemoryBudget(64 << 20).startJob("reader", 0), 10_000_000);
-        var comparison = new VersionComparison(draft.history.createReader(), 1, draft.history.getSeq(), meter);
-        assertThat(RedlineWriter.encodePassages(comparison, true)).isPresent();
+        var comparison = new VersionComparison(draft.history.createReader(), fromSeq, draft.history.getSeq(), meter);
+        return Passage.decodeAll(RedlineWriter.encodePassages(comparison, true).orElseThrow());
     }
 
     private static void assertExceedsLimit(Draft draft, String limitName) {
@@ -46,6 +52,42 @@ class RedlineCostTest {
         }
 
         assertExceedsLimit(draft, "cost");
+    }
+
+    @Test
+    void evictsOldestDeletionsByMemory() {
+        Draft draft = createFragmentedDraft(2500);
+        String text = "a ".repeat(2500);
+        for (int count = 0; count < 80; count++) {
+            draft.replaceRange("b", 0, text.length(), text);
+        }
+
+        assertThat(computeRedline(draft, 1))
+                .extracting(Passage::user)
+                .contains("a")
+                .doesNotContain("b");
+    }
+
+    @Test
+    void creditsRestorerIfHistoryBeforeFromSeqExceedsLimit() {
+        Draft draft = createFragmentedDraft(100_000).replaceRange("b", 0, 0, "Clause ");
+        draft.replaceText("c", "Clause ", "").restoreVersion("d", 3);
+
+        assertThat(computeRedline(draft, 4)).extracting(Passage::user).containsExactly("d", "");
+    }
+
+    @Test
+    void reservesCostForEntriesAfterFromSeq() {
+        Draft draft = createFragmentedDraft(5000).replaceRange("b", 0, 0, "Clause ");
+        for (int count = 0; count < 200; count++) {
+            draft.formatRange("b", 0, 10_000, "bold", count % 2 == 0 ? true : null);
+        }
+        long sourceSeq = draft.history.getSeq();
+        draft.replaceText("c", "Clause ", "").restoreVersion("d", sourceSeq);
+
+        assertThat(computeRedline(draft, sourceSeq + 1))
+                .extracting(Passage::user)
+                .containsExactly("d", "");
     }
 
     @Test
