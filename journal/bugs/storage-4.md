@@ -5,6 +5,7 @@
 **Cause.** `DiskAge` took the crash marker in `/dev/shm` as proof that the disk was current. A snapshot of the machine rolls both back, so the follower and the lagging replica formed a verified quorum.
 
 **Fix for a restarted process.** The marker can only show that a disk is old. The only proof of a current disk is the clean shutdown's record in the coordinators, which are other machines. A crash now counts like a power loss.
+The first version compared a disk with its witnesses after a marker of any incarnation, so a node whose previous start had been interrupted exited once without need. One simulator seed of about 10,000 showed that.
 
 **Fix for a resumed process.** It cannot be told from a paused one, so no rule for votes helps, and a third party must know of each commit.
 

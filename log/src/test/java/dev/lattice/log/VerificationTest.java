@@ -271,6 +271,27 @@ class VerificationTest {
     }
 
     @Test
+    void oldDiskWhoseFirstStartWasInterruptedCatchesUpWithoutExit() {
+        SimulatedDisk backup = follower.createBackup();
+        cluster.commitEntries(0, 30);
+        cluster.getNetwork().partitionHosts("node-0", SimulatedCoordinator.HOST);
+        follower.restoreDisk(backup);
+        follower.start();
+        assertThat(cluster.getSimulation()
+                        .runUntil(
+                                () -> cluster.readRecord(MetadataTable.NODES, "node-1")
+                                                .incarnation()
+                                        == 2,
+                                Duration.ofSeconds(5)))
+                .isTrue();
+        follower.kill();
+
+        follower.start();
+
+        cluster.waitUntil("the verification", follower::isVerified);
+    }
+
+    @Test
     void refusesDiskOfAnotherNode() {
         follower.restoreDisk(owner.createBackup());
         follower.start();

@@ -126,7 +126,11 @@ public final class Registration {
                 witnessedReports);
         boolean mayHaveResumed = !witnessedReports.isEmpty()
                 || (marker != null && marker.writeCounter() == RollbackDetector.ROLLED_BACK);
-        if (identity != null && (diskAge == DiskAge.CURRENT || (diskAge == DiskAge.UNKNOWN && marker != null))) {
+        boolean matchesMarker = diskAge != DiskAge.OLD
+                && marker != null
+                && previous.isPresent()
+                && marker.incarnation() == previous.get().value().incarnation();
+        if (identity != null && (diskAge == DiskAge.CURRENT || matchesMarker)) {
             trustedPosition = new CrashMarker.Position(identity.confirmedIncarnation(), contents.writeCounter());
         }
         LOGGER.info("Starting nodeId={} with diskAge={}", environment.nodeId(), diskAge);
