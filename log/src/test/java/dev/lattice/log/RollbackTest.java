@@ -82,12 +82,26 @@ class RollbackTest {
 
     /** The owner appends before it can notice anything, so its counters pass the witnessed ones again. */
     @ParameterizedTest
-    @CsvSource({"0, 0", "0, 1", "0, 50", "1, 0"})
-    void resumedProcessExitsAndKeepsNothingThatItWroteMeanwhile(int restoredIndex, int appendCount) {
+    @CsvSource({
+        "0, 0, true",
+        "0, 1, true",
+        "0, 50, true",
+        "1, 0, true",
+        "0, 0, false",
+        "0, 1, false",
+        "0, 50, false",
+        "1, 0, false"
+    })
+    void resumedProcessExitsAndKeepsNothingThatItWroteMeanwhile(
+            int restoredIndex, int appendCount, boolean laggingKilled) {
         TestNode restored = cluster.getNode(restoredIndex);
         TestNode dead = cluster.getNode(1 - restoredIndex);
         Runnable restoreSnapshot = restored.saveMachine();
-        lagging.stopAndWait();
+        if (laggingKilled) {
+            lagging.kill();
+        } else {
+            lagging.stopAndWait();
+        }
         cluster.runFor(Duration.ofMillis(100));
         cluster.commitEntries(0, 1);
         cluster.getNodes().forEach(TestNode::kill);
@@ -249,7 +263,7 @@ class RollbackTest {
         cluster.runFor(Duration.ofSeconds(2));
         long publicationCount = countPublications();
         cluster.runFor(Duration.ofSeconds(5));
-        assertThat(countPublications() - publicationCount).isBetween(200L, 251L);
+        assertThat(countPublications() - publicationCount).isBetween(249L, 251L);
     }
 
     @Test

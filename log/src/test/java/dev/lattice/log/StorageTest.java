@@ -158,7 +158,7 @@ class StorageTest {
         TestNode formerOwner = cluster.getNode(0);
         TestNode owner = cluster.getNode(1);
         TestNode lagging = cluster.getNode(2);
-        lagging.stopAndWait();
+        lagging.kill();
         cluster.commitEntries(0, 500);
         cluster.runFor(Duration.ofSeconds(1));
         cluster.commitEntries(0, 1);

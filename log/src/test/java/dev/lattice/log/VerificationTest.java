@@ -50,7 +50,7 @@ class VerificationTest {
         follower.cutPower();
         follower.start();
         cluster.waitUntil("the restart", follower::isActive);
-        follower.kill();
+        follower.stopAndWait();
 
         assertShardWaitsForOwner();
     }

@@ -22,7 +22,7 @@ class ForcedRecoveryTest {
             cluster.sendRequest("PUT", "deal", "{\"text\":\"kept\"}");
             cluster.runAdmin("verify").assertSuccess("VERIFIED");
             String oldGeneration = cluster.readGeneration("deal");
-            nodes.stopNode("sequencer-3");
+            nodes.killNode("sequencer-3");
             try (var editor =
                     new TestEditor(nodes.getGatewayUrls().subList(1, 2), cluster.createEditorToken("ann"), "deal")) {
                 assertThat(editor.prependText("lost ")).isEqualTo(2);
