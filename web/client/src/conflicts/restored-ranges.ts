@@ -14,6 +14,8 @@ interface RestoredRange extends Range {
   /** The start of the text that was inserted directly before the range since, and the last other user who wrote there. */
   otherStart: number;
   otherUser: string | null;
+  /** Whether that user inserted several characters at once, as the undo of an overlapping or adjacent deletion does. */
+  hasOtherPassage?: boolean;
 }
 
 /** Another user's text that stands for equal text of this user's undo. */
@@ -117,6 +119,7 @@ export class RestoredRanges {
       } else {
         range.otherStart = Math.min(range.otherStart, hunk.resultIndex);
         range.otherUser = user;
+        range.hasOtherPassage ||= hunk.text.length > 1 && !replacesStoredText(range);
       }
     }
     return index === 0 ? null : Edit.fromOps(deletion.ops);
@@ -127,8 +130,11 @@ export class RestoredRanges {
     if (this.#ranges.length === 0) return;
     const saved = this.#ranges.filter((range) => range.clientSeq < clientSeq);
     this.#ranges = this.#ranges.filter((range) => range.clientSeq >= clientSeq);
-    for (const { otherUser, otherStart, start, end } of saved) {
-      if (otherUser !== null && haveCommonWord(this.#readText(otherStart, start), this.#readText(start, end))) {
+    for (const { otherUser, otherStart, hasOtherPassage, start, end } of saved) {
+      if (
+        otherUser !== null &&
+        (hasOtherPassage || haveCommonWord(this.#readText(otherStart, start), this.#readText(start, end)))
+      ) {
         this.#listener.reportCollision({ user: otherUser, start: otherStart, end });
       }
     }

@@ -85,6 +85,30 @@ it.for([
   expect([text, marks.length > 0]).toEqual([expected ?? original, expected !== undefined]);
 });
 
+it.for(["[ Buyer ]", "[ Buyer]"])("concurrent undos that reorder %s and the next word are marked", async (deleted) => {
+  const { cluster, alice, bob } = await openPair("The Buyer pays 500.\n");
+  applyChange(alice, deleted.replace("]", "|]"));
+  applyChange(bob, "[ pays|]");
+  await advanceTime(2 * SETTLE_MILLIS);
+  cluster.conflicts.marks.clear();
+  bob.undo();
+  alice.undo();
+  expect(await readOutcome(cluster)).toEqual([
+    expect.stringContaining("The pays Buyer"),
+    [expect.stringContaining("pays Buyer")],
+  ]);
+});
+
+it.fails("two undos of one deletion leave no mark if the first follows it within 2 s", async () => {
+  const { cluster, alice, bob } = await openPair("For 24 months only.\n");
+  for (const document of [bob, alice]) applyChange(document, "[24 months|]");
+  await advanceTime(500);
+  bob.undo();
+  await advanceTime(SETTLE_MILLIS);
+  alice.undo();
+  expect(await readOutcome(cluster)).toEqual(["For 24 months only.\n", []]);
+});
+
 it("an undo is marked if it finds its text typed by another user, who then types on", async () => {
   const { cluster, alice, bob } = await openPair("It is not.\n");
   applyChange(alice, "[not|]");

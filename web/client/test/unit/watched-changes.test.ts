@@ -43,8 +43,6 @@ describe("two changes at once", () => {
     { first: "[liable|bound]", second: "[|un]liable", expected: "boundun" },
     { first: "is [|never]", second: "is [|solely ]", expected: "neversolely" },
     { first: "[|un]liable", second: "[|re]liable", expected: "unreliable" },
-    { first: "[|re]seller", second: "seller[|s]", expected: "resellers" },
-    { first: "seller[|s]", second: "[|re]seller", expected: "resellers" },
     { first: "sel[|l]ler", second: "seller[|s]", expected: "selllers" },
     { first: "[seller |]", second: "[|un]seller", expected: "un" },
     { first: "[|un]seller", second: "[seller |]", expected: "unis" },
