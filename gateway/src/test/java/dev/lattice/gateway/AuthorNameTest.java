@@ -4,17 +4,31 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lattice.gateway.auth.UserLimits;
 import dev.lattice.protocol.history.Author;
+import dev.lattice.protocol.link.GatewayIdentity;
 import java.time.Duration;
+import java.util.Collections;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class AuthorNameTest {
     private static final Author ALICE = new Author("alice", "Name of alice");
 
+    @ParameterizedTest
+    @CsvSource({"2, 0", "3, 1", "4, 2"})
+    void sendsNameOncePerAttemptOrAtLevel3OncePerConnection(int featureLevel, int expectedCount) {
+        var cluster = new GatewayFixture(1, UserLimits.DEFAULT, new GatewayIdentity("gateway"), featureLevel);
+        FakeConnection alice = cluster.openEditor("alice");
+
+        alice.submitInsert(1, 1, "x");
+        alice.submitInsert(2, 1, "y");
+        alice.submitInsert(3, 2, "z");
+        cluster.runMillis(50);
+
+        assertThat(cluster.first.authors).isEqualTo(Collections.nCopies(expectedCount, ALICE));
+    }
+
     @Test
-    @ExpectedToFail(
-            value = "The name is a separate request, which a fault after the edit loses",
-            withExceptions = AssertionError.class)
     void ownerHasNameOnceEditIsSaved() {
         for (long seed = 1; seed <= 20; seed++) {
             var fixture = new GatewayFixture(seed, UserLimits.DEFAULT);

@@ -258,6 +258,9 @@ public final class FakeSequencer {
                 subscribers.removeIf(subscriber ->
                         subscriber.link() == link && subscriber.subscriptionId() == unsubscribe.subscriptionId());
             } else if (message instanceof GatewayMessage.Submit edit && route.serving()) {
+                if (!edit.authorName().isEmpty()) {
+                    authors.add(new Author(edit.user(), edit.authorName()));
+                }
                 subscribers.stream()
                         .filter(subscriber ->
                                 subscriber.link() == link && subscriber.subscriptionId() == edit.subscriptionId())

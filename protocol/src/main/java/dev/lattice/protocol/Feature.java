@@ -10,6 +10,8 @@ public enum Feature {
     TRANSFER_PARTS(2),
     /** The stored display names of a document's authors. */
     AUTHOR_NAMES(3),
+    /** A write carries its author's display name, which the owner logs with it. */
+    NAMED_WRITES(4),
     /** A gateway cancels a request to an owner. */
     CANCELLATION(2),
     /** A snapshot may be compressed. */

@@ -62,6 +62,11 @@ public record Originals(byte[] encoded, long firstReadableSeq) {
         return encoded.length == 0;
     }
 
+    /** Writes even empty originals, so that another field can follow. */
+    public ByteWriter writeField(ByteWriter writer) {
+        return writer.writeBytes(encoded).writeInt64(firstReadableSeq);
+    }
+
     /** Writes nothing if there are none, which costs a keystroke no byte. */
     public ByteWriter writeAppended(ByteWriter writer) {
         return isEmpty() ? writer : writeForOwner(writer);
@@ -69,8 +74,6 @@ public record Originals(byte[] encoded, long firstReadableSeq) {
 
     /** Like {@link #writeAppended}, but also writes a {@code firstReadableSeq} alone, for the owner's provisional original. */
     public ByteWriter writeForOwner(ByteWriter writer) {
-        return isEmpty() && firstReadableSeq == NO_READABLE_SEQ
-                ? writer
-                : writer.writeBytes(encoded).writeInt64(firstReadableSeq);
+        return isEmpty() && firstReadableSeq == NO_READABLE_SEQ ? writer : writeField(writer);
     }
 }

@@ -4,6 +4,7 @@ import dev.lattice.gateway.GatewayCore;
 import dev.lattice.gateway.auth.Grant;
 import dev.lattice.gateway.auth.ResumeTokens;
 import dev.lattice.gateway.common.RefusalException;
+import dev.lattice.gateway.routing.AuthorNames;
 import dev.lattice.gateway.routing.RequestClient;
 import dev.lattice.protocol.Feature;
 import dev.lattice.protocol.Originals;
@@ -120,6 +121,10 @@ public final class ApiCall {
                 ? new Originals(
                         encoded, resumeTokens.findFirstReadableSeq(resumeToken, grant, getDocumentId(), generation))
                 : Originals.NONE;
+    }
+
+    String getAuthorName() {
+        return AuthorNames.selectName(clusterLevel, grant);
     }
 
     public Grant getGrant() {

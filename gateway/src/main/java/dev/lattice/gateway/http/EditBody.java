@@ -65,7 +65,8 @@ final class EditBody {
                 clientSeq,
                 baseSeq,
                 Objects.requireNonNull(delta),
-                call.createOriginals(originals, resumeToken));
+                call.createOriginals(originals, resumeToken),
+                call.getAuthorName());
     }
 
     /** Replaces the owner's rejection of the placeholder with the real cause. */

@@ -199,7 +199,8 @@ final class HistoryRoutes {
                                         1,
                                         baseSeq,
                                         edit.delta(),
-                                        call.createOriginals(originals, new byte[0])),
+                                        call.createOriginals(originals, new byte[0]),
+                                        call.getAuthorName()),
                                 DocumentResponse.Committed.class)));
     }
 

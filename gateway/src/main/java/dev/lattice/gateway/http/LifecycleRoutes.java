@@ -65,7 +65,8 @@ final class LifecycleRoutes {
 
     private static CompletableFuture<ApiResponse> freezeDocument(ApiCall call) {
         String user = call.getGrant().user();
-        return call.parseBody(body -> parseFreeze(user, body))
+        String authorName = call.getAuthorName();
+        return call.parseBody(body -> parseFreeze(user, authorName, body))
                 .thenCompose(request -> call.requestWrite(request, DocumentResponse.Frozen.class))
                 .thenCompose(freeze -> describeFreeze(call, freeze).exceptionally(failure -> {
                     // A 4xx would promise that nothing changed.
@@ -79,7 +80,7 @@ final class LifecycleRoutes {
                 }));
     }
 
-    private static DocumentRequest.Freeze parseFreeze(String user, ByteChunks body) {
+    private static DocumentRequest.Freeze parseFreeze(String user, String authorName, ByteChunks body) {
         List<Long> seqs = new ArrayList<>();
         boolean[] ignoresConflicts = {false};
         Json.readObject(body, (name, parser) -> {
@@ -103,7 +104,7 @@ final class LifecycleRoutes {
         if (seqs.size() != 1) {
             throw Json.createMalformed("The body needs exactly one of the fields seq and latest");
         }
-        return new DocumentRequest.Freeze(user, seqs.get(0), !ignoresConflicts[0]);
+        return new DocumentRequest.Freeze(user, seqs.get(0), !ignoresConflicts[0], authorName);
     }
 
     private static CompletableFuture<ApiResponse> describeFreeze(ApiCall call, DocumentResponse.Frozen freeze) {

@@ -10,9 +10,16 @@ import dev.lattice.runtime.ClusterLevel;
 public final class AuthorNames {
     private AuthorNames() {}
 
-    /** Nothing waits for this. If it fails, the history shows the earlier name or the ID until the next call. */
+    /** Returns the name that a write carries to the owner, or an empty string. */
+    public static String selectName(ClusterLevel clusterLevel, Grant grant) {
+        return !grant.name().equals(grant.user()) && clusterLevel.isEnabled(Feature.NAMED_WRITES) ? grant.name() : "";
+    }
+
+    /** Sends the name separately, at the feature level at which writes cannot carry it. A failure loses it. */
     public static void storeName(RequestClient requests, ClusterLevel clusterLevel, String documentId, Grant grant) {
-        if (!grant.name().equals(grant.user()) && clusterLevel.isEnabled(Feature.AUTHOR_NAMES)) {
+        if (!grant.name().equals(grant.user())
+                && clusterLevel.isEnabled(Feature.AUTHOR_NAMES)
+                && !clusterLevel.isEnabled(Feature.NAMED_WRITES)) {
             requests.send(
                     documentId, new DocumentRequest.NameAuthor(new Author(grant.user(), grant.name())), response -> {});
         }

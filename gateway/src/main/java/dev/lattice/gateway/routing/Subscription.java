@@ -63,7 +63,12 @@ public final class Subscription {
      * @return false if the link is overloaded, and the client must be asked to resend
      */
     public boolean submitEdit(
-            long connectionId, String user, String clientId, ClientMessage.Submit edit, Originals originals) {
+            long connectionId,
+            String user,
+            String clientId,
+            ClientMessage.Submit edit,
+            Originals originals,
+            String authorName) {
         lastEditTick = subscriptions.getTick();
         markUsed();
         if (!accepted || link == null) {
@@ -83,7 +88,8 @@ public final class Subscription {
                 edit.attempt(),
                 edit.delta(),
                 edit.continuation(),
-                originals));
+                originals,
+                authorName));
         return true;
     }
 

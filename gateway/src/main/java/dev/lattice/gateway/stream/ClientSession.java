@@ -570,7 +570,7 @@ final class ClientSession extends TimerWheel.Task implements ConnectionListener,
                 0, TimeUnit.NANOSECONDS.toMillis(expiryNanos - context.loop().getNanoTime()));
     }
 
-    private Grant getGrant() {
+    Grant getGrant() {
         return Objects.requireNonNull(grant);
     }
 }

@@ -2,6 +2,7 @@ package dev.lattice.gateway.stream;
 
 import dev.lattice.gateway.auth.UserQuotas;
 import dev.lattice.gateway.common.RefusalException;
+import dev.lattice.gateway.routing.AuthorNames;
 import dev.lattice.gateway.routing.Subscription;
 import dev.lattice.protocol.ErrorCode;
 import dev.lattice.protocol.Feature;
@@ -29,6 +30,9 @@ final class EditForwarder {
     private final String user;
     private final String clientId;
     private Originals emptyOriginals = Originals.NONE;
+    /** The last attempt whose first edit carried the user's name. The owner logs no later edit without that one. */
+    private long namedAttempt = -1;
+
     private long refusedAttempt = -1;
     private long refusedUntilNanos;
     private @Nullable ForwardedUpload forwardedUpload;
@@ -102,6 +106,7 @@ final class EditForwarder {
         if (retryAfterMillis > 0) {
             requestResend(submit, ErrorCode.RATE_LIMITED, retryAfterMillis, nowNanos);
         } else if (submitEdit(submit)) {
+            namedAttempt = submit.attempt();
             context.metrics().submits.increment();
             session.prepareLatency().recordSubmit(submit.clientSeq(), nowNanos);
             return true;
@@ -117,8 +122,12 @@ final class EditForwarder {
     }
 
     private boolean submitEdit(ClientMessage.Submit submit) {
+        String authorName = submit.attempt() == namedAttempt
+                ? ""
+                : AuthorNames.selectName(context.clusterLevel(), session.getGrant());
         if (submit.originalsBytes() == 0) {
-            return subscription.submitEdit(session.getConnectionId(), user, clientId, submit, getEmptyOriginals());
+            return subscription.submitEdit(
+                    session.getConnectionId(), user, clientId, submit, getEmptyOriginals(), authorName);
         }
         byte[] bytes = submit.delta();
         int deltaBytes = bytes.length - submit.originalsBytes();
@@ -130,7 +139,8 @@ final class EditForwarder {
                 context.clusterLevel().isEnabled(Feature.CONFLICT_CHECKS)
                         ? new Originals(
                                 Arrays.copyOfRange(bytes, deltaBytes, bytes.length), session.findFirstReadableSeq())
-                        : Originals.NONE);
+                        : Originals.NONE,
+                authorName);
     }
 
     /** Verifies the resume token only once. A version that the user could read on this connection is no secret later. */

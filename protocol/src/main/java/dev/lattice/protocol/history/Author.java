@@ -13,6 +13,16 @@ public record Author(String user, String name) implements Encodable {
         return new Author(reader.readString(), reader.readString());
     }
 
+    /** Reads the last field of a write: the display name of its user, which is absent or empty if none is to be stored. */
+    public static String readAppendedName(ByteReader fields) {
+        return fields.hasRemaining() ? fields.readString() : "";
+    }
+
+    /** Writes nothing for an empty {@code name}. */
+    public static ByteWriter writeAppendedName(ByteWriter writer, String name) {
+        return name.isEmpty() ? writer : writer.writeString(name);
+    }
+
     @Override
     public void writeTo(ByteWriter writer) {
         writer.writeString(user).writeString(name);

@@ -19,10 +19,19 @@ public sealed interface DocumentRequest extends TypedMessage {
         int type = reader.readByte();
         ByteReader fields = reader.readDelimited();
         return switch (type) {
-            case Create.TYPE -> new Create(fields.readString(), fields.readBytes(), readCreationId(fields));
+            case Create.TYPE ->
+                new Create(
+                        fields.readString(),
+                        fields.readBytes(),
+                        readCreationId(fields),
+                        Author.readAppendedName(fields));
             case StagePart.TYPE -> new StagePart(fields.readInt64(), fields.readVarint32(), fields.readBytes());
             case CreateFromParts.TYPE ->
-                new CreateFromParts(fields.readString(), StagedContent.readFrom(fields), readCreationId(fields));
+                new CreateFromParts(
+                        fields.readString(),
+                        StagedContent.readFrom(fields),
+                        readCreationId(fields),
+                        Author.readAppendedName(fields));
             case ReadContent.TYPE ->
                 new ReadContent(fields.readVarint(), fields.hasRemaining() && fields.readBoolean());
             case ReadEntries.TYPE -> new ReadEntries(fields.readVarint(), fields.readVarint32());
@@ -33,7 +42,8 @@ public sealed interface DocumentRequest extends TypedMessage {
                         fields.readVarint(),
                         fields.readVarint(),
                         fields.readBytes(),
-                        Originals.readAppended(fields));
+                        Originals.readAppended(fields),
+                        Author.readAppendedName(fields));
             case ReadPlacement.TYPE -> new ReadPlacement();
             case FindVersion.TYPE -> new FindVersion(fields.readVarint());
             case ListVersions.TYPE ->
@@ -44,7 +54,11 @@ public sealed interface DocumentRequest extends TypedMessage {
             case ReadRedline.TYPE -> new ReadRedline(fields.readVarint(), fields.readVarint());
             case ReadRestoringEdit.TYPE -> new ReadRestoringEdit(fields.readVarint(), fields.readVarint());
             case Freeze.TYPE ->
-                new Freeze(fields.readString(), fields.readVarint(), fields.hasRemaining() && fields.readBoolean());
+                new Freeze(
+                        fields.readString(),
+                        fields.readVarint(),
+                        fields.hasRemaining() && fields.readBoolean(),
+                        Author.readAppendedName(fields));
             case ReadFreeze.TYPE -> new ReadFreeze();
             case StoreConflict.TYPE ->
                 new StoreConflict(Conflict.readFrom(fields).readUsers(fields));
@@ -72,10 +86,14 @@ public sealed interface DocumentRequest extends TypedMessage {
      * @param creationId a random number below 2^32. A repetition of the request that created the document is then answered
      *     like the original
      */
-    record Create(String user, byte[] content, long creationId) implements DocumentRequest {
+    record Create(String user, byte[] content, long creationId, String authorName) implements DocumentRequest {
         public static final int TYPE = 1;
         /** Release 0.1.0 sends no {@code creationId}. */
         public static final long NO_CREATION_ID = 0;
+
+        public Create(String user, byte[] content, long creationId) {
+            this(user, content, creationId, "");
+        }
 
         @Override
         public int getType() {
@@ -85,6 +103,7 @@ public sealed interface DocumentRequest extends TypedMessage {
         @Override
         public void writeFields(ByteWriter writer) {
             writer.writeString(user).writeBytes(content).writeVarint(creationId);
+            Author.writeAppendedName(writer, authorName);
         }
     }
 
@@ -104,8 +123,13 @@ public sealed interface DocumentRequest extends TypedMessage {
     }
 
     /** Like {@link Create}, for content whose parts have all been committed. */
-    record CreateFromParts(String user, StagedContent content, long creationId) implements DocumentRequest {
+    record CreateFromParts(String user, StagedContent content, long creationId, String authorName)
+            implements DocumentRequest {
         public static final int TYPE = 33;
+
+        public CreateFromParts(String user, StagedContent content, long creationId) {
+            this(user, content, creationId, "");
+        }
 
         @Override
         public int getType() {
@@ -116,6 +140,7 @@ public sealed interface DocumentRequest extends TypedMessage {
         public void writeFields(ByteWriter writer) {
             content.writeTo(writer.writeString(user));
             writer.writeVarint(creationId);
+            Author.writeAppendedName(writer, authorName);
         }
     }
 
@@ -161,12 +186,24 @@ public sealed interface DocumentRequest extends TypedMessage {
     }
 
     /** An edit that is not pipelined. Answered by {@code Committed}, with the original number for a duplicate. */
-    record SubmitEdit(String user, String clientId, long clientSeq, long baseSeq, byte[] delta, Originals originals)
+    record SubmitEdit(
+            String user,
+            String clientId,
+            long clientSeq,
+            long baseSeq,
+            byte[] delta,
+            Originals originals,
+            String authorName)
             implements DocumentRequest {
         public static final int TYPE = 4;
 
         public SubmitEdit(String user, String clientId, long clientSeq, long baseSeq, byte[] delta) {
             this(user, clientId, clientSeq, baseSeq, delta, Originals.NONE);
+        }
+
+        public SubmitEdit(
+                String user, String clientId, long clientSeq, long baseSeq, byte[] delta, Originals originals) {
+            this(user, clientId, clientSeq, baseSeq, delta, originals, "");
         }
 
         @Override
@@ -181,7 +218,13 @@ public sealed interface DocumentRequest extends TypedMessage {
                     .writeVarint(clientSeq)
                     .writeVarint(baseSeq)
                     .writeBytes(delta);
-            originals.writeAppended(writer);
+            if (authorName.isEmpty()) {
+                originals.writeAppended(writer);
+            } else {
+                (originals.isEmpty() ? Originals.NONE : originals)
+                        .writeField(writer)
+                        .writeString(authorName);
+            }
         }
     }
 
@@ -308,11 +351,15 @@ public sealed interface DocumentRequest extends TypedMessage {
      *
      * @param refusesConflicts whether an open conflict prevents it. Release 0.2.0 omits it
      */
-    record Freeze(String user, long seq, boolean refusesConflicts) implements DocumentRequest {
+    record Freeze(String user, long seq, boolean refusesConflicts, String authorName) implements DocumentRequest {
         public static final int TYPE = 21;
 
         public Freeze(String user, long seq) {
             this(user, seq, true);
+        }
+
+        public Freeze(String user, long seq, boolean refusesConflicts) {
+            this(user, seq, refusesConflicts, "");
         }
 
         @Override
@@ -323,6 +370,7 @@ public sealed interface DocumentRequest extends TypedMessage {
         @Override
         public void writeFields(ByteWriter writer) {
             writer.writeString(user).writeVarint(seq).writeBoolean(refusesConflicts);
+            Author.writeAppendedName(writer, authorName);
         }
     }
 

@@ -4,6 +4,7 @@ import dev.lattice.protocol.Originals;
 import dev.lattice.protocol.codec.ByteReader;
 import dev.lattice.protocol.codec.ByteWriter;
 import dev.lattice.protocol.codec.TypedMessage;
+import dev.lattice.protocol.history.Author;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -28,7 +29,8 @@ public sealed interface GatewayMessage extends TypedMessage {
                         fields.readVarint(),
                         fields.readBytes(),
                         fields.hasRemaining() && fields.readBoolean(),
-                        Originals.readAppended(fields));
+                        Originals.readAppended(fields),
+                        Author.readAppendedName(fields));
             case Goodbye.TYPE -> new Goodbye();
             case Inspected.TYPE -> new Inspected(fields.readVarint(), DocumentActivity.readFrom(fields));
             case Presence.TYPE -> new Presence(fields.readVarint32(), fields.readList(ByteReader::readBytes));
@@ -162,9 +164,35 @@ public sealed interface GatewayMessage extends TypedMessage {
             long attempt,
             byte[] delta,
             boolean continuation,
-            Originals originals)
+            Originals originals,
+            String authorName)
             implements GatewayMessage {
         public static final int TYPE = 4;
+
+        public Submit(
+                int subscriptionId,
+                long connectionId,
+                String user,
+                String clientId,
+                long clientSeq,
+                long baseSeq,
+                long attempt,
+                byte[] delta,
+                boolean continuation,
+                Originals originals) {
+            this(
+                    subscriptionId,
+                    connectionId,
+                    user,
+                    clientId,
+                    clientSeq,
+                    baseSeq,
+                    attempt,
+                    delta,
+                    continuation,
+                    originals,
+                    "");
+        }
 
         @Override
         public int getType() {
@@ -182,7 +210,11 @@ public sealed interface GatewayMessage extends TypedMessage {
                     .writeVarint(attempt)
                     .writeBytes(delta)
                     .writeBoolean(continuation);
-            originals.writeForOwner(writer);
+            if (authorName.isEmpty()) {
+                originals.writeForOwner(writer);
+            } else {
+                originals.writeField(writer).writeString(authorName);
+            }
         }
     }
 

@@ -325,6 +325,8 @@ final class DocumentSequencer {
     private void finishEdit(Submission submission, ClientState client, EditPreparation.Result result) {
         if (result instanceof EditPreparation.Accepted accepted) {
             long seq = log.getAssignedSeq() + 1;
+            log.appendAuthorName(
+                    submission.client().user(), submission.listener().getAuthorName());
             log.appendRecord(new LogRecord.Edit(
                     log.getDocumentId(),
                     seq,

@@ -101,6 +101,11 @@ public record Submission(
             return null;
         }
 
+        /** Returns the display name to log with the edit, or an empty string. */
+        default String getAuthorName() {
+            return "";
+        }
+
         /** Not an outcome: the edit is being transformed through stored history. Run {@code onDisconnect} if its sender leaves. */
         default void onRebaseStart(Runnable onDisconnect) {}
 

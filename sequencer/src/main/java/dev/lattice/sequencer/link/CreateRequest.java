@@ -9,6 +9,7 @@ import dev.lattice.protocol.StagedContent;
 import dev.lattice.protocol.codec.ByteChunks;
 import dev.lattice.protocol.codec.ByteSource;
 import dev.lattice.protocol.codec.ContentCodec;
+import dev.lattice.protocol.history.Author;
 import dev.lattice.protocol.link.DocumentRequest;
 import dev.lattice.protocol.link.DocumentResponse;
 import dev.lattice.protocol.link.DocumentResponse.Failure;
@@ -89,6 +90,7 @@ record CreateRequest(ServiceContext context, DocumentLog document, Responder res
                                                 entry,
                                                 prepared.entry(),
                                                 request.creationId(),
+                                                request.authorName(),
                                                 prepared.validation().schemaVersion())),
                         respond::accept);
     }
@@ -127,7 +129,12 @@ record CreateRequest(ServiceContext context, DocumentLog document, Responder res
                             if (violation.isPresent() && document.getAssignedSeq() == 0) {
                                 respond.accept(violation.get());
                             } else {
-                                appendCreation(entry, entry.toBytes(), request.creationId(), result.schemaVersion());
+                                appendCreation(
+                                        entry,
+                                        entry.toBytes(),
+                                        request.creationId(),
+                                        request.authorName(),
+                                        result.schemaVersion());
                             }
                         },
                         respond::accept);
@@ -147,7 +154,7 @@ record CreateRequest(ServiceContext context, DocumentLog document, Responder res
         }
     }
 
-    private void appendCreation(Entry entry, byte[] entryBytes, long creationId, int schemaVersion) {
+    private void appendCreation(Entry entry, byte[] entryBytes, long creationId, String authorName, int schemaVersion) {
         if (document.getAssignedSeq() > 0) {
             // The existing creation may yet be lost in a failover.
             document.awaitCommit(() -> compareCreation(entry, creationId), respond::accept);
@@ -156,7 +163,8 @@ record CreateRequest(ServiceContext context, DocumentLog document, Responder res
         long nonce = creationId == DocumentRequest.Create.NO_CREATION_ID
                 ? context.loop().getRandom().nextLong()
                 : creationId;
-        appendRecord(new LogRecord.Creation(document.getDocumentId(), nonce, entryBytes, schemaVersion), 1);
+        Author author = authorName.isEmpty() ? null : new Author(entry.user(), authorName);
+        appendRecord(new LogRecord.Creation(document.getDocumentId(), nonce, entryBytes, schemaVersion, author), 1);
     }
 
     /** Answers a repetition like its original. Nonces can collide, so the user and the content must be equal too. */

@@ -21,6 +21,7 @@ final class EditRequest implements Submission.Listener {
     private final DocumentLog document;
     private final Responder respond;
     private final ClientKey client;
+    private final String authorName;
     private final long clientSeq;
     private final Originals originals;
     private final long baseSeq;
@@ -32,6 +33,7 @@ final class EditRequest implements Submission.Listener {
         this.document = document;
         this.respond = respond;
         client = new ClientKey(request.user(), request.clientId());
+        authorName = request.authorName();
         clientSeq = request.clientSeq();
         originals = request.originals();
         baseSeq = request.baseSeq();
@@ -49,6 +51,11 @@ final class EditRequest implements Submission.Listener {
                 documentId,
                 document -> new EditRequest(context, document, request, respond).submitEdit(),
                 respond::accept);
+    }
+
+    @Override
+    public String getAuthorName() {
+        return authorName;
     }
 
     @Override

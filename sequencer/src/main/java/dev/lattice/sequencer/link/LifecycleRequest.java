@@ -70,12 +70,16 @@ record LifecycleRequest(ServiceContext context, DocumentLog document, Responder 
         } else if (request.refusesConflicts()) {
             // An edit may be appended while the checks run, so the version is compared again afterwards.
             new ConflictRequest(context, document, respond)
-                    .requireNoConflicts(
-                            () -> freezeDocument(new DocumentRequest.Freeze(request.user(), request.seq(), false)));
+                    .requireNoConflicts(() -> freezeDocument(
+                            new DocumentRequest.Freeze(request.user(), request.seq(), false, request.authorName())));
+        } else if (!document.canAppend()) {
+            respond.accept(Failures.createBacklogFull());
         } else {
             var stamp =
                     new FreezeStamp(request.user(), Math.max(0, context.loop().getWallClockMillis()));
-            appendRecord(new LogRecord.Freeze(document.getDocumentId(), stamp), this::readFreeze);
+            document.appendAuthorName(request.user(), request.authorName());
+            document.appendRecord(new LogRecord.Freeze(document.getDocumentId(), stamp));
+            awaitCommit(this::readFreeze);
         }
     }
 

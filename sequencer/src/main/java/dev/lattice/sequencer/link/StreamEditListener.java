@@ -18,6 +18,11 @@ record StreamEditListener(
     private static final int OLD_BASE_RETRY_MILLIS = 50;
 
     @Override
+    public String getAuthorName() {
+        return submit.authorName();
+    }
+
+    @Override
     public void onRebaseStart(Runnable onDisconnect) {
         metrics.recordRebase();
         subscription.disconnectHandlers.put(submit.connectionId(), onDisconnect);

@@ -1,6 +1,7 @@
 package dev.lattice.sequencer.shard;
 
 import dev.lattice.protocol.MarkChanges;
+import dev.lattice.protocol.history.Author;
 import dev.lattice.protocol.link.DocumentResponse.Failure;
 import dev.lattice.runtime.budget.MemoryBudget;
 import dev.lattice.sequencer.store.ConflictState;
@@ -235,6 +236,13 @@ public final class DocumentLog {
             lastExpiryPosition = getRecordPosition();
         }
         lastAppendedIndex = shard.appendRecord(this, record);
+    }
+
+    /** Must precede the record of {@code user}, so that no log has that one without the name. Ignores an empty {@code name}. */
+    public void appendAuthorName(String user, String name) {
+        if (!name.isEmpty()) {
+            appendRecord(new LogRecord.AuthorName(documentId, new Author(user, name)));
+        }
     }
 
     /** Waits until every record appended so far has committed. After a failure, their outcome is unknown. */

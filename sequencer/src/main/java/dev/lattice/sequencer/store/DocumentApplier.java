@@ -6,6 +6,7 @@ import dev.lattice.ot.InvalidDeltaException;
 import dev.lattice.protocol.Entry;
 import dev.lattice.protocol.StagedContent;
 import dev.lattice.protocol.codec.MalformedDataException;
+import dev.lattice.protocol.history.Author;
 import dev.lattice.runtime.storage.KeyValueReader;
 import dev.lattice.runtime.storage.StorageException;
 import dev.lattice.runtime.storage.WriteBatch;
@@ -14,6 +15,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -197,6 +199,7 @@ public final class DocumentApplier implements EntryApplier {
                 if (!tryAddToHistory(numbered)) {
                     return false;
                 }
+                writeAuthor(record.author());
             } else if (record instanceof LogRecord.ContentPart part) {
                 writePart(part);
             } else if (record instanceof LogRecord.UploadExpiry && !head.exists()) {
@@ -204,9 +207,7 @@ public final class DocumentApplier implements EntryApplier {
             } else if (record instanceof LogRecord.ClientClosure closure) {
                 clientChanges.addClosure(closure);
             } else if (record instanceof LogRecord.AuthorName authorName) {
-                batch.put(
-                        keys.createAuthorKey(authorName.author().user()),
-                        StoredFormat.encodeValue(authorName.author()));
+                writeAuthor(authorName.author());
             } else if (record instanceof LogRecord.VersionName versionName) {
                 writeName(versionName);
             } else if (record instanceof LogRecord.ConflictReport report) {
@@ -224,6 +225,12 @@ public final class DocumentApplier implements EntryApplier {
             }
             appliedRecords.add(record);
             return true;
+        }
+
+        private void writeAuthor(@Nullable Author author) {
+            if (author != null) {
+                batch.put(keys.createAuthorKey(author.user()), StoredFormat.encodeValue(author));
+            }
         }
 
         private void replaceByTombstone(List<DecodedRecord> records) {

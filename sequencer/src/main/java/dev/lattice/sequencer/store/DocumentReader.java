@@ -295,8 +295,9 @@ public final class DocumentReader {
             return authors.size() < Author.PAGE_SIZE;
         });
         for (LogRecord record : overlay) {
-            if (record instanceof LogRecord.AuthorName authorName) {
-                authors.put(keys.createAuthorKey(authorName.author().user()), authorName.author());
+            Author author = record.author();
+            if (author != null) {
+                authors.put(keys.createAuthorKey(author.user()), author);
             }
         }
         return authors.tailMap(startKey).values().stream()

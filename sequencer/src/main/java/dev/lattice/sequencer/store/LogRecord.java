@@ -19,6 +19,11 @@ public sealed interface LogRecord {
 
     byte[] encode();
 
+    /** Returns the user whose display name this record sets, if any. */
+    default @Nullable Author author() {
+        return null;
+    }
+
     /** Throws {@link MalformedDataException} only if {@code payload} names no document. */
     static LogRecord decode(byte[] payload) {
         // Every format version keeps this header.
@@ -37,7 +42,12 @@ public sealed interface LogRecord {
     private static LogRecord readFields(int kind, String documentId, ByteReader reader) {
         return switch (kind) {
             case Creation.KIND ->
-                new Creation(documentId, reader.readInt64(), reader.readBytes(), readSchemaVersion(reader));
+                new Creation(
+                        documentId,
+                        reader.readInt64(),
+                        reader.readBytes(),
+                        readSchemaVersion(reader),
+                        reader.hasRemaining() ? Author.readFrom(reader) : null);
             case Edit.KIND ->
                 new Edit(
                         documentId,
@@ -109,11 +119,20 @@ public sealed interface LogRecord {
     }
 
     /** Entry 1. The random {@code nonce} distinguishes this document from any other that has had its ID. */
-    record Creation(String documentId, long nonce, byte[] entry, int schemaVersion) implements Numbered {
+    record Creation(
+            String documentId,
+            long nonce,
+            byte[] entry,
+            int schemaVersion,
+            @Nullable Author author) implements Numbered {
         private static final int KIND = 1;
 
         public Creation(String documentId, long nonce, byte[] entry) {
             this(documentId, nonce, entry, Schema.INITIAL_VERSION);
+        }
+
+        public Creation(String documentId, long nonce, byte[] entry, int schemaVersion) {
+            this(documentId, nonce, entry, schemaVersion, null);
         }
 
         @Override
@@ -123,11 +142,14 @@ public sealed interface LogRecord {
 
         @Override
         public byte[] encode() {
-            return finishRecord(
-                    startRecord(KIND, documentId, entry.length)
-                            .writeInt64(nonce)
-                            .writeBytes(entry),
-                    schemaVersion);
+            ByteWriter writer = startRecord(KIND, documentId, entry.length)
+                    .writeInt64(nonce)
+                    .writeBytes(entry);
+            if (author == null) {
+                return finishRecord(writer, schemaVersion);
+            }
+            author.writeTo(writer.writeVarint(schemaVersion));
+            return writer.toByteArray();
         }
     }
 
