@@ -6,4 +6,6 @@
 
 **Test.** `HistoryTest.restorePastComponentLimitIsRefusedOrRetainsUnchangedText`.
 
-**Open.**
+**Fix.** Such a restore fails with `edit_too_large`. The replacement remains only to recognize restores that earlier releases logged.
+
+**Cost.** The user restores in steps. If the inverse of a single entry exceeds the limit, the earlier version can only be read and pasted.

@@ -35,7 +35,11 @@ final class ContentUpload {
     static CompletableFuture<Committed> createDocument(ApiCall call, ByteChunks content) {
         return content.size() <= DocumentResponse.MAX_UNSPLIT_BYTES
                 ? call.requestOwner(
-                        new DocumentRequest.Create(call.getGrant().user(), content.joinChunks(), drawCreationId(call), call.getAuthorName()),
+                        new DocumentRequest.Create(
+                                call.getGrant().user(),
+                                content.joinChunks(),
+                                drawCreationId(call),
+                                call.getAuthorName()),
                         Committed.class)
                 : call.convertInPieces(content.size(), () -> new ContentUpload(call, content))
                         .thenCompose(ContentUpload::uploadParts);
@@ -46,7 +50,8 @@ final class ContentUpload {
     }
 
     private CompletableFuture<Committed> uploadParts() {
-        var completion = new DocumentRequest.CreateFromParts(call.getGrant().user(), staged, drawCreationId(call), call.getAuthorName());
+        var completion = new DocumentRequest.CreateFromParts(
+                call.getGrant().user(), staged, drawCreationId(call), call.getAuthorName());
         return CompletableFuture.allOf(IntStream.range(0, WINDOW_PART_COUNT)
                         .mapToObj(lane -> sendRemainingParts())
                         .toArray(CompletableFuture[]::new))

@@ -28,11 +28,14 @@ public final class RestoringEdit {
         this.meter = meter;
     }
 
-    /** Text that is equal in both versions is retained, so carets and concurrent edits in it stay. */
+    /**
+     * Text that is equal in both versions is retained, so carets and concurrent edits in it stay. The result may exceed the
+     * limits of an edit.
+     */
     public static Delta createEdit(VersionComparison comparison) {
         var restore =
                 new RestoringEdit(comparison.getEarlierContent(), comparison.getLaterContent(), comparison.getMeter());
-        return restore.invertChanges(restore.findNetChanges(comparison.composeEdits()));
+        return restore.buildInverse(restore.findNetChanges(comparison.composeEdits()));
     }
 
     /** Returns the {@link NetDifference} and its {@link ChanceMatches}, without the characters that {@code edits} retain. */
@@ -72,7 +75,10 @@ public final class RestoringEdit {
         return changes;
     }
 
-    /** {@code changes} must turn the earlier version into the later one. */
+    /**
+     * Rebuilds a logged restore. Through release 0.3.0, one with too many components replaced the whole text. {@code changes}
+     * must turn the earlier version into the later one.
+     */
     Delta invertChanges(ChangeList changes) {
         Delta edit = buildInverse(changes);
         // The replacement spares the final newline, which no edit may delete.

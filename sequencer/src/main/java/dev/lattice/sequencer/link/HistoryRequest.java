@@ -78,7 +78,8 @@ record HistoryRequest(DocumentLog document, Responder respond) {
             } catch (InvalidDeltaException exception) {
                 return Failures.createPermanent(
                         ErrorCode.EDIT_TOO_LARGE,
-                        "Restoring seq=" + seq + " needs more than one edit: " + exception.getMessage());
+                        "Restoring seq=" + seq + " needs more than one edit: " + exception.getMessage()
+                                + "; restore a closer version first");
             }
             return new DocumentResponse.Edit(DeltaCodec.encode(edit));
         });

@@ -60,7 +60,7 @@ class VersionComparisonTest {
     }
 
     @Test
-    void restoresByReplacementWhenChangesExceedComponentLimit() {
+    void rebuildsLoggedReplacementWhenChangesExceedComponentLimit() {
         Document earlier = Document.fromText("ab".repeat(120_000) + "\n");
         Document later = earlier.createSnapshot();
         var history = new StoredHistory(store, earlier.toDelta());
@@ -73,7 +73,10 @@ class VersionComparisonTest {
             history.addEdit("user", 1, edit);
         }
 
-        assertRestores(StoredHistory.compareVersions(history.createReader(), 1, 3), earlier, later);
+        VersionComparison comparison = StoredHistory.compareVersions(history.createReader(), 1, 3);
+        var restore = new RestoringEdit(earlier, later, comparison.getMeter());
+        later.apply(restore.invertChanges(comparison.composeEdits()));
+        assertThat(later.toDelta()).isEqualTo(earlier.toDelta());
     }
 
     private static void assertRestores(VersionComparison comparison, Document earlier, Document later) {
