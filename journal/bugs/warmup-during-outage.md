@@ -9,3 +9,5 @@
 **Fix.** The warm-up also ends if a peer's status lists a shared shard as unverified.
 
 **Cost.** One more table read for each check. A status is up to 2 s old, so a node that starts just after its peer was verified may skip the warm-up.
+
+**Measured.** In the same case, the warm-up ended early, and documents were served after 9.9 s (one run, load average 117).

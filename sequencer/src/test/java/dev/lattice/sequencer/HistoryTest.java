@@ -36,7 +36,6 @@ class HistoryTest {
     }
 
     @Test
-    @ExpectedToFail(value = "The restore replaces the whole text", withExceptions = AssertionError.class)
     void restorePastComponentLimitIsRefusedOrRetainsUnchangedText() {
         String clause = "Seller is not liable. ";
         submitEdit("alice", Delta.insertAt(0, clause + "ab".repeat(120_000) + " "));
