@@ -8,7 +8,7 @@ A model tester found it on `672cf1ba`, with real processes. One case had 6,000,0
 
 The first case is refused after 2.2 s on a heap of 1 GiB. The second script now ends at the gateway's refusal of the IDs.
 
-**Tests.** `RedlineCostTest`. Its four refusals fail without the fix. The case of 700 entries shows only that the charge stays under 20 MB, and passes without a meter.
+**Tests.** `RedlineCostTest`. Its four refusals fail without the fix. The case of 700 entries requires the exact redline within 20 MB. It fails if the source version is charged once per restore, and passes without a meter.
 
 ## Cost
 

@@ -13,3 +13,5 @@ A model's review found the same fault next to the passage: a third user appended
 **Tests.** `MarkTableTest.offersNoWordingThatRevertsOrJoinsAThirdUsersChange`, `MarkPersistenceTest.offersNoWordingThatRevertsAFormat`.
 
 **Not fixed.** A format that is concurrent with the choice is lost with the text that it applied to, as under any replacement.
+
+**Expected to fail.** "keeps a format that another user sets while a choice is in flight", in the SDK's unit test `conflicts.test.ts`.

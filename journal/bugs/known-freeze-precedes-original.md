@@ -20,3 +20,7 @@ That leaves timely edits that delete nothing twice, such as two digits added to 
 **Cost.** Each edit has 9 more bytes from its gateway to the owner, which name the first version that its user may read. An overtaken keystroke scans the positions of its concurrent entries a second time, which was not timed. Where people type within 32 characters of each other, a freeze takes up to 4 s.
 
 **Not fixed.** A timely collision without a shared deletion stays unmarked if its client is lost, or reports after the 4 s. A new owner does not continue that wait, and edits during it do not extend it: a freeze of the latest version must succeed while users type.
+
+A freeze can also fall between the edit of a reconnected 0.3.0 client and the carrier of its original.
+
+**Expected to fail.** In `ProvisionalOriginalTest`: `marksTimelyDigitsOfAClientThatIsLost`, `freezesNoUncheckedCollisionThatFollowsTheRequest` and `waitsForTheCarrierOfAReconnectedLevel3ClientBeforeAFreeze`.

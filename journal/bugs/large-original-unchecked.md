@@ -7,3 +7,5 @@ A model found it by reading, and showed it in a unit test: an edit that changed 
 **Fix.** Such an outline omits its format changes, which move no index, and the owner accepts that. Its wordings then lack those formats. An owner of 0.3.0 ignores it.
 
 **Test.** `OriginalCheckerTest.checksAnEditWhoseFormatsExceedTheSizeOfAnOriginal`, which fails without the fix.
+
+**Not fixed.** The SDK still drops an original over 4 MiB, so the same edit made offline is not checked. In its unit tests, `conflicts.test.ts` has the expected failure "is reported although its formats exceed 4 MiB", with 750 long links. It passes with 650.

@@ -98,6 +98,23 @@ describe("the original of an edit", () => {
     expect(listOriginals(cluster)).toHaveLength(1);
   });
 
+  it.fails("is reported although its formats exceed 4 MiB", async () => {
+    const linkCount = 750;
+    const { cluster, alice, bob } = await openPair(`Pay 250${" x".repeat(linkCount)}\n`);
+    const edit = insertAt(4, "500").delete(3);
+    for (let index = 0; index < linkCount; index++) {
+      edit.retain(1).retain(1, { link: `https://example.com/${index}/${"契".repeat(2000)}` });
+    }
+    alice.disconnect();
+    void alice.submit(edit);
+    applyChange(bob, "[250|300]");
+    await advanceTime(SETTLE_MILLIS);
+    alice.reconnect();
+    await advanceTime(60_000);
+    expect([cluster.log.getText().slice(0, 10), alice.status]).toEqual(["Pay 300500", "saved"]);
+    expect(cluster.submissions.some(({ originals }) => originals?.length)).toBe(true);
+  });
+
   it("travels provisionally with each earlier edit, because the last may never arrive", async () => {
     const { cluster, alice, bob } = await openPair("Pay 250.\n");
     cluster.featureLevel = 4;
@@ -206,6 +223,18 @@ describe("a stored conflict", () => {
       expect([cluster.log.getText(), cluster.conflicts.marks.size]).toEqual(expected);
     },
   );
+
+  it.fails("keeps a format that another user sets while a choice is in flight", async () => {
+    const { alice, carol } = await openConflict();
+    void carol.submit(new Delta().retain(4).retain(6, { bold: true }));
+    alice.resolveConflict("7", 0);
+    await advanceTime(SETTLE_MILLIS);
+    expect(carol.getContents().ops).toEqual([
+      { insert: "Pay " },
+      { insert: "500", attributes: { bold: true } },
+      { insert: " now.\n" },
+    ]);
+  });
 
   it("offers no wording once another user has typed in it", async () => {
     const { alice, carol } = await openConflict();

@@ -144,6 +144,60 @@ class ProvisionalOriginalTest {
         assertRefusesFreeze(4, 9);
     }
 
+    @Test
+    @ExpectedToFail(
+            value = "A freeze does not wait for the carrier of a client that sends no provisional original",
+            withExceptions = AssertionError.class)
+    void waitsForTheCarrierOfAReconnectedLevel3ClientBeforeAFreeze() {
+        fixture.clusterLevel.raiseTo(FeatureLevel.HIGHEST);
+        gateway.submitEdit("a", 1, 1, replaceText(4, 3, "300"));
+        fixture.runForMillis(5000);
+        byte[] original = new Original(
+                        1,
+                        1,
+                        Stream.of(replaceText(4, 3, "500"), Delta.insertAt(0, "So "))
+                                .map(edit -> Original.Edit.fromDelta(false, edit))
+                                .toList())
+                .toBytes();
+        gateway.submitEdit("b", 1, 2, Delta.insertAt(7, "500"));
+        fixture.runForMillis(100);
+        long freezeId = gateway.sendRequest(DOCUMENT_ID, new DocumentRequest.Freeze("admin", 0));
+        fixture.runForMillis(500);
+
+        gateway.submitEdit("b", 2, 3, Delta.insertAt(0, "So "), original);
+
+        assertThat(FakeGateway.getErrorCode(gateway.awaitResponse(freezeId))).isEqualTo(ErrorCode.OPEN_CONFLICTS);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A collision during a freeze's wait does not extend that wait",
+            withExceptions = AssertionError.class)
+    void freezesNoUncheckedCollisionThatFollowsTheRequest() {
+        fixture.clusterLevel.raiseTo(FeatureLevel.HIGHEST);
+        // Entries 2 and 3 do not conflict, but start the wait of 4 s.
+        gateway.submitEdit("a", 1, 1, Delta.insertAt(8, "USD "));
+        gateway.submitEdit("b", 1, 1, Delta.insertAt(11, "."));
+        fixture.runForMillis(100);
+        long freezeId = gateway.sendRequest(DOCUMENT_ID, new DocumentRequest.Freeze("admin", 0));
+        fixture.runForMillis(3000);
+        Delta insert = Delta.insertAt(7, "0");
+        gateway.submitEdit("a", 2, 3, insert);
+        gateway.submitEdit("b", 2, 3, insert);
+        fixture.runForMillis(1500);
+
+        gateway.submitEdit("b", 3, 5, Delta.EMPTY, Originals.encodeEdit(3, 2, insert));
+
+        assertThat(gateway.awaitResponse(freezeId))
+                .satisfiesAnyOf(
+                        response ->
+                                assertThat(FakeGateway.getErrorCode(response)).isEqualTo(ErrorCode.OPEN_CONFLICTS),
+                        response -> assertThat(response)
+                                .isInstanceOfSatisfying(
+                                        DocumentResponse.Frozen.class,
+                                        frozen -> assertThat(frozen.seq()).isLessThan(5)));
+    }
+
     private void assertRefusesFreeze(int start, int end) {
         fixture.runForMillis(100);
         assertThat(FakeGateway.getErrorCode(gateway.call(DOCUMENT_ID, new DocumentRequest.Freeze("admin", 0))))

@@ -14,6 +14,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a table still knows of a mark after a reload. */
 class MarkPersistenceTest {
@@ -290,6 +291,82 @@ class MarkPersistenceTest {
                 .containsExactly("alice:" + clause);
         fixture.logEdit("bob", Delta.insertAt(2, clause));
         assertThat(listRanges()).isEmpty();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "Any user's insert of the merged text at its former index reopens the conflict",
+            withExceptions = AssertionError.class)
+    void confirmsNoGuessAtTheDeletedMergedText() {
+        assertThat(listRangesAfterGuess(4, 6, 4, "300500")).isEqualTo(listRangesAfterGuess(4, 6, 4, "300600"));
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "Any user's paste of the merged text with its whole context reopens the conflict",
+            withExceptions = AssertionError.class)
+    void confirmsNoGuessAtTheWholeDeletedContext() {
+        assertThat(listRangesAfterGuess(0, 15, 27, "Pay 300500 now\n"))
+                .isEqualTo(listRangesAfterGuess(0, 15, 27, "Pay 300600 now\n"));
+    }
+
+    @Test
+    @ExpectedToFail(value = "The merged text returns without its mark", withExceptions = AssertionError.class)
+    void reopensOnARestoreAfterTheChoiceIsMovedAndDeleted() {
+        logEditsAfterChoice(replaceText(30, 12, ""), Delta.insertAt(113, "price of 300"), replaceText(121, 4, ""));
+        fixture.logRestore(
+                1,
+                Delta.builder()
+                        .retain(30)
+                        .insert("price of 300500")
+                        .retain(83)
+                        .delete(8)
+                        .build());
+
+        assertThat(listRanges()).containsExactly("39-45");
+    }
+
+    @Test
+    @ExpectedToFail(value = "The merged text returns without its mark", withExceptions = AssertionError.class)
+    void reopensOnUndosAfterTheChoiceIsMovedTwice() {
+        String clause = "The Buyer shall pay a price of 300 ";
+        logEditsAfterChoice(
+                replaceText(8, 35, ""),
+                Delta.insertAt(0, clause),
+                replaceText(30, 5, ""),
+                Delta.insertAt(0, " 300 "),
+                // The inverses of those edits and of the choice.
+                replaceText(0, 5, ""),
+                Delta.insertAt(30, " 300 "),
+                replaceText(0, 35, ""),
+                Delta.insertAt(8, clause),
+                replaceText(39, 3, "300500"));
+
+        assertThat(listRanges()).containsExactly("39-45");
+    }
+
+    private List<String> listRangesAfterGuess(int deletionIndex, int deletionLength, int guessIndex, String guess) {
+        fixture = new MarkFixture("Pay 300500 now\nThe second clause is long.\n\n");
+        addMarks(List.of(createMark(7, 4, 10)));
+        fixture.logEdit("alice", replaceText(deletionIndex, deletionLength, ""));
+        fixture.logEdit("guest", Delta.insertAt(guessIndex, guess));
+        return listRanges();
+    }
+
+    /** Resolves the conflict "300500" at 39-45 as "300", and then logs {@code edits}. */
+    private void logEditsAfterChoice(Delta... edits) {
+        fixture = new MarkFixture("""
+                Heading
+                The Buyer shall pay a price of 300500 USD within thirty days of delivery.
+                This Agreement is governed by English law.
+                End
+                """);
+        var wordings = List.of(createWording("bob", "500"), createWording("alice", "300"));
+        addMarks(List.of(StoredMark.withoutText(new Conflict(7, 1, 39, 45, USERS, wordings))));
+        fixture.logEdit("carol", replaceText(39, 6, "300"));
+        for (Delta edit : edits) {
+            fixture.logEdit("carol", edit);
+        }
     }
 
     private static StoredMark createMark(long id, int start, int end) {

@@ -15,6 +15,7 @@ import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class OriginalCheckerTest {
     /** The rows of the table in docs/conflicts.md. A slash is a newline, and a result is {@code merged{wordings}}. */
@@ -212,6 +213,40 @@ class OriginalCheckerTest {
                         .marks())
                 .map(StoredMark::text)
                 .containsExactly("300500");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "Moved text under 12 characters counts as a deletion and new text",
+            withExceptions = AssertionError.class)
+    void marksADeletedWordThatAShortMoveReinserts() {
+        var scenario = BatchScenario.mergeEdits(
+                "The Buyer shall [promptly >]pay the full price today.\n",
+                "The Buyer shall [promptly >]pay the full price [>promptly ]today.\n");
+
+        assertThat(scenario.findMarks())
+                .as(scenario.getHead().getText())
+                .map(StoredMark::text)
+                .anySatisfy(text -> assertThat(text).contains("promptly"));
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A moved sentence that keeps under half of its words counts as a deletion and new text",
+            withExceptions = AssertionError.class)
+    void marksADeletedWordThatAHeavilyRevisedMoveReinserts() {
+        var scenario = BatchScenario.mergeEdits(
+                "The Seller is [not >]liable for any indirect loss.\nEnglish law applies.\nEnd\n", """
+                [The Seller is not liable for any indirect loss.
+                >]English law applies.
+                [>Both suppliers are not liable where damages were unforeseeable.
+                ]End
+                """);
+
+        assertThat(scenario.findMarks())
+                .as(scenario.getHead().getText())
+                .map(StoredMark::text)
+                .anySatisfy(text -> assertThat(text).contains("not"));
     }
 
     /** Each result is {@code text{wordings}} of a mark that a later paste of that text opens. */

@@ -110,7 +110,10 @@ class RedlineCostTest {
             draft.applyRestore("a", 2, draft.history.getSeq(), Delta.insertAt(0, "x"));
         }
 
-        computeRedline(draft);
+        // One copy of version 2 per restore would exceed the byteCount limit.
+        assertThat(computeRedline(draft, 1))
+                .extracting(passage -> passage.type() + ":" + passage.content().getInsertedText())
+                .containsExactly("INSERTED:" + "x".repeat(700), "UNCHANGED:\n");
     }
 
     @Test
