@@ -120,7 +120,7 @@ class PasteHandler {
     }
     const lines = getLines(slice);
     const isDropped = this.#source.conversions.size > 0 && lines.every((line) => line.content.size === 0);
-    return this.#source.hasWholeLines || isDropped ? lines : restoreEdgeSpaces(lines, text);
+    return this.#source.hasWholeLines || isDropped ? lines : restoreEdgeSpaces(lines, data.getData("text/html"), text);
   }
 
   #insertLines(

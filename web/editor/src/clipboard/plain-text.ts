@@ -16,15 +16,30 @@ export function isUnescapedText(html: string, text: string): boolean {
   return text !== "" && html.replace(CLIPBOARD_WRAPPER, "") === text.replace(CLIPBOARD_WRAPPER, "");
 }
 
-/** Returns `lines` with a space at each end at which `text` has one. In HTML, that space is equal to indentation. */
-export function restoreEdgeSpaces(lines: readonly Node[], text: string): Node[] {
+/** Returns whether `html` has a space other than indentation before its first and after its last character. */
+function findEdgeSpaces(html: string): [hasLeadingSpace: boolean, hasTrailingSpace: boolean] {
+  // NUL stands for markup. Word wraps its lines by writing a space as CRLF.
+  const body = html.slice(Math.max(html.search(/<body\b/i), 0));
+  const text = `\0${body.replace(/<[^<>]*>/g, "\0").replaceAll("\r\n", " ")}`;
+  const blanked = text.replaceAll("\0", " ");
+  const [start, end] = [blanked.length - blanked.trimStart().length, blanked.trimEnd().length];
+  return [text.slice(0, start).includes("\0 "), /^\0* /.test(text.slice(end))];
+}
+
+/**
+ * Returns `lines` with a space at each end at which both `html` and `text` have one. Either alone may be indentation: Word
+ * indents its HTML, and Firefox its plain text.
+ */
+export function restoreEdgeSpaces(lines: readonly Node[], html: string, text: string): Node[] {
+  const [hasLeadingSpace, hasTrailingSpace] = findEdgeSpaces(html);
   return lines.map((line, index) => {
     let { content } = line;
-    if (index === 0 && text.startsWith(" ") && /^\S/.test(line.textContent)) {
+    if (index === 0 && hasLeadingSpace && text.startsWith(" ") && /^\S/.test(line.textContent)) {
       content = Fragment.from(schema.text(" ", line.firstChild!.marks)).append(content);
     }
     if (
       index === lines.length - 1 &&
+      hasTrailingSpace &&
       /^ \r?\n?$/.test(text.slice(text.lastIndexOf(" "))) &&
       !/\s$/.test(line.textContent)
     ) {

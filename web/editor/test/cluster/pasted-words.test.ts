@@ -51,3 +51,12 @@ test("a phrase that the browser copies from a web page keeps its ordinary spaces
 
   await scenario.expectConvergence(editor, "[ not ever be ]\n");
 });
+
+test("a paste gains no space from the indentation that Firefox puts in its plain text", async ({ scenario }) => {
+  const { editor } = await scenario.start("[]\n");
+  await editor.select(1);
+  await editor.pasteFromClipboard({ "text/plain": "    A", "text/html": "<blockquote>A</blockquote>" });
+  await editor.waitForText("[A]\n");
+  await editor.pasteFromClipboard({ "text/plain": " B C ", "text/html": "<p>\n   B <b>C</b>\n  </p>" });
+  await scenario.expectConvergence(editor, "[AB C]\n");
+});
