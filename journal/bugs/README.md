@@ -1,0 +1,180 @@
+# Bugs
+
+One file for each bug: who found it, how it showed, its cause, the fix and the test. The testers and reviewers were models. [Known issues](../../README.md#known-issues) lists those that are open.
+
+| Bug | What showed |
+|---|---|
+| [adjacent-redline-too-large](adjacent-redline-too-large.md) | the redline of two adjacent versions got 413, "choose closer versions" |
+| [all-replicas-corrupt](all-replicas-corrupt.md) | a shard with a bad block on every replica never resumed |
+| [api-1](api-1.md) | a moved conflict landed on another number, and a freeze sealed the merge |
+| [api-2](api-2.md) | a deleted word returned without a mark when another user pasted a revision over its clause |
+| [api-2b](api-2b.md) | a deleted word returned without a mark through an offline undo |
+| [api-3](api-3.md) | a freeze was answered with 429 and had frozen the document |
+| [api-4](api-4.md) | a conflict that ended before it was stored never reopened |
+| [api-5](api-5.md) | an HTTP edit got 200 and was not applied |
+| [api-6](api-6.md) | an ended conflict reopened on unrelated text |
+| [api-7](api-7.md) | a twice restored clause was credited to the first restorer |
+| [api-8](api-8.md) | the same symbol inserted by two users was no conflict |
+| [api-9](api-9.md) | an HTML export wrote markup into a link |
+| [api-10](api-10.md) | a redline hid a deleted word, or credited a bystander |
+| [api-11](api-11.md) | after a restore, each wording of a conflict saved text that nobody wrote |
+| [api-12](api-12.md) | the conflict in a fused word was lost when its line was moved |
+| [api-13](api-13.md) | choosing a wording deleted a clause that the other user had only moved |
+| [api-14](api-14.md) | a restore reverted another user's later edit |
+| [api-15](api-15.md) | a new clause next to a concurrently moved one gave two false conflicts |
+| [api-16](api-16.md) | two different new clauses were a conflict if each had a number |
+| [api-17](api-17.md) | a repeated PUT reopened a dismissed conflict |
+| [api-18](api-18.md) | a clause that was revised and moved was not recognized as moved |
+| [api-19](api-19.md) | a redline credited an amount to a user who never wrote it |
+| [api-20](api-20.md) | a redline credited Bob's word to Alice |
+| [api-21](api-21.md) | a redline hid that a struck word was revived |
+| [api-22](api-22.md) | a wording that two users chose appeared twice |
+| [clients-1](clients-1.md) | a pending undo turned another user's saved `500 USD` into `00 USD` |
+| [clients-2](clients-2.md) | a paste halted a gateway |
+| [clients-3](clients-3.md) | a large paste was never saved over an HTTP stream at 4 kB/s |
+| [clients-4](clients-4.md) | a reader stayed stale after a paste, with the status saved |
+| [clients-5](clients-5.md) | a document whose upload took over 12 s could never be created |
+| [clients-6](clients-6.md) | one invalid token stopped a document for good |
+| [clients-7](clients-7.md) | the Java client stopped after a rotation of the JWT secret |
+| [clients-8](clients-8.md) | `waitUntilSaved()` resolved although recovered edits were rejected |
+| [clients-9](clients-9.md) | recovered text was garbled if another user edited meanwhile |
+| [clients-10](clients-10.md) | undo threw a `RangeError`, or blocked for minutes, after large edits |
+| [clients-11](clients-11.md) | a hung token function kept a request from ending |
+| [clients-12](clients-12.md) | another user's token gave `forbidden` instead of `user_changed` |
+| [clients-13](clients-13.md) | a text export lost a leading U+FEFF |
+| [clients-14](clients-14.md) | a slow export neither finished nor failed |
+| [concurrent-undos-reorder-words](concurrent-undos-reorder-words.md) | two undos at once gave `The pays Buyer`, with no mark |
+| [connectors-1](connectors-1.md) | a deletion that was refused with 404 later deleted a new document |
+| [connectors-2](connectors-2.md) | an edit was lost by `close()` and a navigation, although there was a store |
+| [connectors-3](connectors-3.md) | a document that took its gateway over 5.5 s to load never opened |
+| [connectors-4](connectors-4.md) | opening a document as a viewer discarded that user's unsaved edits |
+| [connectors-5](connectors-5.md) | a proxy's 400 stopped the Java client for good |
+| [connectors-6](connectors-6.md) | a token of a newly published key got `invalid_token` |
+| [connectors-7](connectors-7.md) | an expired token saved edits after a slow open |
+| [connectors-8](connectors-8.md) | a gateway's drain disconnected every typist on an HTTP stream |
+| [connectors-9](connectors-9.md) | a document of over 16 KiB never opened at 3.2 kB/s |
+| [connectors-10](connectors-10.md) | a viewer's token stopped the document of a typist |
+| [connectors-11](connectors-11.md) | `close()` in a status listener left a stopped document's edits to be sent |
+| [connectors-12](connectors-12.md) | `waitUntilSaved()` hung with the store, although the edits were saved |
+| [connectors-13](connectors-13.md) | the Java client never called the application's `onEmptyEdit` |
+| [connectors-14](connectors-14.md) | an abort rejected with a `DOMException` |
+| [connectors-15](connectors-15.md) | recovering one offline Enter froze the tab for 77 s |
+| [coordinator-new-address](coordinator-new-address.md) | Replacing a coordinator at a new address, as the runbook says, left the coordinators without a quorum |
+| [copies-1](copies-1.md) | One new sequencer that its peers could not reach stopped the repair of a lost one |
+| [copies-2](copies-2.md) | A sequencer that became slow during rebalancing blocked the drain and the repair of others |
+| [copies-3](copies-3.md) | an undo of a recent resolution brought back unmarked text |
+| [copies-4](copies-4.md) | after a clock step, a gateway fetched no token keys |
+| [copies-5](copies-5.md) | an invalid edit that was sent once got `client_closed` |
+| [copies-6](copies-6.md) | After the sequencers were replaced, a gateway answered 503 after 1 s of an ordinary failover |
+| [damaged-stores-discarded](damaged-stores-discarded.md) | one flipped bit on each sequencer emptied every store |
+| [diverged-replica-erased](diverged-replica-erased.md) | The last copy of lost edits was overwritten when its sequencer returned |
+| [drafting-D1](drafting-D1.md) | Ctrl+Z in a dialog or a version preview deleted saved clauses behind it |
+| [drafting-D2](drafting-D2.md) | a pasted phrase lost its last space, or got a no-break space |
+| [drafting-D3](drafting-D3.md) | formats from a Word style were dropped in a paste |
+| [drafting-D4](drafting-D4.md) | a clause number that Word tracks as deleted was pasted as text |
+| [drafting-D5](drafting-D5.md) | a copy from a redline had no clause numbers or both, and the redline's formats |
+| [drafting-D6](drafting-D6.md) | the redline invented a format change, or hid one |
+| [drafting-D7](drafting-D7.md) | a line's format was credited to the user who split or joined it |
+| [drafting-D8](drafting-D8.md) | an exported Hebrew sentence ran left to right |
+| [drafting-D10](drafting-D10.md) | Select All and Copy in a read-only document copied the whole page, without clause numbers |
+| [drafting-D11](drafting-D11.md) | clauses pasted from another Lattice document were renumbered without a notice |
+| [drafting-D12](drafting-D12.md) | a composition over several lines took two undos |
+| [drafting-D13](drafting-D13.md) | a paste from a PDF lost everything after a `<`, and joined its paragraphs |
+| [drafting-D15](drafting-D15.md) | formatting all of a long contract froze the tab |
+| [drafting-smaller-finds](drafting-smaller-finds.md) | misleading notices, plain-text copies and links |
+| [fused-after-backspaces](fused-after-backspaces.md) | a word that Backspaces had fused got no mark |
+| [future-stamp-hides-versions](future-stamp-hides-versions.md) | a query by time returned an old version |
+| [gateway-starts-in-foreign-cluster](gateway-starts-in-foreign-cluster.md) | a starting gateway that reaches only another cluster joins it |
+| [guards-1](guards-1.md) | an edit of 4 kB put the sequencers into a crash loop |
+| [guards-2](guards-2.md) | one late HTTP edit of 6 kB ended two sequencers |
+| [guards-3](guards-3.md) | an editor without the history permission recovered deleted text by guessing |
+| [guards-4](guards-4.md) | three legal requests stopped every sequencer, also after a restart |
+| [guards-5](guards-5.md) | a redline credited an editor's sentence to the other party |
+| [guards-6](guards-6.md) | one user's small format edits delayed everybody's keystrokes by 1 to 2 s |
+| [guards-7](guards-7.md) | slow readers at feature level 1 ended a gateway |
+| [guards-8](guards-8.md) | queued marks ended a gateway |
+| [guards-9](guards-9.md) | a redline ended sequencers with OutOfMemoryError |
+| [guards-10](guards-10.md) | one user's marks blocked other users' reads for 11 s |
+| [guards-11](guards-11.md) | a wording showed a clause that was deleted before its reader had access |
+| [guess-confirms-deleted-conflict](guess-confirms-deleted-conflict.md) | a paste confirms a complete guess at a deleted conflict's text |
+| [interrupted-restore](interrupted-restore.md) | `verify` and `backup` accepted a cluster whose restore was interrupted |
+| [java-token-queue](java-token-queue.md) | the Java client kept losing connections after its token service had recovered |
+| [known-choice-reverts-later-changes](known-choice-reverts-later-changes.md) | choosing a wording reverted a third user's deletion or format |
+| [known-freeze-latest-races-undo](known-freeze-latest-races-undo.md) | a freeze of the latest version sealed an undo that reopened a conflict |
+| [known-freeze-precedes-original](known-freeze-precedes-original.md) | a freeze sealed an edit whose original had not arrived |
+| [known-not-never](known-not-never.md) | late inserts of `not` and `never` at one index both stayed without a mark |
+| [known-prefix-and-suffix](known-prefix-and-suffix.md) | a prefix and a suffix that two online users added to one word got no mark |
+| [known-reused-client-seq](known-reused-client-seq.md) | another delta under a saved ID got 200 |
+| [large-entry-expires-leases](large-entry-expires-leases.md) | On links of 100 Mbit/s or less, one large paste moved every shard of its owner and took over 10 s |
+| [large-original-unchecked](large-original-unchecked.md) | an overtaken HTTP edit with over 4 MiB of formats was never checked for conflicts |
+| [lost-heads](lost-heads.md) | documents that 0.3.0 had stored as absent stayed absent after the upgrade |
+| [marks-lost-with-their-context](marks-lost-with-their-context.md) | an undo or a restore brought merged text back unmarked |
+| [missing-document-inspection](missing-document-inspection.md) | `admin document` did not say that a document is missing |
+| [moved-choice-loses-mark](moved-choice-loses-mark.md) | an undo or a restore brings merged text back unmarked after its choice was moved |
+| [one-slow-gateway-link](one-slow-gateway-link.md) | typists stay on a gateway whose link from their owner is slow |
+| [operator-1](operator-1.md) | after a restore, a new replica lost each frozen or marked document |
+| [operator-2](operator-2.md) | a long backup gave up at its first failover |
+| [operator-3](operator-3.md) | one flipped byte stopped `admin verify` and every backup |
+| [operator-4](operator-4.md) | After `force-recover --lost-coordinators`, the sequencers deleted the only copies of moved shards |
+| [operator-5](operator-5.md) | A restarted sequencer passed `/readyz` before it had caught up, so the next restart stopped editing for 5 to 14 s |
+| [operator-6](operator-6.md) | `admin status` said HEALTHY while two sequencers could not reach each other, and stopping the third stopped all editing |
+| [operator-7](operator-7.md) | `raise-level` ignored a drained sequencer of an earlier release |
+| [operator-8](operator-8.md) | `GET /authors` answered 200 for a deleted or absent document |
+| [paste-before-deletion](paste-before-deletion.md) | a clause that was pasted before its original was deleted lost its conflict |
+| [paste-from-libreoffice](paste-from-libreoffice.md) | a paste from LibreOffice lost labels and tabs, and stored a part of a comment |
+| [paste-from-web-page](paste-from-web-page.md) | a paste from a web page changed numbers without a notice |
+| [procedures-1](procedures-1.md) | Long after `force-recover`, one empty disk overwrote two intact replicas |
+| [procedures-2](procedures-2.md) | a repeated restore erased acknowledged edits |
+| [procedures-3](procedures-3.md) | a conflict of release 0.2.0 was lost when its clause was moved or a choice was undone |
+| [procedures-4](procedures-4.md) | a restore succeeded, but a contract answered 410 |
+| [procedures-5](procedures-5.md) | a conflict that the SDK of 0.2.0 reported was dropped |
+| [procedures-6](procedures-6.md) | a restore ignored the target's feature level |
+| [record-1](record-1.md) | a refused freeze froze the document later, and a confirmed name was lost |
+| [record-2](record-2.md) | one request named a version twice, over a later name |
+| [record-3](record-3.md) | a mark and a freeze both succeeded |
+| [record-4](record-4.md) | a repeated PUT reopened a dismissed conflict |
+| [record-5](record-5.md) | the history showed an author's ID instead of the name |
+| [record-6](record-6.md) | a reader is stale for over 2 s after a short partition |
+| [redline-credits-deletion-to-creator](redline-credits-deletion-to-creator.md) | a redline credited a deletion to a user who deleted nothing |
+| [reports-1](reports-1.md) | a gateway acknowledged edits that production never got |
+| [reports-2](reports-2.md) | one coordinator disk from before a restore overwrote the other two |
+| [reports-3](reports-3.md) | a sequencer of the lost cluster made a later restart stop every shard |
+| [reports-4](reports-4.md) | `admin revoke` of a non-ASCII user revoked nobody |
+| [reports-5](reports-5.md) | two backups into one directory both succeeded, and could not be restored |
+| [reports-6](reports-6.md) | new credentials or a new JWT secret stop the editors who are behind |
+| [restore-past-component-limit](restore-past-component-limit.md) | a very large restore reverted concurrent edits |
+| [restore-retains-chance-matches](restore-retains-chance-matches.md) | a restore left fragments such as `Sellercompete withBuyer` |
+| [revocations-delay-restart](revocations-delay-restart.md) | with many revocations, a sequencer's restart delays typing |
+| [shard-stays-in-two-cells](shard-stays-in-two-cells.md) | After a cell with a lost sequencer was drained, its shards stayed spread over several cells |
+| [slow-clock-selects-later-version](slow-clock-selects-later-version.md) | a query by time returned text that was written after that time |
+| [slow-machine-delays-commits](slow-machine-delays-commits.md) | one slow machine with a sequencer and the leading coordinator delays every document |
+| [small-clock-error-hides-versions](small-clock-error-hides-versions.md) | a query by time returns an old version after a clock ran minutes ahead |
+| [stopped-text-after-reload](stopped-text-after-reload.md) | a reload hid unsaved text if the document no longer opened |
+| [storage-1](storage-1.md) | a restored document answered 404 after it was frozen |
+| [storage-2](storage-2.md) | a shard stayed unserved after a restored document was edited and the sequencers crashed |
+| [storage-3](storage-3.md) | one unreadable sector on the owner blocked a document indefinitely |
+| [storage-4](storage-4.md) | After a follower restarted from a snapshot, an acknowledged edit was lost and its number reused |
+| [storage-5](storage-5.md) | One damaged sector in one coordinator's log made the sequencers delete up to 18 of 18 replicas |
+| [storage-6](storage-6.md) | After a coordinator restarted from a snapshot, moves were undone and the sequencers deleted every replica |
+| [text-input-across-lines](text-input-across-lines.md) | text from an input method was saved wrongly over several paragraphs |
+| [together-1](together-1.md) | an offline undo deleted a letter that another user had saved |
+| [together-2](together-2.md) | undo did not bring back a word that another user's text contained |
+| [together-3](together-3.md) | the text moved under a reader in Chromium |
+| [together-4](together-4.md) | two different choices of wording ended a conflict silently |
+| [together-5](together-5.md) | two prices merged to `300500` with no mark, after a one-way link failure and a closed tab |
+| [together-6](together-6.md) | a new link just before the expiry left the page offline |
+| [together-7](together-7.md) | undo of Enter joined another user's paragraph to the next, with no mark |
+| [together-8](together-8.md) | after a long reconnection, typing was saved at the end of the contract |
+| [together-9](together-9.md) | two users who each added a clause or a sentence with a number got a false conflict |
+| [together-10](together-10.md) | other screens widened a selection by text typed at its start |
+| [together-11](together-11.md) | a saved deletion was reverted when another user removed and restored the text around it |
+| [together-12](together-12.md) | the rest of a sentence was saved in the next clause, with no mark |
+| [together-13](together-13.md) | no wordings were offered if an author's last key, however old, was a Backspace |
+| [together-14](together-14.md) | after her own Enter, a user typed in another user's new line |
+| [together-15](together-15.md) | Ctrl+Z removed an older piece of the user's own text |
+| [token-times](token-times.md) | a token with an extreme `exp` or a future `iat` stayed valid |
+| [unrecognized-move](unrecognized-move.md) | a short or heavily revised move brings back a deleted word unmarked |
+| [upload-forwarded-repeatedly](upload-forwarded-repeatedly.md) | one large paste delayed other documents for 21 s |
+| [v-conflicts-3](v-conflicts-3.md) | a common word or phrase in an unrelated clause got a false mark |
+| [v-conflicts-7](v-conflicts-7.md) | two sentences that were typed at one index got a false mark after a short disconnect |
+| [warmup-during-outage](warmup-during-outage.md) | a sequencer warmed up while unserved shards waited for it |
