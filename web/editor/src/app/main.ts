@@ -2,7 +2,7 @@ import { LatticeClient, LatticeError, type LatticeDocument } from "@lattice-docs
 import { AccessToken } from "./access-token.js";
 import { createButton, createElement } from "./dom.js";
 import { formatHash, parseEditorLink } from "./editor-link.js";
-import { hasStoredEdits, readGatewayOrigins, registerServiceWorker, tryMovingToOrigin } from "./editor-origin.js";
+import { hasStoredEdits, registerServiceWorker, selectGateways, tryMovingToOrigin } from "./editor-origin.js";
 import { mountEditorPage } from "./editor-page.js";
 import { canReloadHelp, describeError } from "./error-messages.js";
 import { createNewDocumentButton } from "./new-document.js";
@@ -43,10 +43,9 @@ async function openLinkedDocument(): Promise<void> {
   const link = parseEditorLink(location.hash);
   document.title = `${link.documentId} – Lattice`;
   showMessage(`Opening ${link.documentId}…`);
-  const gatewayOrigins = await readGatewayOrigins();
-  if (await tryMovingToOrigin(gatewayOrigins[0]!, link.documentId)) return;
+  const { homeOrigin, urls } = await selectGateways(link.gatewayUrls);
+  if (await tryMovingToOrigin(homeOrigin, link.documentId)) return;
   registerServiceWorker();
-  const urls = link.gatewayUrls.length > 0 ? link.gatewayUrls : gatewayOrigins;
   const token = new AccessToken(link, urls);
   const client = new LatticeClient({ urls, token: () => Promise.resolve(token.value) });
   try {

@@ -1,6 +1,7 @@
 // Copies and other output of a document, with real keys and the browser's clipboard.
 import { Delta } from "@lattice-docs/client";
 import { expect } from "vitest";
+import { getBrowserName } from "../support/browser.js";
 import { takeDownload } from "../support/downloads.js";
 import { type EditorWindow, POLL_OPTIONS } from "../support/editor-window.js";
 import { FaultyNetwork } from "../support/faulty-network.js";
@@ -58,13 +59,10 @@ test("a copy of a redline has the chosen version, with its numbers", async ({ sc
 test.for([
   { tag: "del", text: "shall" },
   { tag: "ins", text: "may" },
-])("a word in a redline's <$tag> is pasted with its own formats only", async ({ tag, text }, { scenario }) => {
-  const { editor, remote } = await scenario.start(
-    new Delta().insert("It\u2028").insert("shall", { bold: true }).insert(" pay").insert("\n", CLAUSE),
-    { user: "operator" },
-  );
-  await remote.submit(createLines(["New", CLAUSE]).retain(3).insert("may", { bold: true }).delete(5));
-  const expected = remote.getContents().compose(new Delta().retain(3).insert(text, { bold: true }));
+])("a word in a redline's <$tag> is pasted without its decoration", async ({ tag, text }, { scenario }) => {
+  const { editor, remote } = await scenario.start(createLines(["It\u2028shall pay", CLAUSE]), { user: "operator" });
+  await remote.submit(createLines(["New", CLAUSE]).retain(3).insert("may").delete(5));
+  const expected = remote.getContents().compose(new Delta().retain(3).insert(text));
   await showRedline(editor);
   await editor.page
     .locator(`.redline ${tag}`, { hasText: text })
@@ -140,4 +138,17 @@ test("a restore that changes nothing announces no reverted changes", async ({ sc
   await scenario.createClient("operator").getHistory(scenario.documentId).restoreVersion(1, 1);
 
   expect(await editor.page.getByRole("alert").textContent()).toContain("Nothing changed");
+});
+
+test("a printed page does not depend on the token in its URL", async ({ scenario, skip }) => {
+  skip(getBrowserName() === "firefox", "WebDriver BiDi prints without the browser's headers and footers");
+  const { page } = (await scenario.start(CONTRACT)).editor;
+  // The default header has the time. A PDF embeds the glyphs that it uses, so other text changes its length.
+  const measurePdf = async () =>
+    (await page.pdf({ displayHeaderFooter: true, headerTemplate: "<p></p>", margin: { bottom: "2cm" } })).length;
+  const lengthWithToken = await measurePdf();
+
+  await page.evaluate(() => history.replaceState(null, "", location.hash.replace(/&token=.*/, "")));
+
+  expect(await measurePdf()).toBe(lengthWithToken);
 });

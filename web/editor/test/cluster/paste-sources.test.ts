@@ -110,3 +110,28 @@ test.for([
     expect(notices).toEqual(notice ? [expect.stringContaining(notice)] : []);
   },
 );
+
+test.fails("a LibreOffice comment that contains --> and then <!-- is omitted whole", async ({ scenario }) => {
+  const { editor } = await scenario.start("\n");
+
+  await editor.pasteFromClipboard({
+    "text/html": '<meta name="generator" content="LibreOffice 7.4"/><p>Pay<!-- 100 --> 80 <!-- 60 -->.</p>',
+    "text/plain": "Pay.",
+  });
+
+  await editor.lines.getByText("Pay").waitFor();
+  expect(await editor.getText()).toBe("Pay.\n");
+});
+
+test.fails("a changed field and a word struck by a page's style sheet are pasted as displayed", async ({ scenario }) => {
+  const { editor } = await scenario.start("\n");
+
+  await pasteFromPage(
+    editor,
+    "<style>.old { text-decoration: line-through }</style><p id=first>Pay <input id=fee value=100> <span class=old>not</span></p>" +
+      "<p id=last>now</p><script>fee.value = 500</script>",
+  );
+
+  await editor.lines.getByText("now").waitFor();
+  expect(await editor.getMarkup()).toContain("Pay 500 <s>not</s>");
+});
