@@ -90,6 +90,11 @@ const CONVERSIONS: readonly PasteConversion[] = [
     matches: (element) => element.localName === "math",
   },
   {
+    message: "Browsers copy the initial values of form fields, so check them.",
+    dropsContent: false,
+    matches: (element) => element.matches("select, textarea, input:not([type=hidden], [type=password])"),
+  },
+  {
     message: "Table rows became lines with tabs.",
     dropsContent: false,
     matches: (element) => element.matches(":is(td, th) + :is(td, th)"),

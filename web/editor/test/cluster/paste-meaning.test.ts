@@ -116,6 +116,7 @@ const PASTES: { name: string; html: string; expected: Delta; notice?: string }[]
       "<p><input type=checkbox checked> <q>Term</q> <input value=30> <select><option>days<option selected>weeks</select></p>" +
       '<div style="display:flex"><span>5</span><span>100</span></div>',
     expected: createLines(["☒ “Term” 30 weeks"], ["5 100"]),
+    notice: "initial values of form fields",
   },
   {
     name: "a formula",

@@ -123,15 +123,18 @@ test.fails("a LibreOffice comment that contains --> and then <!-- is omitted who
   expect(await editor.getText()).toBe("Pay.\n");
 });
 
-test.fails("a changed field and a word struck by a page's style sheet are pasted as displayed", async ({ scenario }) => {
-  const { editor } = await scenario.start("\n");
+test.fails(
+  "a changed field and a word struck by a page's style sheet are pasted as displayed",
+  async ({ scenario }) => {
+    const { editor } = await scenario.start("\n");
 
-  await pasteFromPage(
-    editor,
-    "<style>.old { text-decoration: line-through }</style><p id=first>Pay <input id=fee value=100> <span class=old>not</span></p>" +
-      "<p id=last>now</p><script>fee.value = 500</script>",
-  );
+    await pasteFromPage(
+      editor,
+      "<style>.old { text-decoration: line-through }</style><p id=first>Pay <input id=fee value=100> <span class=old>not</span></p>" +
+        "<p id=last>now</p><script>fee.value = 500</script>",
+    );
 
-  await editor.lines.getByText("now").waitFor();
-  expect(await editor.getMarkup()).toContain("Pay 500 <s>not</s>");
-});
+    await editor.lines.getByText("now").waitFor();
+    expect(await editor.getMarkup()).toContain("Pay 500 <s>not</s>");
+  },
+);
