@@ -54,8 +54,10 @@ export const browserPlatform: Platform = {
     port2.postMessage(null);
   },
   addUnloadListener(listener) {
-    addEventListener("pagehide", listener);
-    return () => removeEventListener("pagehide", listener);
+    // A busy Firefox can lose what a closing tab writes in "pagehide". Mobile browsers may omit "beforeunload".
+    const eventTypes = ["beforeunload", "pagehide"];
+    for (const type of eventTypes) addEventListener(type, listener);
+    return () => eventTypes.forEach((type) => removeEventListener(type, listener));
   },
   createDefaultStore: () => new IndexedDbStore(),
 };

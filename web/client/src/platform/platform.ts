@@ -20,7 +20,7 @@ export interface Platform {
   openSocket(url: string, listener: SocketListener, allowsFallback: boolean): Socket;
   /** Runs `task` after pending input and output, without the minimum delay of a timer. */
   scheduleTask(task: () => void): void;
-  /** Calls `listener` in the last task of a page that unloads. Returns a function that removes it. */
+  /** Calls `listener` when the page may be about to unload. Returns a function that removes it. */
   addUnloadListener?(listener: () => void): () => void;
   createDefaultStore(): EditStore | null;
 }

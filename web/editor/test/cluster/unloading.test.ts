@@ -69,7 +69,10 @@ test("the last keys of an offline tab are saved if it closes while IndexedDB is 
   await editor.select(0);
   await editor.type("Indemnity");
   await editor.waitForText("Indemnity\n");
-  await editor.page.close();
+  // A user confirms the editor's warning. A plain `close` would skip that step.
+  editor.page.on("dialog", (dialog) => void dialog.accept().catch(() => undefined));
+  await editor.page.close({ runBeforeUnload: true });
+  await expect.poll(() => editor.page.isClosed(), POLL_OPTIONS).toBe(true);
   await busyPage.close();
   network.restore();
 
@@ -77,5 +80,5 @@ test("the last keys of an offline tab are saved if it closes while IndexedDB is 
   await scenario.expectConvergence(reopened, "Indemnity\n");
   await expect
     .poll(() => reopened.page.evaluate(() => JSON.stringify(localStorage)), POLL_OPTIONS)
-    .not.toContain("Indemnity");
+    .not.toContain(scenario.documentId);
 });
