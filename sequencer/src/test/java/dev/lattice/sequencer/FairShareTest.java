@@ -78,6 +78,21 @@ class FairShareTest {
     }
 
     @Test
+    void answersResendBeforeSameUsersHistoryBacklog() {
+        DocumentRequest edit = createEdit("heavy", 1, 1, KEYSTROKE);
+        gateway.call("large", createEdit("typist", 1, 1, KEYSTROKE));
+        gateway.call("large", edit);
+        fixture.disk.setMaxDelay(Duration.ofMillis(200));
+        List<Long> backlog = sendRequests("heavy", 100, new DocumentRequest.ReadRedline(1, 1));
+        gateway.awaitResponse(backlog.get(0));
+
+        long resendId = sendRequests("heavy", 1, edit).get(0);
+
+        assertThat(gateway.awaitResponse(resendId)).isEqualTo(new DocumentResponse.Committed(3));
+        assertThat(gateway.hasResponse(backlog.get(99))).isFalse();
+    }
+
+    @Test
     void refusesMarksOfAnEarlierVersionPastTheirUsersShare() {
         gateway.call("large", createEdit("typist", 1, 1, KEYSTROKE));
         fixture.disk.setMaxDelay(Duration.ofMillis(200));

@@ -17,6 +17,9 @@ import dev.lattice.sequencer.store.DocumentReader;
 
 /** An edit that is answered with its number. */
 final class EditRequest implements Submission.Listener {
+    /** A resend whose entry is this close to its base is compared in about the time of decoding a few edits. */
+    private static final int MAX_SHORT_RESEND_ENTRY_COUNT = 256;
+
     private final ServiceContext context;
     private final DocumentLog document;
     private final Responder respond;
@@ -77,11 +80,16 @@ final class EditRequest implements Submission.Listener {
 
     @Override
     public void onDuplicate(ClientRecord record) {
+        // The conflict check of the saved edit can occupy its user's history thread for seconds.
+        TaskClass taskClass =
+                clientSeq == record.lastClientSeq() && record.lastSeq() - baseSeq <= MAX_SHORT_RESEND_ENTRY_COUNT
+                        ? TaskClass.CONTENT
+                        : TaskClass.HISTORY;
         document.awaitCommit(
                 () -> document.getTasks()
                         .readCommitted(
                                 respond.job(),
-                                TaskClass.HISTORY,
+                                taskClass,
                                 reader -> answerDuplicate(reader, record),
                                 respond,
                                 respond::accept),
