@@ -33,10 +33,11 @@ class RocksDbReader implements KeyValueReader {
                 "RocksDB " + operation + " failed: " + exception.getMessage(), corruption, exception);
     }
 
-    /** Returns whether a read of an open table file failed. Only the message tells that from a failed open or write. */
+    /** Returns whether a table file is missing or a read of it failed. Only the message tells those from other failures. */
     private static boolean isUnreadableBlock(RocksDBException exception) {
+        String message = String.valueOf(exception.getMessage());
         return hasCode(exception, Status.Code.IOError)
-                && String.valueOf(exception.getMessage()).contains("While pread");
+                && (message.contains("While pread") || message.matches("(?s).*for random read: .*sst: No such file.*"));
     }
 
     private static boolean hasCode(RocksDBException exception, Status.Code code) {

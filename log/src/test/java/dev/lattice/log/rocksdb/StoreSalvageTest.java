@@ -69,6 +69,24 @@ class StoreSalvageTest {
     }
 
     @Test
+    void reportsMissingTableFileAsCorruption() throws IOException {
+        Path source = directory.resolve("store");
+        try (var store = RocksDbStore.open(source)) {
+            store.write(new WriteBatch().put(createKey(DAMAGED_SHARD, 0), createValue(DAMAGED_SHARD, 0)), true);
+        }
+        try (var tables = Files.newDirectoryStream(source, "*.sst")) {
+            for (Path table : tables) {
+                Files.delete(table);
+            }
+        }
+
+        assertThatThrownBy(() -> StoreSalvage.copyReadableValues(source, directory.resolve("salvaged")))
+                .isInstanceOfSatisfying(
+                        StorageException.class,
+                        exception -> assertThat(exception.isCorruption()).isTrue());
+    }
+
+    @Test
     void rangeReadsFailAtLostKeysUntilShardIsDeleted() throws IOException {
         byte[] startKey = createKey(DAMAGED_SHARD, 0);
         byte[] endKey = createKey(DAMAGED_SHARD, KEY_COUNT);
