@@ -64,7 +64,10 @@ function readRaisePoints(element: Element, style: Style): number {
 /** Returns whether an inline element with `style` is displayed apart from the text on its `side`. */
 export function hasGap(style: Style, side: "left" | "right"): boolean {
   const hasFixedWidth = style.get("display") === "inline-block" && (style.has("width") || style.has("min-width"));
-  const points = readPoints(style, `margin-${side}`) + readPoints(style, `padding-${side}`);
+  // A drop capital and a padded box, such as a search highlight, can be parts of a word.
+  if ((style.get("float") ?? "none") !== "none") return hasFixedWidth;
+  const isBox = readPoints(style, "padding-left") === readPoints(style, "padding-right");
+  const points = readPoints(style, `margin-${side}`) + (isBox ? 0 : readPoints(style, `padding-${side}`));
   return hasFixedWidth || points >= MIN_GAP_POINTS;
 }
 

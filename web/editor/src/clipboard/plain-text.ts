@@ -13,7 +13,9 @@ export function normalizePlainText(text: string): string {
 
 /** Returns whether `html` is `text` without escapes or markup, as Chromium's PDF viewer writes it. */
 export function isUnescapedText(html: string, text: string): boolean {
-  return text !== "" && html.replace(CLIPBOARD_WRAPPER, "") === text.replace(CLIPBOARD_WRAPPER, "");
+  const content = html.replace(CLIPBOARD_WRAPPER, "");
+  const isMarkup = /^\s*<[a-z]/i.test(content) && /<\/[a-z]\w*>\s*$/i.test(content);
+  return text !== "" && !isMarkup && content === text.replace(CLIPBOARD_WRAPPER, "");
 }
 
 /** Returns whether `html` has a space other than indentation before its first and after its last character. */

@@ -138,3 +138,23 @@ test.fails(
     expect(await editor.getMarkup()).toContain("Pay 500 <s>not</s>");
   },
 );
+
+test("a drop capital or a padded highlight splits no word or number", async ({ scenario }) => {
+  const { editor } = await scenario.start("\n");
+
+  await editor.paste({
+    "text/html":
+      '<p><span style="float:left;padding-right:8px">N</span>o fee of 1,<mark style="padding:0 4px">500</mark>000</p>',
+  });
+
+  await scenario.expectConvergence(editor, "No fee of 1,500000\n");
+});
+
+test("markup that a source also writes as plain text is pasted as HTML", async ({ scenario }) => {
+  const { editor } = await scenario.start("\n");
+  const html = "<p>Seller &amp; Buyer</p>";
+
+  await editor.paste({ "text/html": html, "text/plain": html });
+
+  await scenario.expectConvergence(editor, "Seller & Buyer\n");
+});
