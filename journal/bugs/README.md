@@ -66,6 +66,7 @@ One file for each bug: who found it, how it showed, its cause, the fix and the t
 | [copies-4](copies-4.md) | after a clock step, a gateway fetched no token keys |
 | [copies-5](copies-5.md) | an invalid edit that was sent once got `client_closed` |
 | [copies-6](copies-6.md) | After the sequencers were replaced, a gateway answered 503 after 1 s of an ordinary failover |
+| [damaged-shard-stops-again](damaged-shard-stops-again.md) | a recovered shard stopped again, and its backup failed |
 | [damaged-stores-discarded](damaged-stores-discarded.md) | one flipped bit on each sequencer emptied every store |
 | [diverged-replica-erased](diverged-replica-erased.md) | The last copy of lost edits was overwritten when its sequencer returned |
 | [drafting-D1](drafting-D1.md) | Ctrl+Z in a dialog or a version preview deleted saved clauses behind it |
@@ -76,10 +77,12 @@ One file for each bug: who found it, how it showed, its cause, the fix and the t
 | [drafting-D6](drafting-D6.md) | the redline invented a format change, or hid one |
 | [drafting-D7](drafting-D7.md) | a line's format was credited to the user who split or joined it |
 | [drafting-D8](drafting-D8.md) | an exported Hebrew sentence ran left to right |
+| [drafting-D9](drafting-D9.md) | printed pages carried the start of the token |
 | [drafting-D10](drafting-D10.md) | Select All and Copy in a read-only document copied the whole page, without clause numbers |
 | [drafting-D11](drafting-D11.md) | clauses pasted from another Lattice document were renumbered without a notice |
 | [drafting-D12](drafting-D12.md) | a composition over several lines took two undos |
 | [drafting-D13](drafting-D13.md) | a paste from a PDF lost everything after a `<`, and joined its paragraphs |
+| [drafting-D14](drafting-D14.md) | a link without a configured gateway blamed the connection after 30 s |
 | [drafting-D15](drafting-D15.md) | formatting all of a long contract froze the tab |
 | [drafting-smaller-finds](drafting-smaller-finds.md) | misleading notices, plain-text copies and links |
 | [fused-after-backspaces](fused-after-backspaces.md) | a word that Backspaces had fused got no mark |
@@ -110,6 +113,7 @@ One file for each bug: who found it, how it showed, its cause, the fix and the t
 | [lost-heads](lost-heads.md) | documents that 0.3.0 had stored as absent stayed absent after the upgrade |
 | [marks-lost-with-their-context](marks-lost-with-their-context.md) | an undo or a restore brought merged text back unmarked |
 | [missing-document-inspection](missing-document-inspection.md) | `admin document` did not say that a document is missing |
+| [missing-table-file](missing-table-file.md) | a sequencer with a missing table file never started |
 | [moved-choice-loses-mark](moved-choice-loses-mark.md) | an undo or a restore brings merged text back unmarked after its choice was moved |
 | [one-slow-gateway-link](one-slow-gateway-link.md) | typists stay on a gateway whose link from their owner is slow |
 | [operator-1](operator-1.md) | after a restore, a new replica lost each frozen or marked document |
@@ -123,6 +127,7 @@ One file for each bug: who found it, how it showed, its cause, the fix and the t
 | [paste-before-deletion](paste-before-deletion.md) | a clause that was pasted before its original was deleted lost its conflict |
 | [paste-from-libreoffice](paste-from-libreoffice.md) | a paste from LibreOffice lost labels and tabs, and stored a part of a comment |
 | [paste-from-web-page](paste-from-web-page.md) | a paste from a web page changed numbers without a notice |
+| [paste-splits-padded-words](paste-splits-padded-words.md) | a paste stored `N o party` and `1, 500,000` |
 | [procedures-1](procedures-1.md) | Long after `force-recover`, one empty disk overwrote two intact replicas |
 | [procedures-2](procedures-2.md) | a repeated restore erased acknowledged edits |
 | [procedures-3](procedures-3.md) | a conflict of release 0.2.0 was lost when its clause was moved or a choice was undone |
@@ -142,6 +147,7 @@ One file for each bug: who found it, how it showed, its cause, the fix and the t
 | [reports-4](reports-4.md) | `admin revoke` of a non-ASCII user revoked nobody |
 | [reports-5](reports-5.md) | two backups into one directory both succeeded, and could not be restored |
 | [reports-6](reports-6.md) | new credentials or a new JWT secret stop the editors who are behind |
+| [resend-waits-for-own-conflict-check](resend-waits-for-own-conflict-check.md) | the resend of a saved, conflicting edit got 429 for about 10 s |
 | [restore-past-component-limit](restore-past-component-limit.md) | a very large restore reverted concurrent edits |
 | [restore-retains-chance-matches](restore-retains-chance-matches.md) | a restore left fragments such as `Sellercompete withBuyer` |
 | [revocations-delay-restart](revocations-delay-restart.md) | with many revocations, a sequencer's restart delays typing |
