@@ -1,7 +1,8 @@
 import { describe, expect, it } from "vitest";
 import { Delta } from "../../src/delta/delta.js";
 import { applyChange, openPair, parseEdit, SETTLE_MILLIS, typeKeys } from "../support/conflict-pairs.js";
-import { advanceTime, useFakeTimers, type FakeCluster } from "../support/fake-cluster.js";
+import { advanceTime, FakeCluster, useFakeTimers } from "../support/fake-cluster.js";
+import { MemoryStore } from "../support/memory-store.js";
 import { RandomEdits } from "../support/random-edits.js";
 
 useFakeTimers();
@@ -200,3 +201,32 @@ it.for([1, 2, 3, 4])(
     }
   },
 );
+
+it.fails("concurrent undos of deletions that share a space do not double it unmarked", async () => {
+  const original = "The Buyer pays 500 USD.\n";
+  const { cluster, alice, bob } = await openPair(original);
+  applyChange(alice, "The[ |]");
+  applyChange(bob, "[The |]");
+  await advanceTime(SETTLE_MILLIS);
+  alice.undo();
+  bob.undo();
+  const [text, marks] = await readOutcome(cluster);
+  expect(text === original || marks.length > 0, `text=${text}`).toBe(true);
+});
+
+it.fails("an undo that doubles text is marked by the tab that recovers it", async () => {
+  const cluster = new FakeCluster("Pay 24 months.\n");
+  const store = new MemoryStore();
+  const closedTab = await cluster.openDocument({ store });
+  const bob = await cluster.openDocument({ user: "bob" });
+  applyChange(closedTab, "[24 months|]");
+  await advanceTime(SETTLE_MILLIS);
+  applyChange(bob, "Pay [|24 ]");
+  await advanceTime(SETTLE_MILLIS);
+  closedTab.disconnect();
+  closedTab.undo();
+  await advanceTime(SETTLE_MILLIS);
+  closedTab.close();
+  await cluster.openDocument({ store });
+  expect(await readOutcome(cluster)).toEqual(["Pay 24 24 months.\n", ["24 24 months"]]);
+});

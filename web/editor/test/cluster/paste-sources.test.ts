@@ -158,3 +158,49 @@ test("markup that a source also writes as plain text is pasted as HTML", async (
 
   await scenario.expectConvergence(editor, "Seller & Buyer\n");
 });
+
+test.fails("a part of a page's list is not renumbered from 1", async ({ scenario }) => {
+  const { editor } = await scenario.start("\n");
+
+  await pasteFromPage(editor, "<ol><li>Goods<li id=first>Price<li id=last>Term</ol>");
+
+  await editor.lines.getByText("Term").waitFor();
+  expect([...(await editor.getClauseNumbers()), await editor.getText()].join(" ")).toContain("3");
+});
+
+test.fails("text of full size that a page shifts by 3 pixels is not a superscript", async ({ scenario }) => {
+  const { editor } = await scenario.start("\n");
+
+  await pasteFromPage(
+    editor,
+    '<p id=first>Fee <span style="position:relative;top:-3px">500</span></p><p id=last>End</p>',
+  );
+
+  await editor.lines.getByText("End").waitFor();
+  expect(await editor.getMarkup()).toContain("Fee 500");
+});
+
+test.fails("bold that a style sheet resets and a descendant selector restores is kept", async ({ scenario }) => {
+  const { editor } = await scenario.start("\n");
+
+  await editor.pasteFromClipboard({
+    "text/html":
+      "<style>b{font-weight:inherit}.doc b{font-weight:bold}</style><div class=doc><p>Pay <b>now</b></p></div>",
+    "text/plain": "Pay now",
+  });
+
+  await editor.lines.getByText("Pay").waitFor();
+  expect(await editor.getMarkup()).toContain("<strong>now</strong>");
+});
+
+test.fails("a plain-text paste of the editor's own copy adds no notation", async ({ scenario }) => {
+  const { editor } = await scenario.start(new Delta().insert("May 1").insert("st", { script: "super" }).insert("\n\n"));
+  await editor.select(0, 7);
+  await editor.press("Mod+c");
+  await editor.select(8);
+
+  await editor.press("Mod+Shift+v");
+
+  await editor.lines.nth(1).getByText("May").waitFor();
+  expect(await editor.getText()).toBe("May 1st\nMay 1st\n");
+});

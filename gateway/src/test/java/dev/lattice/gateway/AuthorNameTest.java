@@ -2,7 +2,10 @@ package dev.lattice.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.lattice.gateway.auth.Grant;
+import dev.lattice.gateway.auth.Role;
 import dev.lattice.gateway.auth.UserLimits;
+import dev.lattice.protocol.client.ClientMessage;
 import dev.lattice.protocol.history.Author;
 import dev.lattice.protocol.link.GatewayIdentity;
 import java.time.Duration;
@@ -10,6 +13,7 @@ import java.util.Collections;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class AuthorNameTest {
     private static final Author ALICE = new Author("alice", "Name of alice");
@@ -41,5 +45,24 @@ class AuthorNameTest {
             assertThat(fixture.getStoredText()).isEqualTo("xhello\n");
             assertThat(fixture.first.authors).containsExactly(ALICE);
         }
+    }
+
+    @Test
+    @ExpectedToFail(value = "The gateway sends only the first token's name", withExceptions = AssertionError.class)
+    void sendsNameOfRenewedTokenWithNextEdit() {
+        var fixture = new GatewayFixture(1, UserLimits.DEFAULT);
+        FakeConnection alice = fixture.openEditor("alice");
+        alice.submitInsert(1, 1, "x");
+        fixture.runMillis(50);
+        long expiresAtMillis = fixture.gatewayProcess.getWallClockMillis() + 60_000;
+        var grant = new Grant("alice", "New name", GatewayFixture.DOCUMENT, Role.EDITOR, false, expiresAtMillis, 0, 0);
+
+        alice.sendToGateway(new ClientMessage.RefreshToken(fixture.createToken(grant)));
+        fixture.runMillis(50);
+        alice.submitInsert(2, 1, "y");
+        fixture.runMillis(50);
+
+        assertThat(fixture.getStoredText()).contains("y");
+        assertThat(fixture.first.authors).containsExactly(ALICE, new Author("alice", "New name"));
     }
 }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.lattice.log.EntryApplier;
 import dev.lattice.log.disk.SegmentJournal;
 import dev.lattice.runtime.disk.FileOperations;
+import dev.lattice.runtime.storage.StorageException;
 import dev.lattice.runtime.storage.WriteBatch;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -14,6 +15,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SequencerDiskTest {
     @TempDir
@@ -54,6 +56,17 @@ class SequencerDiskTest {
         closeDisk(disk);
 
         assertThat(value).containsExactly(2);
+    }
+
+    @Test
+    @ExpectedToFail(value = "A missing manifest does not count as corruption", withExceptions = StorageException.class)
+    void opensWhenCurrentFileNamesMissingManifest() throws IOException {
+        closeDisk(SequencerDisk.open(directory));
+        Files.writeString(directory.resolve("replicas/store/CURRENT"), "MANIFEST-999999\n");
+
+        closeDisk(SequencerDisk.open(directory));
+
+        assertThat(directory).isDirectoryRecursivelyContaining("glob:**/damaged-*/store/CURRENT");
     }
 
     private static void closeDisk(SequencerDisk disk) {
