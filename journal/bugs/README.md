@@ -43,6 +43,7 @@ One file for each bug: who found it, how it showed, its cause, the fix and the t
 | [clients-12](clients-12.md) | another user's token gave `forbidden` instead of `user_changed` |
 | [clients-13](clients-13.md) | a text export lost a leading U+FEFF |
 | [clients-14](clients-14.md) | a slow export neither finished nor failed |
+| [collision-during-freeze](collision-during-freeze.md) | a freeze sealed a collision that happened during its own wait |
 | [concurrent-undos-reorder-words](concurrent-undos-reorder-words.md) | two undos at once gave `The pays Buyer`, with no mark |
 | [connectors-1](connectors-1.md) | a deletion that was refused with 404 later deleted a new document |
 | [connectors-2](connectors-2.md) | an edit was lost by `close()` and a navigation, although there was a store |
@@ -66,8 +67,10 @@ One file for each bug: who found it, how it showed, its cause, the fix and the t
 | [copies-4](copies-4.md) | after a clock step, a gateway fetched no token keys |
 | [copies-5](copies-5.md) | an invalid edit that was sent once got `client_closed` |
 | [copies-6](copies-6.md) | After the sequencers were replaced, a gateway answered 503 after 1 s of an ordinary failover |
+| [cut-of-last-copy](cut-of-last-copy.md) | an empty conflict offered a clause that had been pasted elsewhere |
 | [damaged-shard-stops-again](damaged-shard-stops-again.md) | a recovered shard stopped again, and its backup failed |
 | [damaged-stores-discarded](damaged-stores-discarded.md) | one flipped bit on each sequencer emptied every store |
+| [deletion-between-keys](deletion-between-keys.md) | a freeze did not wait for the mark of a clause deleted between two keystrokes |
 | [diverged-replica-erased](diverged-replica-erased.md) | The last copy of lost edits was overwritten when its sequencer returned |
 | [drafting-D1](drafting-D1.md) | Ctrl+Z in a dialog or a version preview deleted saved clauses behind it |
 | [drafting-D2](drafting-D2.md) | a pasted phrase lost its last space, or got a no-break space |
@@ -150,6 +153,7 @@ One file for each bug: who found it, how it showed, its cause, the fix and the t
 | [resend-waits-for-own-conflict-check](resend-waits-for-own-conflict-check.md) | the resend of a saved, conflicting edit got 429 for about 10 s |
 | [restore-past-component-limit](restore-past-component-limit.md) | a very large restore reverted concurrent edits |
 | [restore-retains-chance-matches](restore-retains-chance-matches.md) | a restore left fragments such as `Sellercompete withBuyer` |
+| [revision-by-other-user](revision-by-other-user.md) | a revised clause that another user pasted lost its mark |
 | [revocations-delay-restart](revocations-delay-restart.md) | with many revocations, a sequencer's restart delays typing |
 | [shard-stays-in-two-cells](shard-stays-in-two-cells.md) | After a cell with a lost sequencer was drained, its shards stayed spread over several cells |
 | [slow-clock-selects-later-version](slow-clock-selects-later-version.md) | a query by time returned text that was written after that time |

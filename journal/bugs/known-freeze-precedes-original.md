@@ -23,4 +23,4 @@ That leaves timely edits that delete nothing twice, such as two digits added to 
 
 A freeze can also fall between the edit of a reconnected 0.3.0 client and the carrier of its original.
 
-**Expected to fail.** In `ProvisionalOriginalTest`: `marksTimelyDigitsOfAClientThatIsLost`, `freezesNoUncheckedCollisionThatFollowsTheRequest` and `waitsForTheCarrierOfAReconnectedLevel3ClientBeforeAFreeze`.
+**Expected to fail.** In `ProvisionalOriginalTest`: `marksTimelyDigitsOfAClientThatIsLost` and `waitsForTheCarrierOfAReconnectedLevel3ClientBeforeAFreeze`.

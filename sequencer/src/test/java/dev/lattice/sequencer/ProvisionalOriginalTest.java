@@ -170,9 +170,6 @@ class ProvisionalOriginalTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "A collision during a freeze's wait does not extend that wait",
-            withExceptions = AssertionError.class)
     void freezesNoUncheckedCollisionThatFollowsTheRequest() {
         fixture.clusterLevel.raiseTo(FeatureLevel.HIGHEST);
         // Entries 2 and 3 do not conflict, but start the wait of 4 s.
@@ -196,6 +193,28 @@ class ProvisionalOriginalTest {
                                 .isInstanceOfSatisfying(
                                         DocumentResponse.Frozen.class,
                                         frozen -> assertThat(frozen.seq()).isLessThan(5)));
+    }
+
+    @Test
+    @ExpectedToFail(value = "Only an overtaken edit starts a freeze's wait", withExceptions = AssertionError.class)
+    void delaysAFreezeAfterADeletionBetweenTwoKeystrokes() {
+        fixture.clusterLevel.raiseTo(FeatureLevel.HIGHEST);
+        gateway.submitEdit("a", 1, 1, replaceText(4, 3, "3"));
+        fixture.runForMillis(200);
+        gateway.submitEdit("b", 1, 2, Delta.builder().delete(6).build());
+        fixture.runForMillis(200);
+        gateway.submitEdit("a", 2, 3, Delta.insertAt(0, "00"));
+        fixture.runForMillis(100);
+        long freezeId = gateway.sendRequest(DOCUMENT_ID, new DocumentRequest.Freeze("admin", 0));
+        fixture.runForMillis(2500);
+
+        // The SDK would mark "00now" at this time, so the document must still accept writes.
+        gateway.submitEdit("a", 3, 4, Delta.insertAt(2, " "));
+
+        assertThat(gateway.awaitResponse(freezeId))
+                .isInstanceOfSatisfying(
+                        DocumentResponse.Frozen.class,
+                        frozen -> assertThat(frozen.seq()).isEqualTo(5));
     }
 
     private void assertRefusesFreeze(int start, int end) {

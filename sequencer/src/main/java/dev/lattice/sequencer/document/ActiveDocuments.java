@@ -96,6 +96,14 @@ public final class ActiveDocuments {
         return document == null ? loop.getNanoTime() : document.sequencer.getReportDeadlineNanos();
     }
 
+    /** Has an active document's nearby concurrent edits checked without a report until {@code deadlineNanos}. */
+    public void checkNearEdits(DocumentLog log, long deadlineNanos) {
+        ActiveDocument document = documents.get(log);
+        if (document != null) {
+            document.sequencer.checkNearEdits(deadlineNanos);
+        }
+    }
+
     /** Delays the further edits of an active document until the result is run, or for {@code maxNanos}. */
     public Runnable holdEdits(DocumentLog log, long maxNanos) {
         ActiveDocument document = documents.get(log);

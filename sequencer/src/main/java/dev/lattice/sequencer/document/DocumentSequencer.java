@@ -85,6 +85,11 @@ final class DocumentSequencer {
         return provisionalOriginals.getReportDeadlineNanos();
     }
 
+    /** See {@link ProvisionalOriginals#checkNearEdits}. */
+    void checkNearEdits(long deadlineNanos) {
+        provisionalOriginals.checkNearEdits(deadlineNanos);
+    }
+
     /** Takes no further submission from the queue until the result is run, or for {@code maxNanos}. */
     Runnable holdQueue(long maxNanos) {
         var hold = new Object();

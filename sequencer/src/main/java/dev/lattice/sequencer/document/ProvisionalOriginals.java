@@ -23,6 +23,9 @@ final class ProvisionalOriginals {
     /** Changes that are further apart are in different words, unless a word is longer. */
     private static final int NEAR_DISTANCE = 32;
 
+    /** Under {@link #NEAR_DISTANCE}, or the checks of typists in adjacent lines make a freeze time out. */
+    private static final int TIMELY_DISTANCE = 8;
+
     private record Sample(long seq, long nanos) {}
 
     private final RecentEntries recentEntries;
@@ -37,9 +40,13 @@ final class ProvisionalOriginals {
     /** When an edit was last concurrent with an entry near it. */
     private long nearEditNanos;
 
+    /** Until this time, timely edits that are concurrent with an entry near them are checked too. */
+    private long nearCheckDeadlineNanos;
+
     ProvisionalOriginals(RecentEntries recentEntries, ClusterLevel clusterLevel, long nowNanos) {
         this.recentEntries = recentEntries;
         this.clusterLevel = clusterLevel;
+        nearCheckDeadlineNanos = nowNanos;
         nearEditNanos = nowNanos - REPORT_TIMEOUT_NANOS;
     }
 
@@ -50,6 +57,11 @@ final class ProvisionalOriginals {
     /** Returns until when a client may still report an original or a mark for an edit that is logged. */
     long getReportDeadlineNanos() {
         return nearEditNanos + REPORT_TIMEOUT_NANOS;
+    }
+
+    /** Logs provisional originals of timely edits near a concurrent entry until {@code deadlineNanos}. */
+    void checkNearEdits(long deadlineNanos) {
+        nearCheckDeadlineNanos = Math.max(nearCheckDeadlineNanos, deadlineNanos);
     }
 
     /** Returns what to log with {@code transformed}, the last edit of {@code bridge}, as the next of the recent entries. */
@@ -68,7 +80,8 @@ final class ProvisionalOriginals {
         if (isNear) {
             nearEditNanos = nowNanos;
         }
-        if ((isLate && isNear) || bridge.hasLostDeletion(transformed)) {
+        boolean mayCollide = nowNanos < nearCheckDeadlineNanos && recentEntries.hasNearEntry(bridge, TIMELY_DISTANCE);
+        if ((isLate && isNear) || mayCollide || bridge.hasLostDeletion(transformed)) {
             client.overlapSeq = seq;
         }
         return submission.baseSeq() < client.overlapSeq && isEnabled()

@@ -35,6 +35,8 @@ final class FreezeWait {
         this.deadlineNanos = deadlineNanos;
         this.appendFreeze = appendFreeze;
         reportDeadlineNanos = context.activeDocuments().getReportDeadlineNanos(document);
+        // The freeze includes later edits but does not wait for their reports.
+        context.activeDocuments().checkNearEdits(document, deadlineNanos + MAX_HOLD_NANOS);
     }
 
     /** Returns whether a client may be about to report an original or a mark for an edit that preceded the request. */

@@ -345,6 +345,42 @@ class MarkPersistenceTest {
         assertThat(listRanges()).containsExactly("39-45");
     }
 
+    @Test
+    @ExpectedToFail(
+            value = "Every deletion of the last copy counts as a concurrent choice",
+            withExceptions = AssertionError.class)
+    void offersNoDuplicateAfterTheLastCopyIsCutAndPasted() {
+        String clause = "The fee is due.\n";
+        fixture = new MarkFixture(clause + "A\n" + clause + "B\n");
+        var wordings = List.of(createWording("alice", clause), createWording("bob", ""));
+        addMarks(IntStream.of(0, 18)
+                .mapToObj(
+                        start -> StoredMark.withoutText(new Conflict(start + 1, 1, start, start + 16, USERS, wordings)))
+                .toList());
+        fixture.logEdit("alice", replaceText(0, 16, ""));
+        listRanges();
+        fixture.logEdit("alice", replaceText(2, 16, ""));
+        fixture.logEdit("alice", Delta.insertAt(0, clause));
+
+        assertThat(fixture.listConflicts(""))
+                .noneMatch(conflict -> conflict.start() == conflict.end()
+                        && !conflict.wordings().isEmpty());
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "Only the user who cut a clause reopens its conflict with a revision",
+            withExceptions = AssertionError.class)
+    void followsARevisionThatAnotherUserPastes() {
+        String clause = "The Buyer shall pay a price of 300500 USD within thirty days of delivery.\n";
+        fixture = new MarkFixture(clause + "\n");
+        addMarks(List.of(createMark(7, 31, 37)));
+        fixture.logEdit("carol", replaceText(0, clause.length(), ""));
+        fixture.logEdit("dave", Delta.insertAt(0, clause.replace("delivery", "invoice")));
+
+        assertThat(listRanges()).containsExactly("31-37");
+    }
+
     private List<String> listRangesAfterGuess(int deletionIndex, int deletionLength, int guessIndex, String guess) {
         fixture = new MarkFixture("Pay 300500 now\nThe second clause is long.\n\n");
         addMarks(List.of(createMark(7, 4, 10)));
