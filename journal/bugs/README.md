@@ -44,6 +44,7 @@ One file for each bug: who found it, how it showed, its cause, the fix and the t
 | [clients-13](clients-13.md) | a text export lost a leading U+FEFF |
 | [clients-14](clients-14.md) | a slow export neither finished nor failed |
 | [collision-during-freeze](collision-during-freeze.md) | a freeze sealed a collision that happened during its own wait |
+| [common-phrase-marked](common-phrase-marked.md) | a common word or phrase in an unrelated clause got a false mark |
 | [concurrent-undos-reorder-words](concurrent-undos-reorder-words.md) | two undos at once gave `The pays Buyer`, with no mark |
 | [connectors-1](connectors-1.md) | a deletion that was refused with 404 later deleted a new document |
 | [connectors-2](connectors-2.md) | an edit was lost by `close()` and a navigation, although there was a store |
@@ -103,6 +104,7 @@ One file for each bug: who found it, how it showed, its cause, the fix and the t
 | [guards-10](guards-10.md) | one user's marks blocked other users' reads for 11 s |
 | [guards-11](guards-11.md) | a wording showed a clause that was deleted before its reader had access |
 | [guess-confirms-deleted-conflict](guess-confirms-deleted-conflict.md) | a paste confirms a complete guess at a deleted conflict's text |
+| [handover-ends-freeze-wait](handover-ends-freeze-wait.md) | a freeze sealed a collision after its owner's stop |
 | [interrupted-restore](interrupted-restore.md) | `verify` and `backup` accepted a cluster whose restore was interrupted |
 | [java-token-queue](java-token-queue.md) | the Java client kept losing connections after its token service had recovered |
 | [known-choice-reverts-later-changes](known-choice-reverts-later-changes.md) | choosing a wording reverted a third user's deletion or format |
@@ -151,6 +153,7 @@ One file for each bug: who found it, how it showed, its cause, the fix and the t
 | [reports-5](reports-5.md) | two backups into one directory both succeeded, and could not be restored |
 | [reports-6](reports-6.md) | new credentials or a new JWT secret stop the editors who are behind |
 | [resend-waits-for-own-conflict-check](resend-waits-for-own-conflict-check.md) | the resend of a saved, conflicting edit got 429 for about 10 s |
+| [restore-marks-unrelated-number](restore-marks-unrelated-number.md) | a restore marked an unrelated number |
 | [restore-past-component-limit](restore-past-component-limit.md) | a very large restore reverted concurrent edits |
 | [restore-retains-chance-matches](restore-retains-chance-matches.md) | a restore left fragments such as `Sellercompete withBuyer` |
 | [revision-by-other-user](revision-by-other-user.md) | a revised clause that another user pasted lost its mark |
@@ -183,8 +186,7 @@ One file for each bug: who found it, how it showed, its cause, the fix and the t
 | [together-14](together-14.md) | after her own Enter, a user typed in another user's new line |
 | [together-15](together-15.md) | Ctrl+Z removed an older piece of the user's own text |
 | [token-times](token-times.md) | a token with an extreme `exp` or a future `iat` stayed valid |
+| [two-sentences-marked](two-sentences-marked.md) | two sentences that were typed at one index got a false mark after a short disconnect |
 | [unrecognized-move](unrecognized-move.md) | a short or heavily revised move brings back a deleted word unmarked |
 | [upload-forwarded-repeatedly](upload-forwarded-repeatedly.md) | one large paste delayed other documents for 21 s |
-| [v-conflicts-3](v-conflicts-3.md) | a common word or phrase in an unrelated clause got a false mark |
-| [v-conflicts-7](v-conflicts-7.md) | two sentences that were typed at one index got a false mark after a short disconnect |
 | [warmup-during-outage](warmup-during-outage.md) | a sequencer warmed up while unserved shards waited for it |

@@ -4,7 +4,7 @@ A model tester found it in 0.3.0: `5%%`, `--5` and `$$5` were frozen, and so wer
 
 **Cause.** Inserts were a conflict only by a list of cases, which looked at words alone.
 
-**Fix.** `InsertComparison` reverses the default. Inserts of both sides between the same two tokens are a conflict, unless every sentence of the merged text is one that a side wrote. An insert that repeats the other always is. [Two unfinished sentences](v-conflicts-7.md) after a finished one are not, because two typists on slow links produce those.
+**Fix.** `InsertComparison` reverses the default. Inserts of both sides between the same two tokens are a conflict, unless every sentence of the merged text is one that a side wrote. An insert that repeats the other always is. [Two unfinished sentences](two-sentences-marked.md) after a finished one are not, because two typists on slow links produce those.
 
 **Test.** Rows of `OriginalCheckerTest.comparesByWord`.
 

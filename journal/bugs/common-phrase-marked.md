@@ -1,4 +1,4 @@
-# v-conflicts-3: a common word or phrase in an unrelated clause got a false mark
+# common-phrase-marked: a common word or phrase in an unrelated clause got a false mark
 
 A model tester found it in the fix of [api-2](api-2.md), before any release. Two users deleted `commercially`, and a later paste with that word was marked. Two deleted a clause, and `in accordance with the` was marked in a new one.
 

@@ -1,4 +1,4 @@
-# v-conflicts-7: two sentences that were typed at one index got a false mark after a short disconnect
+# two-sentences-marked: two sentences that were typed at one index got a false mark after a short disconnect
 
 A model tester found it in the fix of [api-8](api-8.md), before any release. Another had seen it in 0.3.0 at a round trip of over 2 s.
 
