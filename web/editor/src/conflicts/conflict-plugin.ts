@@ -7,6 +7,7 @@ import { CATCHES_UP } from "../binding/remote-transaction.js";
 import { getUserName } from "./user-names.js";
 
 const OVERLAP_DISPLAY_MILLIS = 4000;
+const graphemeSegmenter = new Intl.Segmenter();
 
 /** A decoration of an overlap has the time at which it ends. One of a conflict has none. */
 interface DecorationSpec {
@@ -141,8 +142,7 @@ class ConflictHighlighter implements PluginView {
     clearTimeout(this.#expiryTimerId);
     this.#expiryTimerId = window.setTimeout(() => this.#scheduleUpdate(), OVERLAP_DISPLAY_MILLIS + 1);
     // Formats split a passage into several elements, of which only the first gets the label.
-    const firstText = doc.resolve(from).nodeAfter?.text ?? "";
-    const labelEnd = Math.min(from + (Array.from(firstText.slice(0, 2))[0]?.length ?? 1), to);
+    const [, labelEnd] = expandToGraphemes(doc, from, Math.min(from + 1, to));
     return [
       Decoration.inline(from, to, { class: "lattice-overlap" }, spec),
       Decoration.inline(from, labelEnd, { "data-label": label }, { ...spec, inclusiveEnd: false }),
@@ -153,11 +153,23 @@ class ConflictHighlighter implements PluginView {
 /** An empty passage is shown by the words on both sides of it. */
 function convertRange(doc: Node, { start, end }: Pick<Overlap, "start" | "end">): [from: number, to: number] {
   const [from, to] = [convertIndexToPosition(doc, start), convertIndexToPosition(doc, end)];
-  if (from < to) return [from, to];
+  if (from < to) return expandToGraphemes(doc, from, to);
   const { nodeBefore, nodeAfter } = doc.resolve(from);
   const before = /\S*\s?$/u.exec(nodeBefore?.text?.slice(-20) ?? "")![0];
   const after = /^\s?\S*/u.exec(nodeAfter?.text?.slice(0, 20) ?? "")![0];
-  return [from - before.length, to + after.length];
+  return expandToGraphemes(doc, from - before.length, to + after.length);
+}
+
+/** The browser moves the caret to the end of any element, where an edit would then split a character. */
+function expandToGraphemes(doc: Node, from: number, to: number): [from: number, to: number] {
+  const findBoundaries = (position: number): [before: number, after: number] => {
+    const { textOffset } = doc.resolve(position);
+    if (textOffset === 0) return [position, position];
+    const { index, segment } = graphemeSegmenter.segment(doc.nodeAt(position)!.text!).containing(textOffset)!;
+    const start = position - textOffset + index;
+    return [start, start === position ? position : start + segment.length];
+  };
+  return [findBoundaries(from)[0], findBoundaries(to)[1]];
 }
 
 function formatDecorations(decorations: readonly Decoration[]): string {
