@@ -8,4 +8,6 @@ A model tester found it in release 0.3.0. `1.1`, a gap set with `padding-left`, 
 
 **Test.** `web/editor/test/cluster/paste-sources.test.ts`.
 
-**Still open.** A field changed from 100 to 500 is pasted as 100, now with a notice. Both browsers copy `value="100"`; only Chromium's plain text has the 500, and reading it from there was not attempted. Firefox copies no strikethrough that comes from a style sheet. One test, marked as expected to fail, shows both.
+**Form fields.** A field changed from 100 to 500 was pasted as 100, and Chromium's `<textarea>` as nothing. Chromium's plain text has each displayed value on its own lines, so `form-fields.ts` takes it from there when all other text matches.
+
+**No fix is possible** where two different displays give the same clipboard. Measured, with every type that a paste event offers: items 1 to 2 and items 2 to 3 of a list, in both browsers; a changed check box, in both; a changed field and a style sheet's strikethrough, in Firefox. All but the last have a notice. Two tests are marked as expected to fail.

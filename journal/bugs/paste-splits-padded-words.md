@@ -5,4 +5,7 @@ The same tester found that markup which a source also writes as plain text was p
 
 **Tests.** Two in the editor's `paste-sources.test.ts`; both fail without the fix.
 
-**Open.** Ctrl+Shift+V of the editor's own copy stores the plain text's notation, such as `1^(st)`; that stays, because `10⁶` became `106` before. A span that is shifted up by 3 px becomes a superscript, and a style sheet's descendant selectors are ignored.
+**Three smaller finds,** each with a test that failed first:
+- Ctrl+Shift+V of the editor's own copy stored `1^(st)`. An ordinal suffix after a digit now has no notation, in the text export too. Other notation stays, because `10⁶` became `106` without it.
+- A separate word that a page shifts by 3 px became a superscript. An offset now counts only with a font size, or directly after other text.
+- Descendant selectors were ignored. The browser now matches each rule's selector.

@@ -57,6 +57,14 @@ function readRaisePoints(element: Element, style: Style): number {
   const wordRaise = readPoints(style, "mso-text-raise");
   // The offset of a box is only layout.
   if (!element.matches("span, font, a, small") || (style.get("display") ?? "inline") !== "inline") return wordRaise;
+  // So is that of a separate word of full size.
+  if (
+    !style.has("font-size") &&
+    element.localName !== "small" &&
+    /\s$/.test(element.previousSibling?.textContent ?? "")
+  ) {
+    return wordRaise;
+  }
   const offset = style.get("position") === "relative" ? -readPoints(style, "top") || readPoints(style, "bottom") : 0;
   return wordRaise || offset + readPoints(style, "vertical-align");
 }

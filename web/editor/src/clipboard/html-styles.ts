@@ -1,8 +1,14 @@
 export type Style = ReadonlyMap<string, string>;
 export type StyleReader = (element: Element) => Style;
 
+interface Rule {
+  readonly selector: string;
+  readonly specificity: number;
+  readonly declarations: readonly [name: string, value: string][];
+}
+
 /** The rules that underline links and tracked insertions, which is not a format that the author chose. */
-const AUTOMATIC_UNDERLINE_SELECTOR = /^(a|ins)$|\.mso(ins|hyperlink)/;
+const AUTOMATIC_UNDERLINE_SELECTOR = /(^|[\s>])(a|ins)([.:[]\S*)?$|\.mso(ins|hyperlink)/i;
 /** Relative units assume a font of 12 points. */
 const POINTS_PER_UNIT = new Map([
   ["pt", 1],
@@ -36,9 +42,9 @@ function parseDeclarations(declarations: string): [name: string, value: string][
   );
 }
 
-/** Returns the declarations of the rules that are outside any at-rule, by selector. */
-function parseStyleSheets(source: Document): Map<string, [string, string][]> {
-  const declarationsBySelector = new Map<string, [string, string][]>();
+/** Returns the rules that are outside any at-rule, one per selector, by ascending precedence. */
+function parseStyleSheets(source: Document): Rule[] {
+  const rules: Rule[] = [];
   const text = [...source.querySelectorAll("style")].map((sheet) => sheet.textContent).join("\n");
   const tokens = text.replace(/\/\*.*?(\*\/|$)|<!--|-->/gs, "").split(/([{}])/);
   let depth = 0;
@@ -46,31 +52,48 @@ function parseStyleSheets(source: Document): Map<string, [string, string][]> {
     if (token === "}") depth = Math.max(0, depth - 1);
     if (token !== "{" || depth++ > 0 || tokens[index + 2] !== "}") return;
     const declarations = parseDeclarations(tokens[index + 1]!);
-    for (const selector of tokens[index - 1]!.split(";").at(-1)!.split(",")) {
-      const key = selector.trim().toLowerCase();
-      if (!declarationsBySelector.has(key)) declarationsBySelector.set(key, []);
-      const isAutomatic = (value: string) => value.includes("underline") && AUTOMATIC_UNDERLINE_SELECTOR.test(key);
-      declarationsBySelector.get(key)!.push(...declarations.filter(([, value]) => !isAutomatic(value)));
+    for (const part of tokens[index - 1]!.split(";")
+      .at(-1)!
+      .split(/,(?![^(]*\))/)) {
+      const selector = part.trim();
+      if (!CSS.supports(`selector(${selector})`)) continue;
+      const isAutomatic = (value: string) => value.includes("underline") && AUTOMATIC_UNDERLINE_SELECTOR.test(selector);
+      rules.push({
+        selector,
+        specificity: computeSpecificity(selector),
+        declarations: declarations.filter(([, value]) => !isAutomatic(value)),
+      });
     }
   });
-  return declarationsBySelector;
+  return rules.sort((first, second) => first.specificity - second.specificity);
+}
+
+/** Weighs IDs above classes, attributes and pseudo-classes, and those above tags. */
+function computeSpecificity(selector: string): number {
+  return [/#/g, /[.[:]/g, /(^|[\s>+~])[a-z]/gi].reduce(
+    (sum, part) => sum * 100 + (selector.match(part)?.length ?? 0),
+    0,
+  );
 }
 
 /**
- * Returns a function that reads an element's `style` attribute over the rules for its tag and classes, in which Word
+ * Returns a function that reads an element's `style` attribute over the rules that match it, in which Word
  * and LibreOffice state named styles. The browser's own parser would omit Word's `mso-` properties, and is disabled by a
  * Content-Security-Policy that forbids inline styles.
  */
 export function createStyleReader(source: Document): StyleReader {
-  const declarationsBySelector = parseStyleSheets(source);
+  const rulesByElement = new Map<Element, Rule[]>();
+  for (const rule of parseStyleSheets(source)) {
+    for (const element of source.querySelectorAll(rule.selector)) {
+      if (!rulesByElement.has(element)) rulesByElement.set(element, []);
+      rulesByElement.get(element)!.push(rule);
+    }
+  }
   return (element) => {
-    const classSelectors = [...element.classList].map((name) => `.${name.toLowerCase()}`);
-    const tag = element.localName;
-    const selectors = [tag, ...classSelectors, ...classSelectors.map((selector) => tag + selector)];
-    const face = tag === "font" ? element.getAttribute("face") : null;
+    const face = element.localName === "font" ? element.getAttribute("face") : null;
     return new Map([
       ...parseDeclarations(face ? `font-family:${face}` : ""),
-      ...selectors.flatMap((selector) => declarationsBySelector.get(selector) ?? []),
+      ...(rulesByElement.get(element) ?? []).flatMap(({ declarations }) => declarations),
       ...parseDeclarations(element.getAttribute("style") ?? ""),
     ]);
   };

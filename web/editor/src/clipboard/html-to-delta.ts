@@ -1,5 +1,6 @@
 import { type Attributes, type Delta, normalizeText } from "@lattice-docs/client";
 import { clampIndent, DEFAULT_LINE_FORMAT, HEADING_TYPES, type LineFormat, SOFT_BREAK } from "../binding/schema.js";
+import { replaceFormFields } from "./form-fields.js";
 import { hasGap, readBlockFormat, readInlineAttributes } from "./html-formats.js";
 import { createStyleReader, type Style, type StyleReader } from "./html-styles.js";
 import { isFromLibreOffice, parseLibreOfficeHtml } from "./libreoffice.js";
@@ -77,7 +78,7 @@ export function convertHtmlToDelta(html: string, plainText: string): ConvertedHt
   const source = isFromLibreOffice(html)
     ? parseLibreOfficeHtml(html, plainText)
     : new DOMParser().parseFromString(startsInTable ? `<table>${html}` : html, "text/html");
-  return new HtmlConverter(source).convertBody(source.body);
+  return new HtmlConverter(source).convertBody(source.body, plainText);
 }
 
 class HtmlConverter {
@@ -91,7 +92,8 @@ class HtmlConverter {
     this.#readStyle = createStyleReader(source);
   }
 
-  convertBody(body: HTMLElement): ConvertedHtml {
+  convertBody(body: HTMLElement, plainText: string): ConvertedHtml {
+    replaceFormFields(body, plainText, (element) => isIgnored(element, this.#readStyle(element)));
     const sliceDepths = body.querySelector<HTMLElement>("[data-pm-slice]")?.dataset.pmSlice;
     const isForeign = sliceDepths === undefined;
     const context: Context = {

@@ -24,9 +24,10 @@ export function parseLibreOfficeHtml(html: string, plainText: string): Document 
   const compactLines = lines.map(removeWhitespace);
   let nextLineIndex = 0;
   for (const paragraph of source.querySelectorAll("p, h1, h2, h3, h4, h5, h6")) {
-    splitAtBreaks(paragraph).forEach((nodes, segmentIndex) => {
+    splitAtBreaks(paragraph).forEach((segment, segmentIndex) => {
       const item = segmentIndex === 0 && paragraph.matches("li > :first-child") ? paragraph.parentElement : null;
-      const compactText = removeWhitespace(nodes.map(({ data }) => data).join(""));
+      const nodes = removeCommentText(segment, compactLines[nextLineIndex] ?? "");
+      const compactText = getCompactText(nodes);
       // Empty text is a suffix of every line.
       const endIndex = nextLineIndex + 1 + (compactText === "" ? 0 : MAX_SKIPPED_LINE_COUNT);
       const offset = compactLines.slice(nextLineIndex, endIndex).findIndex((compactLine, index) => {
@@ -42,6 +43,30 @@ export function parseLibreOfficeHtml(html: string, plainText: string): Document 
     });
   }
   return source;
+}
+
+/**
+ * A comment that contains `-->` and then `<!--` parses as two, around a part of its text. Removes such text if `nodes`
+ * match `compactLine` only without it, and returns the other nodes.
+ */
+function removeCommentText(nodes: Text[], compactLine: string): Text[] {
+  const commentNodes = new Set<Text>();
+  let endIndex = compactLine.length;
+  for (const node of [...nodes].reverse()) {
+    const text = removeWhitespace(node.data);
+    const isBetweenComments = [node.previousSibling, node.nextSibling].every((other) => other?.nodeName === "COMMENT");
+    if (compactLine.endsWith(text, endIndex)) endIndex -= text.length;
+    else if (isBetweenComments) commentNodes.add(node);
+    else return nodes;
+  }
+  // A footnote is not in the plain text, and may be wholly between comments.
+  if (endIndex === compactLine.length) return nodes;
+  for (const node of commentNodes) node.remove();
+  return nodes.filter((node) => !commentNodes.has(node));
+}
+
+function getCompactText(nodes: readonly Text[]): string {
+  return removeWhitespace(nodes.map(({ data }) => data).join(""));
 }
 
 function removeWhitespace(text: string): string {

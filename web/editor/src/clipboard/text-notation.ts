@@ -1,5 +1,6 @@
 // The notation of the server's text export, for the formats that change what text means. See docs/history.md.
 import type { MarkType, Node } from "prosemirror-model";
+import { createMark } from "../binding/conversion.js";
 import { schema } from "../binding/schema.js";
 
 const SCRIPT_BASES = "0123456789+-−=()";
@@ -7,10 +8,16 @@ const SUPERSCRIPTS = "⁰¹²³⁴⁵⁶⁷⁸⁹⁺⁻⁻⁼⁽⁾";
 const SUBSCRIPTS = "₀₁₂₃₄₅₆₇₈₉₊₋₋₌₍₎";
 
 export function formatLineText(line: Node): string {
-  return formatGroups(line.children, schema.marks.strike, (nodes, isStruck) => {
+  return formatGroups(line.children.map(lowerOrdinalSuffix), schema.marks.strike, (nodes, isStruck) => {
     const text = formatGroups(nodes, schema.marks.script, formatScript);
     return isStruck ? `[struck: ${text}]` : text;
   });
+}
+
+/** Word raises the suffix of "1st" automatically, which does not change its meaning. */
+function lowerOrdinalSuffix(node: Node, index: number, nodes: readonly Node[]): Node {
+  const isSuffix = /^(st|nd|rd|th)\s*$/.test(node.textContent) && /\d$/.test(nodes[index - 1]?.textContent ?? "");
+  return isSuffix ? node.mark(createMark("script", "super").removeFromSet(node.marks)) : node;
 }
 
 function formatScript(nodes: readonly Node[], script: unknown): string {

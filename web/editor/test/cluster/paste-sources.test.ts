@@ -1,6 +1,7 @@
 // Pastes of what the browser itself copies from a page, and of what LibreOffice Writer 7.4 puts on the clipboard.
 import { Delta } from "@lattice-docs/client";
 import { expect } from "vitest";
+import { getBrowserName } from "../support/browser.js";
 import type { EditorWindow } from "../support/editor-window.js";
 import { CLAUSE, createLines, SUBCLAUSE } from "../support/lines.js";
 import { test } from "../support/scenario.js";
@@ -111,7 +112,7 @@ test.for([
   },
 );
 
-test.fails("a LibreOffice comment that contains --> and then <!-- is omitted whole", async ({ scenario }) => {
+test("a LibreOffice comment that contains --> and then <!-- is omitted whole", async ({ scenario }) => {
   const { editor } = await scenario.start("\n");
 
   await editor.pasteFromClipboard({
@@ -123,7 +124,8 @@ test.fails("a LibreOffice comment that contains --> and then <!-- is omitted who
   expect(await editor.getText()).toBe("Pay.\n");
 });
 
-test.fails(
+// Firefox's clipboard has neither.
+(getBrowserName() === "firefox" ? test.fails : test)(
   "a changed field and a word struck by a page's style sheet are pasted as displayed",
   async ({ scenario }) => {
     const { editor } = await scenario.start("\n");
@@ -138,6 +140,21 @@ test.fails(
     expect(await editor.getMarkup()).toContain("Pay 500 <s>not</s>");
   },
 );
+
+test("changed, cleared and adjacent fields are pasted as displayed", async ({ scenario, skip }) => {
+  skip(getBrowserName() === "firefox", "Firefox's clipboard lacks the values");
+  const { editor } = await scenario.start("\n");
+
+  await pasteFromPage(
+    editor,
+    "<p id=first>Pay <input id=fee value=100> <select id=unit><option>USD<option>EUR</select> in <b>5</b> <input id=kind value=working> days</p>" +
+      "<p id=last><textarea id=note></textarea> in full</p>" +
+      "<script>fee.value = 500; unit.value = 'EUR'; kind.value = ''; note.value = 'not in full or'</script>",
+  );
+
+  const expected = new Delta().insert("Pay 500 EUR in ").insert("5", { bold: true });
+  await scenario.expectConvergence(editor, expected.insert(" days\nnot in full or in full\n"));
+});
 
 test("a drop capital or a padded highlight splits no word or number", async ({ scenario }) => {
   const { editor } = await scenario.start("\n");
@@ -168,7 +185,7 @@ test.fails("a part of a page's list is not renumbered from 1", async ({ scenario
   expect([...(await editor.getClauseNumbers()), await editor.getText()].join(" ")).toContain("3");
 });
 
-test.fails("text of full size that a page shifts by 3 pixels is not a superscript", async ({ scenario }) => {
+test("text of full size that a page shifts by 3 pixels is not a superscript", async ({ scenario }) => {
   const { editor } = await scenario.start("\n");
 
   await pasteFromPage(
@@ -180,7 +197,7 @@ test.fails("text of full size that a page shifts by 3 pixels is not a superscrip
   expect(await editor.getMarkup()).toContain("Fee 500");
 });
 
-test.fails("bold that a style sheet resets and a descendant selector restores is kept", async ({ scenario }) => {
+test("bold that a style sheet resets and a descendant selector restores is kept", async ({ scenario }) => {
   const { editor } = await scenario.start("\n");
 
   await editor.pasteFromClipboard({
@@ -193,7 +210,7 @@ test.fails("bold that a style sheet resets and a descendant selector restores is
   expect(await editor.getMarkup()).toContain("<strong>now</strong>");
 });
 
-test.fails("a plain-text paste of the editor's own copy adds no notation", async ({ scenario }) => {
+test("a plain-text paste of the editor's own copy adds no notation", async ({ scenario }) => {
   const { editor } = await scenario.start(new Delta().insert("May 1").insert("st", { script: "super" }).insert("\n\n"));
   await editor.select(0, 7);
   await editor.press("Mod+c");

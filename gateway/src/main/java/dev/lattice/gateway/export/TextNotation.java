@@ -1,8 +1,10 @@
 package dev.lattice.gateway.export;
 
 import dev.lattice.ot.Component;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.BiConsumer;
 
 /** Writes the formats that change what text means as plain text: strikethrough, superscript and subscript. */
@@ -10,15 +12,31 @@ final class TextNotation {
     private static final String SCRIPT_BASES = "0123456789+-−=()";
     private static final String SUPERSCRIPTS = "⁰¹²³⁴⁵⁶⁷⁸⁹⁺⁻⁻⁼⁽⁾";
     private static final String SUBSCRIPTS = "₀₁₂₃₄₅₆₇₈₉₊₋₋₌₍₎";
+    private static final Set<String> ORDINAL_SUFFIXES = Set.of("st", "nd", "rd", "th");
 
     private TextNotation() {}
 
     static void appendRuns(ExportWriter output, List<Component> runs) {
-        visitGroups(runs, "strike", (strike, strikeGroup) -> {
+        visitGroups(lowerOrdinalSuffixes(runs), "strike", (strike, strikeGroup) -> {
             output.append(strike.isEmpty() ? "" : "[struck: ");
             visitGroups(strikeGroup, "script", (script, scriptGroup) -> appendScript(output, script, scriptGroup));
             output.append(strike.isEmpty() ? "" : "]");
         });
+    }
+
+    /** Word raises the suffix of "1st" automatically, which does not change its meaning. */
+    private static List<Component> lowerOrdinalSuffixes(List<Component> runs) {
+        List<Component> result = new ArrayList<>(runs);
+        for (int index = 1; index < runs.size(); index++) {
+            Component run = runs.get(index);
+            String previousText = runs.get(index - 1).text();
+            if (ORDINAL_SUFFIXES.contains(run.text().stripTrailing())
+                    && Character.isDigit(previousText.charAt(previousText.length() - 1))
+                    && getValue(run, "script").equals("super")) {
+                result.set(index, Component.insert(run.text(), run.attributes().with("script", null)));
+            }
+        }
+        return result;
     }
 
     private static void appendScript(ExportWriter output, String script, List<Component> runs) {

@@ -112,13 +112,15 @@ class DocumentExportTest {
                 .insert("2", Attributes.of("script", "sub"))
                 .insert(" on the 1")
                 .insert("st", superscript)
-                .insert(" at P")
+                .insert(" at e")
+                .insert("rd", superscript)
+                .insert(" P")
                 .insert("max", Attributes.of("script", "sub"))
                 .insert("\n")
                 .build();
 
         assertThat(renderFile(ExportFormat.TEXT, content))
-                .isEqualTo("shall [struck: not 10³] pay 10⁻⁶ for CO₂ on the 1^(st) at P_(max)\n");
+                .isEqualTo("shall [struck: not 10³] pay 10⁻⁶ for CO₂ on the 1st at e^(rd) P_(max)\n");
     }
 
     @Test
