@@ -4,6 +4,6 @@ A model tester found it in release 0.3.0.
 
 **Cause.** The Content-Security-Policy blocks such a gateway, which looks like an outage to the SDK.
 
-**Fix.** The page uses only the link's gateways that `editor.json` lists or that are its own origin, and reports a damaged link if none remains. A first attempt waited for `securitypolicyviolation` events; Firefox fails with an exception before that. Still open, and not attempted: a link whose `#` is percent-encoded gets the API's JSON error. Its test is marked as expected to fail.
+**Fix.** The page uses only the link's gateways that `editor.json` lists or that are its own origin, and reports a damaged link if none remains. A first attempt waited for `securitypolicyviolation` events; Firefox fails with an exception before that. A link whose `#` is percent-encoded got the API's JSON error; the gateway now redirects it.
 
 **Test.** `web/editor/test/cluster/damaged-links.test.ts`.

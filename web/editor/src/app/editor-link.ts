@@ -36,6 +36,19 @@ export function formatHash(name: "document" | "token", value: string): string {
   return `#${parameters.toString()}`;
 }
 
+/** Firefox prints the URL as it is after `beforeprint`. The style sheet replaces Chromium's footer. */
+export function hideTokenWhilePrinting(): void {
+  let token = "";
+  const readToken = () => new URLSearchParams(location.hash.slice(1)).get("token") ?? "";
+  window.addEventListener("beforeprint", () => {
+    token = readToken() || token;
+    history.replaceState(null, "", formatHash("token", ""));
+  });
+  window.addEventListener("afterprint", () =>
+    history.replaceState(null, "", formatHash("token", readToken() || token)),
+  );
+}
+
 export function navigateToDocument(documentId: string): void {
   location.hash = formatHash("document", documentId);
 }

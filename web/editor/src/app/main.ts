@@ -1,7 +1,7 @@
 import { LatticeClient, LatticeError, type LatticeDocument } from "@lattice-docs/client";
 import { AccessToken } from "./access-token.js";
 import { createButton, createElement } from "./dom.js";
-import { formatHash, parseEditorLink } from "./editor-link.js";
+import { formatHash, hideTokenWhilePrinting, parseEditorLink } from "./editor-link.js";
 import { hasStoredEdits, registerServiceWorker, selectGateways, tryMovingToOrigin } from "./editor-origin.js";
 import { mountEditorPage } from "./editor-page.js";
 import { canReloadHelp, describeError } from "./error-messages.js";
@@ -73,4 +73,5 @@ async function openLinkedDocument(): Promise<void> {
 window.addEventListener("hashchange", () => {
   if (!tokenRenewal?.tryFollowingLink(location.hash)) location.reload();
 });
+hideTokenWhilePrinting();
 openLinkedDocument().catch(showOpenFailure);

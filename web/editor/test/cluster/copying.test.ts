@@ -152,3 +152,16 @@ test("a printed page does not depend on the token in its URL", async ({ scenario
 
   expect(await measurePdf()).toBe(lengthWithToken);
 });
+
+test("the URL that Firefox prints has no token, which returns after printing", async ({ scenario }) => {
+  const { page } = (await scenario.start(CONTRACT)).editor;
+  const url = await page.evaluate(() => {
+    window.addEventListener("beforeprint", () => (document.body.dataset.printedUrl = location.href));
+    return location.href;
+  });
+
+  await page.pdf();
+
+  expect(await page.locator("body").getAttribute("data-printed-url")).toBe(url.replace(/token=[^&]+/, "token="));
+  await expect.poll(() => page.evaluate(() => location.href), POLL_OPTIONS).toBe(url);
+});

@@ -1,5 +1,4 @@
 import { expect } from "vitest";
-import { formatEditorUrl } from "../support/browser.js";
 import { POLL_OPTIONS } from "../support/editor-window.js";
 import { test } from "../support/scenario.js";
 
@@ -11,10 +10,11 @@ test("a link that names no configured gateway is reported as damaged", async ({ 
   await expect.poll(() => page.getByRole("alert").textContent(), POLL_OPTIONS).toContain("The link is incomplete");
 });
 
-test.fails("a link whose # is percent-encoded gets a page instead of JSON", async ({ scenario }) => {
-  const url = formatEditorUrl(scenario.cluster.gatewayUrls, scenario.documentId, "token").replace("#", "%23");
+test("a link whose # is percent-encoded opens its document", async ({ scenario }) => {
+  await scenario.createDocument("Pay 100.\n");
+  const page = await (await scenario.createProfile()).newPage();
 
-  const response = await fetch(url, { headers: { accept: "text/html" } });
+  await page.goto(scenario.formatUrl().replace("#", "%23"));
 
-  expect(response.headers.get("content-type")).toContain("text/html");
+  expect(await page.locator(".lattice-document").textContent()).toBe("Pay 100.");
 });

@@ -3,6 +3,8 @@ package dev.lattice.gateway.netty;
 import dev.lattice.gateway.common.RefusalException;
 import dev.lattice.gateway.http.ApiResponse;
 import dev.lattice.protocol.ErrorCode;
+import java.net.URI;
+import java.net.URISyntaxException;
 import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
 import java.util.Optional;
@@ -52,6 +54,16 @@ final class PublicResources {
                     "text/plain; version=0.0.4; charset=utf-8",
                     metricsSupplier.get().getBytes(StandardCharsets.UTF_8));
         }
-        return editorFiles.loadFile(path);
+        return path.startsWith("/#") ? redirectToFragment(path.substring(2)) : editorFiles.loadFile(path);
+    }
+
+    /** Some mail programs percent-encode the {@code #} of an editor link. */
+    private static ApiResponse redirectToFragment(String fragment) {
+        try {
+            return ApiResponse.createText(302, "")
+                    .withHeader("Location", new URI(null, null, "./", fragment).toASCIIString());
+        } catch (URISyntaxException exception) {
+            throw new RefusalException(ErrorCode.NOT_FOUND, "The path is not a valid editor link");
+        }
     }
 }
