@@ -145,20 +145,20 @@ class FanOutTest {
         }
 
         assertThat(alice.received.getLast(ServerMessage.Heartbeat.class))
-                .isEqualTo(new ServerMessage.Heartbeat(2, 4_000, true, 1234));
+                .isEqualTo(new ServerMessage.Heartbeat(2, 1_800, true, 1234));
     }
 
     @Test
     void sendsNoHeartbeatBetweenSlowEditsAndChecksumAfterLongInterval() {
         FakeConnection alice = fixture.openEditor("alice");
 
-        commitInserts(10, 2_000);
+        commitInserts(10, 900);
         assertThat(alice.received.getAll(ServerMessage.Heartbeat.class)).hasSize(1);
         fixture.first.publish(DOCUMENT, id -> new OwnerMessage.Checksum(id, 11, 1234));
-        fixture.runMillis(2_010);
+        fixture.runMillis(910);
 
         assertThat(alice.received.getLast(ServerMessage.Heartbeat.class))
-                .isEqualTo(new ServerMessage.Heartbeat(11, 4_000, true, 1234));
+                .isEqualTo(new ServerMessage.Heartbeat(11, 1_800, true, 1234));
     }
 
     @Test
@@ -170,7 +170,7 @@ class FanOutTest {
 
         assertThat(alice.received.getAll(ServerMessage.Heartbeat.class))
                 .map(ServerMessage.Heartbeat::intervalMillis)
-                .containsExactly(4_000, 500, 4_000);
+                .containsExactly(1_800, 500, 1_800);
     }
 
     private void commitInserts(int editCount, int intervalMillis) {

@@ -13,10 +13,10 @@ final class Heartbeats extends TimerWheel.Task {
     private static final int SHORT_INTERVAL_MILLIS = 500;
 
     /**
-     * A gateway that stops hearing its clients still delivers one heartbeat, so a reader can stay for twice this time
-     * plus its margin of 1.5 s. That must leave time to resume within 10 s (journal/promise-check.md).
+     * After a partition, TCP can wait as long again before it retransmits. A reader is then stale for up to half of
+     * this time plus its margin of 1.5 s and a reconnection, which must stay below the 2 s of promise 3.
      */
-    private static final int LONG_INTERVAL_MILLIS = 4_000;
+    private static final int LONG_INTERVAL_MILLIS = 1_800;
 
     /** Spreads the writes of documents that were opened together. */
     private static final int JITTER_MILLIS = 250;
