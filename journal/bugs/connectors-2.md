@@ -4,7 +4,7 @@ A model tester found it in release 0.3.0. In Chromium, 9 and 5 of 12 such edits 
 
 **Cause.** IndexedDB is asynchronous. The first write waited for a Web Lock, each later one waits for its predecessor, and a page that unloads finishes none of them.
 
-**Fix.** At `close()`, `beforeunload` and `pagehide`, a state that the store still lacks is written to `localStorage`, under the name of the record's lock. Recovery prefers that item, and a later
+**Fix.** In the task of each edit, the state is also written to `localStorage`, under the name of the record's lock. Recovery takes the copy with the higher revision, and a later
 write removes it. `createRecord` no longer waits for the lock.
 
 **Rejected, without a trial.** An explicit `commit()` cannot help a write that still waits for the lock or for an earlier write.
@@ -13,8 +13,10 @@ write removes it. `createRecord` no longer waits for the lock.
 wrote nothing. The write is now in the listener itself.
 
 **Failed attempt.** Writing only in `pagehide`. On a loaded machine, the item was often absent after Firefox had closed a tab without `beforeunload`; whether the event or the write was lost is not known.
-With a write in `beforeunload` too, and a tab that closes as a user's does, 15 of 15 runs passed at a load average of 94. A close that skips that event can still lose the keys in Firefox.
+With a write in `beforeunload` too, and a tab that closes as a user's does, 15 of 15 runs passed at a load average of 94. A close that skipped that event still lost the keys in Firefox, so the write no longer waits for any event.
 
-**Test.** `web/editor/test/cluster/unloading.test.ts`, in both browsers. An endless transaction in another tab makes the loss of the last keys deterministic.
+**Failed attempt.** Recovery at first preferred the item in `localStorage`. A second model tester showed that Chromium commits its removal late, so that after a crash it replaced a newer record.
 
-**Cost.** No further write while typing. A record beyond the quota of `localStorage` still depends on IndexedDB.
+**Test.** `web/editor/test/cluster/unloading.test.ts`, in both browsers, which closes the tab without `beforeunload`, and the SDK's `indexed-db-store.test.ts`. An endless transaction in another tab makes the loss of the last keys deterministic.
+
+**Cost.** One synchronous write for each keystroke. A record of over a million characters is written only at `close()`, `beforeunload` and `pagehide`, and one beyond the quota depends on IndexedDB.

@@ -21,10 +21,11 @@ export class ConflictExchange {
   readonly #path: string;
   readonly #state: SyncState;
   readonly #onChanges: (changes: MarkChanges) => void;
+  readonly #onMarkSettled: () => void;
   readonly #timer = new Timer(() => void this.#runRequests());
   readonly #closure = new AbortController();
-  /** The request that each mark awaits. */
-  readonly #writes = new Map<string, RequestOptions>();
+  /** For each ID, the mark to store, or null to dismiss it. */
+  readonly #writes = new Map<string, Mark | null>();
   /** The changes that the stream has delivered during the current listing, which apply after the list. */
   #laterChanges: MarkChanges[] | null = null;
   #needsList = false;
@@ -36,11 +37,13 @@ export class ConflictExchange {
     documentId: string,
     state: SyncState,
     onChanges: (changes: MarkChanges) => void,
+    onMarkSettled: () => void,
   ) {
     this.#client = client;
     this.#path = `/v1/documents/${documentId}/conflicts`;
     this.#state = state;
     this.#onChanges = onChanges;
+    this.#onMarkSettled = onMarkSettled;
   }
 
   handleChanges(changes: MarkChanges): void {
@@ -53,18 +56,22 @@ export class ConflictExchange {
     this.scheduleRequests();
   }
 
-  storeMark({ id, seq, start, end, users }: Mark): void {
-    this.#writes.set(id, { method: "PUT", body: { seq, start, end, users } });
+  listUnsentMarks(): Mark[] {
+    return [...this.#writes.values()].filter((mark) => mark !== null);
+  }
+
+  storeMark(mark: Mark): void {
+    this.#writes.set(mark.id, mark);
     this.scheduleRequests();
   }
 
   dismissMark(id: string): void {
-    this.#writes.set(id, { method: "DELETE" });
+    this.#writes.set(id, null);
     this.scheduleRequests();
   }
 
   isDismissing(id: string): boolean {
-    return this.#writes.get(id)?.method === "DELETE";
+    return this.#writes.get(id) === null;
   }
 
   /** Requests need the generation, so they wait for the first snapshot. Call this after it. */
@@ -83,7 +90,7 @@ export class ConflictExchange {
     this.#isRunning = true;
     let delayMillis = MIN_INTERVAL_MILLIS;
     try {
-      for (const [id, request] of this.#writes) await this.#sendWrite(id, request);
+      for (const [id, mark] of this.#writes) await this.#sendWrite(id, mark);
       if (this.#needsList) await this.#readList();
     } catch {
       delayMillis = RETRY_DELAY_MILLIS;
@@ -93,15 +100,17 @@ export class ConflictExchange {
     this.scheduleRequests();
   }
 
-  async #sendWrite(id: string, request: RequestOptions): Promise<void> {
+  async #sendWrite(id: string, mark: Mark | null): Promise<void> {
+    const body = mark && { seq: mark.seq, start: mark.start, end: mark.end, users: mark.users };
     try {
-      await this.#sendRequest(`/${id}`, request);
+      await this.#sendRequest(`/${id}`, body === null ? { method: "DELETE" } : { method: "PUT", body });
     } catch (error) {
       if (!PERMANENT_ERROR_CODES.includes((error as LatticeError).code)) throw error;
       // The list shows a conflict again whose dismissal was refused.
-      this.#needsList ||= request.method === "DELETE";
+      this.#needsList ||= mark === null;
     }
-    if (this.#writes.get(id) === request) this.#writes.delete(id);
+    if (this.#writes.get(id) === mark) this.#writes.delete(id);
+    if (mark !== null) this.#onMarkSettled();
   }
 
   async #readList(): Promise<void> {

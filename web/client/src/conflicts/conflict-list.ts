@@ -8,9 +8,12 @@ import type { MessageOf } from "../protocol/server-messages.js";
 import { WATCH_MILLIS } from "../sync/originals.js";
 import type { SyncState } from "../sync/sync-state.js";
 import type { Client, Conflict, Overlap } from "../types.js";
+import type { Step } from "../undo/span.js";
 import { Timer } from "../util/timer.js";
 import { ConflictExchange } from "./conflict-exchange.js";
-import { advanceMark, createMarkId, transformMark, type Mark, type MarkChanges } from "./mark.js";
+import { advanceMark, createMark, createMarkId, transformMark } from "./mark.js";
+import type { Collision, Mark, MarkChanges, UnsentMarks } from "./mark.js";
+import { OwnMarks, type OwnMark } from "./own-marks.js";
 
 /** Below feature level 3, only this copy knows the marks that it makes. It keeps the most recent ones. */
 const MAX_LOCAL_MARK_COUNT = 200;
@@ -26,12 +29,19 @@ interface OwnChange {
   isWidened?: boolean;
 }
 
+export interface ConflictListener {
+  /** Called in a microtask, so that no listener runs in the middle of an edit. */
+  handleConflictsChange(): void;
+  handleUnsentMarksChange(): void;
+}
+
 /** The document's open conflicts. The owner opens, ends and reopens them; this copy adds marks and anticipates its own edits. */
 export class ConflictList {
+  readonly ownMarks = new OwnMarks((range) => this.#readText(range));
   readonly #exchange: ConflictExchange;
   readonly #state: SyncState;
   readonly #copy: LocalCopy;
-  readonly #onChange: () => void;
+  readonly #listener: ConflictListener;
   readonly #marks = new Map<string, Mark>();
   readonly #localIds = new Set<string>();
   readonly #ownChanges = new Map<string, OwnChange>();
@@ -41,24 +51,29 @@ export class ConflictList {
   /** These wait until the copy has reached their version. */
   #queuedChanges: MarkChanges[] = [];
   /** Ranges of the local copy, which become marks once the edits up to `clientSeq` are saved. */
-  #collisions: (Range & { user: string; clientSeq: number })[] = [];
+  #collisions: (Collision & { clientSeq: number })[] = [];
   #isChangeQueued = false;
 
-  /** `onChange` is called in a microtask, so that no listener runs in the middle of an edit. */
   constructor(
     client: Pick<Client, "requestJson">,
     documentId: string,
     state: SyncState,
     copy: LocalCopy,
-    onChange: () => void,
+    listener: ConflictListener,
   ) {
-    this.#exchange = new ConflictExchange(client, documentId, state, (changes) => {
-      this.#queuedChanges.push(changes);
-      this.#applyQueuedChanges();
-    });
+    this.#exchange = new ConflictExchange(
+      client,
+      documentId,
+      state,
+      (changes) => {
+        this.#queuedChanges.push(changes);
+        this.#applyQueuedChanges();
+      },
+      () => listener.handleUnsentMarksChange(),
+    );
     this.#state = state;
     this.#copy = copy;
-    this.#onChange = onChange;
+    this.#listener = listener;
   }
 
   getConflicts(): Conflict[] {
@@ -81,12 +96,39 @@ export class ConflictList {
     return conflicts.sort((left, right) => left.start - right.start);
   }
 
-  addCollision(overlap: Overlap): void {
+  getUnsentMarks(): UnsentMarks {
+    const collisions = this.#collisions.filter(({ id }) => !this.ownMarks.hasRetraction(id));
+    return {
+      collisions: collisions.map(({ id, user, start, end }) => ({ id, user, start, end })),
+      marks: this.#exchange.listUnsentMarks(),
+    };
+  }
+
+  /** Stores the marks of a closed tab. */
+  storeMarks(marks: readonly Mark[]): void {
+    if (this.#state.featureLevel >= FEATURE_LEVELS.marks) for (const mark of marks) this.#exchange.storeMark(mark);
+  }
+
+  /** @param step the step whose undo or redo is the only cause of the collision */
+  addCollision(overlap: Overlap, step?: Step): void {
+    if (step === undefined) this.ownMarks.preventRetraction(overlap);
     const last = this.#collisions.at(-1);
     // Several checks may find one collision.
-    if (last?.user === overlap.user && last.start <= overlap.start && overlap.end <= last.end) return;
-    this.#collisions.push({ ...overlap, clientSeq: this.#state.nextClientSeq - 1 });
+    const isRepeated = last?.user === overlap.user && last.start <= overlap.start && overlap.end <= last.end;
+    if (isRepeated && step === undefined) return;
+    const collision = { ...overlap, id: createMarkId() };
+    this.#collisions.push({ ...collision, clientSeq: this.#state.nextClientSeq - 1 });
+    this.ownMarks.addMark(collision, step);
     queueMicrotask(() => this.#storeCollisions());
+    this.#listener.handleUnsentMarksChange();
+  }
+
+  /** Dismisses `marks` once the current pending edits are saved. */
+  retractMarks(marks: readonly OwnMark[]): void {
+    if (marks.length === 0) return;
+    for (const mark of marks) mark.retractionClientSeq = this.#state.nextClientSeq - 1;
+    queueMicrotask(() => this.#storeCollisions());
+    this.#listener.handleUnsentMarksChange();
   }
 
   dismissConflict(id: string): void {
@@ -130,6 +172,7 @@ export class ConflictList {
   /** `edit` applies to the local copy. */
   transformCollisions(edit: Edit): void {
     for (const collision of this.#collisions) transformMark(collision, edit);
+    this.ownMarks.transformMarks(edit);
   }
 
   handleConflictsChanged({ users }: MessageOf<"conflictsChanged">): void {
@@ -177,6 +220,7 @@ export class ConflictList {
 
   forgetPendingEdits(): void {
     this.#collisions = [];
+    this.ownMarks.clear();
     this.#ownChangeClientSeq = 0;
     this.#forgetOwnChanges();
   }
@@ -207,10 +251,12 @@ export class ConflictList {
 
   #storeCollisions(): void {
     const state = this.#state;
+    for (const mark of this.ownMarks.takeDueMarks(state.firstPendingClientSeq)) this.#dismissOwnMark(mark);
     while (this.#collisions.length > 0 && this.#collisions[0]!.clientSeq < state.firstPendingClientSeq) {
-      const { user, ...range } = this.#collisions.shift()!;
+      const { id, user, ...range } = this.#collisions.shift()!;
       const [start, end] = [state.toStoredIndex(range.start), state.toStoredIndex(range.end)];
-      const mark = { id: createMarkId(), seq: state.seq, start, end, users: [user], wordings: [] };
+      const mark = createMark({ id, user, start, end }, state.seq);
+      this.#listener.handleUnsentMarksChange();
       if (state.featureLevel >= FEATURE_LEVELS.marks) {
         if (!this.#isInFullMark(mark)) this.#exchange.storeMark(mark);
       } else if (!this.getConflicts().some((other) => other.start <= range.end && range.start <= other.end)) {
@@ -220,6 +266,15 @@ export class ConflictList {
         this.#reportChange();
       }
     }
+  }
+
+  #dismissOwnMark({ id, user }: OwnMark): void {
+    // A further user shows that the owner has joined another collision to the mark.
+    if (this.#marks.get(id)?.users.some((other) => other !== user && other !== this.#state.user)) return;
+    const index = this.#collisions.findIndex((collision) => collision.id === id);
+    if (index >= 0) this.#collisions.splice(index, 1);
+    else if (this.#state.featureLevel >= FEATURE_LEVELS.marks || this.#localIds.has(id)) this.dismissConflict(id);
+    this.#listener.handleUnsentMarksChange();
   }
 
   /** The owner would merge `range`, which is in the stored version, into such a mark without changing it. */
@@ -254,7 +309,7 @@ export class ConflictList {
     this.#isChangeQueued = true;
     queueMicrotask(() => {
       this.#isChangeQueued = false;
-      this.#onChange();
+      this.#listener.handleConflictsChange();
     });
   }
 }

@@ -10,6 +10,19 @@ export interface Mark extends Range {
   wordings: readonly { readonly user: string; readonly content: DeltaLike }[];
 }
 
+/** A range of the local copy that becomes the mark `id` once the pending edits are saved. */
+export interface Collision extends Range {
+  readonly id: string;
+  /** The other user. */
+  readonly user: string;
+}
+
+/** The marks that a copy has made, and the server has yet to store. */
+export interface UnsentMarks {
+  readonly collisions: readonly Collision[];
+  readonly marks: readonly Mark[];
+}
+
 /** Marks that are new, changed or open again in version `seq`, and those that have ended. */
 export interface MarkChanges {
   readonly seq: number;
@@ -21,6 +34,11 @@ export interface MarkChanges {
 /** Returns a random integer from 1 to 2^53, in decimal. */
 export function createMarkId(): string {
   return String((crypto.getRandomValues(new BigUint64Array(1))[0]! >> 11n) + 1n);
+}
+
+/** The range of `collision` must be in the stored version `seq`. */
+export function createMark({ id, user, start, end }: Collision, seq: number): Mark {
+  return { id, seq, start, end, users: [user], wordings: [] };
 }
 
 /** Moves `range` past `edit` as the owner does, by the rule under "Marks" in docs/protocol.md. */

@@ -131,9 +131,11 @@ export class RestoredRanges {
     const saved = this.#ranges.filter((range) => range.clientSeq < clientSeq);
     this.#ranges = this.#ranges.filter((range) => range.clientSeq >= clientSeq);
     for (const { otherUser, otherStart, hasOtherPassage, start, end } of saved) {
+      // One character that nothing follows may be an undo too, and a space has no word to compare.
+      const mayBeUndo = hasOtherPassage === true || start - otherStart === 1;
       if (
         otherUser !== null &&
-        (hasOtherPassage || haveCommonWord(this.#readText(otherStart, start), this.#readText(start, end)))
+        (mayBeUndo || haveCommonWord(this.#readText(otherStart, start), this.#readText(start, end)))
       ) {
         this.#listener.reportCollision({ user: otherUser, start: otherStart, end });
       }

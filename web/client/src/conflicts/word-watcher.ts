@@ -8,6 +8,7 @@ import { FEATURE_LEVELS } from "../protocol/feature-level.js";
 import { WATCH_MILLIS } from "../sync/originals.js";
 import type { SyncState } from "../sync/sync-state.js";
 import type { Overlap } from "../types.js";
+import type { Step } from "../undo/span.js";
 import { Timer } from "../util/timer.js";
 import { JunctionWatcher } from "./junction-watcher.js";
 import { deletesWordsOrEmptyLine, findChangedWords, WatchedWord } from "./watched-word.js";
@@ -20,7 +21,7 @@ export interface WatcherListener {
   /** Another user has changed a word that this user has selected or just changed. */
   handleOverlap(overlap: Overlap): void;
   /** The passage reads as neither user wrote it. */
-  handleCollision(overlap: Overlap): void;
+  handleCollision(overlap: Overlap, step?: Step): void;
 }
 
 /** Compares each remote entry with the few words that this user has selected or just changed, in constant time. */
@@ -93,12 +94,12 @@ export class WordWatcher {
   }
 
   /** Reports a collision that an undo or an editor has found, widened to whole words. */
-  reportCollision({ user, start, end }: Overlap): void {
+  reportCollision({ user, start, end }: Overlap, step?: Step): void {
     const length = this.#copy.getLength();
     const [from, to] = [Math.min(start, length), Math.min(end, length)];
     const text = getRunText(this.#copy.readRange(from, to));
     const overlap = { user, ...findChangedWords({ from, to, text, resultIndex: from }, this.#copy.readRange, length) };
-    this.#listener.handleCollision(overlap);
+    this.#listener.handleCollision(overlap, step);
     queueMicrotask(() => this.#listener.handleOverlap(overlap));
   }
 
@@ -123,6 +124,11 @@ export class WordWatcher {
   forgetWords({ start, end }: Range): void {
     this.#words = this.#words.filter((word) => word.end < start || word.start > end);
     this.#junctions.forgetJunctions(start, end);
+  }
+
+  /** Stops watching the words inside `range`, which reads as this user's undo would have made it. */
+  forgetEnclosedWords({ start, end }: Range): void {
+    this.#words = this.#words.filter((word) => word.start < start || word.end > end);
   }
 
   clear(): void {

@@ -1,4 +1,5 @@
 import { ConflictList } from "../conflicts/conflict-list.js";
+import type { Mark, UnsentMarks } from "../conflicts/mark.js";
 import type { Delta, DeltaLike, Op } from "../delta/delta.js";
 import { Edit } from "../delta/edit.js";
 import { prepareEdit } from "../delta/prepare-edit.js";
@@ -22,6 +23,7 @@ import { LocalEditor } from "./local-editor.js";
 import { ParticipantTracker } from "./participant-tracker.js";
 import { createRejection, getInsertedText } from "./rejection.js";
 import { SelectionPublisher } from "./selection-publisher.js";
+import { computeSnapshotChange } from "./snapshot-change.js";
 
 /** Connects a `Session` to the local copy, undo, presence and the edit store, and reports to the application. */
 export class LiveDocument extends Emitter<Api.DocumentEvents> implements Api.LatticeDocument, SessionListener {
@@ -48,6 +50,8 @@ export class LiveDocument extends Emitter<Api.DocumentEvents> implements Api.Lat
   #loading: InitialLoad | null = null;
   #rejections: readonly Api.Rejection[] = [];
   #reportedStatus: Api.DocumentStatus = "offline";
+  /** The last entry that was logged while this copy was offline. Until it arrives, the content is not the saved one. */
+  #lastMissedSeq = 0;
 
   constructor(
     platform: Platform,
@@ -59,7 +63,10 @@ export class LiveDocument extends Emitter<Api.DocumentEvents> implements Api.Lat
   ) {
     super();
     const { presence = true } = options;
-    this.#conflicts = new ConflictList(client, id, this.#state, this.#copy, () => this.emit("conflicts", undefined));
+    this.#conflicts = new ConflictList(client, id, this.#state, this.#copy, {
+      handleConflictsChange: () => this.emit("conflicts", undefined),
+      handleUnsentMarksChange: () => void this.#recordWriter?.requestWrite(),
+    });
     this.#editor = new LocalEditor(this.#state, this.#copy, this.#conflicts, options, this);
     this.id = id;
     this.#platform = platform;
@@ -91,7 +98,9 @@ export class LiveDocument extends Emitter<Api.DocumentEvents> implements Api.Lat
   get status(): Api.DocumentStatus {
     if (this.error !== null && this.error.code !== "closed") return "error";
     if (!this.#session.stream.isConnected) return "offline";
-    return this.#state.pendingEdits.length > 0 || this.isRecovering ? "saving" : "saved";
+    if (this.#state.pendingEdits.length > 0 || this.isRecovering) return "saving";
+    if (this.seq >= this.#lastMissedSeq) return "saved";
+    return this.#reportedStatus;
   }
 
   get isEditable(): boolean {
@@ -202,7 +211,6 @@ export class LiveDocument extends Emitter<Api.DocumentEvents> implements Api.Lat
       `anchor=${anchor} and head=${head} must be integers from 0 to the length ${length}`,
     );
     if (this.error !== null) return;
-    this.#state.hasSelection = true;
     this.#selection.setSelection(anchor, head);
     this.#editor.watcher.setSelection(anchor, head);
   }
@@ -247,18 +255,27 @@ export class LiveDocument extends Emitter<Api.DocumentEvents> implements Api.Lat
     this.emit("overlap", overlap);
   }
 
-  handleSnapshot(runs: readonly Op[], checksum: number): void {
-    const replacement = this.#copy.loadSnapshot(runs, checksum);
+  prepareSnapshot(runs: readonly Op[]): Edit | null {
+    return computeSnapshotChange(this.#copy.getStoredContent(), runs, this.#selection.selection);
+  }
+
+  handleSnapshot(runs: readonly Op[], checksum: number, change: Edit): void {
+    this.#copy.loadSnapshot(runs, checksum);
+    this.#lastMissedSeq = 0;
     this.#state.recentEntries.reset(this.seq);
     this.#editor.reset();
     this.#conflicts.handleSnapshot();
-    this.#reportChange("snapshot", replacement, this.#state);
+    this.#reportChange("snapshot", change, this.#state);
     this.#startRecovery();
     this.#loading?.handleContent(this.#recovery?.waitUntilDone());
   }
 
   readBaseLines(): Op[] | undefined {
     return this.#editor.lineFormats.readBaseLines();
+  }
+
+  getUnsentMarks(): UnsentMarks {
+    return this.#conflicts.getUnsentMarks();
   }
 
   prepareRemoteEntry(logged: Edit): void {
@@ -304,7 +321,10 @@ export class LiveDocument extends Emitter<Api.DocumentEvents> implements Api.Lat
       this.#selection.handleUpdates(message.updates);
     } else if (message.type === "opened") {
       this.#participants?.handleOpened(message.headSeq);
-      if (this.#reportedStatus === "offline") this.#participants?.handleResume();
+      if (this.#reportedStatus === "offline") {
+        this.#participants?.handleResume();
+        this.#lastMissedSeq = message.headSeq;
+      }
       this.connectionError = null;
       this.#selection.requestReport();
     } else if (message.type === "conflictsChanged") {
@@ -354,6 +374,11 @@ export class LiveDocument extends Emitter<Api.DocumentEvents> implements Api.Lat
     const isStored = this.#recordWriter?.requestWrite() ?? false;
     for (const rejection of rejections) this.emit("rejected", rejection);
     return isStored;
+  }
+
+  async adoptMarks(marks: readonly Mark[]): Promise<boolean> {
+    this.#conflicts.storeMarks(marks);
+    return this.#recordWriter?.requestWrite() ?? false;
   }
 
   handleRecoveryProgress(): void {

@@ -1,7 +1,6 @@
 import type { Op } from "../delta/delta.js";
 import { Edit, type RangeReader } from "../delta/edit.js";
 import { readEditedRange } from "../delta/edited-range.js";
-import { preserveFinalNewline } from "../delta/final-newline.js";
 import type { Content } from "../delta/line-format-repair.js";
 import { areEditsEqual, computeRemainder } from "../delta/remainder.js";
 import { LatticeError } from "../errors.js";
@@ -33,14 +32,10 @@ export class LocalCopy {
     return { length: this.#rope.length, readRange: (start, end) => this.#rope.readRange(start, end) };
   }
 
-  /** Replaces the stored content, and returns an edit with that effect. There must be no pending edits. */
-  loadSnapshot(runs: readonly Op[], checksum: number): Edit {
-    const previous = this.#rope;
+  /** Replaces the stored content. There must be no pending edits. */
+  loadSnapshot(runs: readonly Op[], checksum: number): void {
     this.#rope = new Rope(runs);
     this.verifyChecksum(checksum);
-    if (previous.length === 0) return Edit.fromOps(runs);
-    const replacement = Edit.fromOps([...runs, { delete: previous.length }]);
-    return preserveFinalNewline(replacement, previous.length, (start, end) => previous.readRange(start, end));
   }
 
   applyEntry(logged: Edit): void {

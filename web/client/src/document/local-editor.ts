@@ -1,12 +1,14 @@
 import type { ConflictList } from "../conflicts/conflict-list.js";
 import { findUndisplayedOverlaps } from "../conflicts/editor-rebase.js";
+import type { OwnMark } from "../conflicts/own-marks.js";
 import { PendingChoices } from "../conflicts/pending-choices.js";
 import { RestoredRanges } from "../conflicts/restored-ranges.js";
 import { WordWatcher } from "../conflicts/word-watcher.js";
 import { Delta, type DeltaLike } from "../delta/delta.js";
 import { Edit, type RangeReader } from "../delta/edit.js";
-import { getHunks } from "../delta/hunks.js";
+import { getHunks, type Range } from "../delta/hunks.js";
 import { getRunText } from "../delta/runs.js";
+import { isOneWord } from "../delta/words.js";
 import type { Author } from "../protocol/authors.js";
 import { requireArgument } from "../settings.js";
 import type { SyncState } from "../sync/sync-state.js";
@@ -62,7 +64,7 @@ export class LocalEditor {
     this.lineFormats = new LineFormatKeeper(state, copy);
     this.watcher = new WordWatcher(state, copy, {
       handleOverlap: (overlap) => listener.handleOverlap(overlap),
-      handleCollision: (overlap) => conflicts.addCollision(overlap),
+      handleCollision: (overlap, step) => conflicts.addCollision(overlap, step),
     });
     this.#restored = new RestoredRanges(state, copy.readRange, this.watcher);
     this.#choices = new PendingChoices(state, copy, (overlap) => this.watcher.reportCollision(overlap));
@@ -84,9 +86,23 @@ export class LocalEditor {
   applyHistoryStep(direction: UndoDirection): Delta | null {
     const application = this.history.applyStep(direction, (edit) => this.#listener.validateEdit({ ops: edit.toOps() }));
     if (application === null) return null;
-    const { edit, overlaps, substitutes } = application;
-    if (!edit.isEmpty) void this.#publishEdit(edit, { isRestoring: true, overlaps });
-    for (const substitute of substitutes) this.#restored.watchSubstitute(substitute);
+    const { step, edit, overlaps, substitutes } = application;
+    const { ownMarks } = this.#conflicts;
+    const unchangedMarks = ownMarks.listUnchangedMarks();
+    if (!edit.isEmpty) void this.#publishEdit(edit, { isRestoring: true });
+    for (const overlap of edit.isEmpty ? [] : [...overlaps, ...ownMarks.takeRetractedMarks(step)]) {
+      this.watcher.reportCollision(overlap, step);
+    }
+    for (const substitute of substitutes) {
+      this.watcher.forgetEnclosedWords(substitute);
+      this.#restored.watchSubstitute(substitute);
+    }
+    // A mark ends if its step is reverted, or if the other user's text in it is what this step would have restored.
+    const isObsolete = (mark: OwnMark) =>
+      mark.step === undefined
+        ? substitutes.some(({ user, start, end }) => user === mark.user && start <= mark.start && mark.end <= end)
+        : mark.step === step && !edit.isEmpty && !insertsIntoWord(edit, mark, this.#copy.readRange);
+    if (overlaps.length === 0) this.#conflicts.retractMarks(unchangedMarks.filter(isObsolete));
     return edit.toDelta();
   }
 
@@ -182,6 +198,19 @@ export class LocalEditor {
     this.#listener.handleLocalEdit(edit);
     return saved.promise;
   }
+}
+
+/** Returns whether `edit`, which the copy has applied, has fused its text to other text in `range`. */
+function insertsIntoWord(edit: Edit, range: Range, readCopy: RangeReader): boolean {
+  return getHunks(edit)
+    .flatMap(({ text, resultIndex }) => (text === "" ? [] : [resultIndex, resultIndex + text.length]))
+    .some(
+      (index) =>
+        range.start <= index &&
+        index <= range.end &&
+        index > 0 &&
+        isOneWord(getRunText(readCopy(index - 1, index + 1))),
+    );
 }
 
 /** Watched words cannot show what a moved, deleted or joined line does to another change, so the owner checks that. */

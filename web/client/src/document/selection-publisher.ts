@@ -29,6 +29,10 @@ export class SelectionPublisher {
     this.#stream = stream;
   }
 
+  get selection(): Selection | null {
+    return this.#selection;
+  }
+
   setSelection(anchor: number, head: number): void {
     if (this.#selection?.anchor === anchor && this.#selection.head === head) return;
     this.#selection = { anchor, head };

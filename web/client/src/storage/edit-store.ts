@@ -1,9 +1,12 @@
+import type { UnsentMarks } from "../conflicts/mark.js";
 import type { Op } from "../delta/delta.js";
 
 /** What one open document has not saved, as one consistent state. It survives `structuredClone`. */
-export interface StoredEdits {
+export interface StoredEdits extends Partial<UnsentMarks> {
   /** Version 2 adds `continuationFlags` and 3 adds `originals`. An SDK must not send the edits of a version that it lacks. */
   readonly formatVersion: 1 | 2 | 3;
+  /** Is greater in each later state of one record. */
+  readonly revision?: number;
   readonly user: string;
   readonly clientId: string;
   readonly generation: number;
@@ -28,8 +31,8 @@ export interface RecordLock {
   /** Replaces the record atomically, or deletes it if `edits` is null. Resolves when that is durable. */
   write(edits: StoredEdits | null): Promise<void>;
   /**
-   * Replaces the record before it returns, and takes precedence over the writes in progress. It is called when the page
-   * may unload before they finish.
+   * Replaces the record before it returns, and takes precedence over the writes in progress. It is called beside
+   * `write`, because the page may unload before those finish.
    */
   writeSync?(edits: StoredEdits): void;
   release(): void;

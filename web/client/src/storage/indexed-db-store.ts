@@ -42,7 +42,10 @@ export class IndexedDbStore implements EditStore {
         // Read only under the lock: the previous holder may have changed or deleted the record since it was listed.
         const storedEdits = await database.get(OBJECT_STORE, key);
         const unloadRecord = new UnloadRecord(this.#formatName(key));
-        const edits = unloadRecord.readEdits() ?? storedEdits;
+        const unloadEdits = unloadRecord.readEdits();
+        // localStorage reaches the disk late, so after a crash of the browser it can be the older one.
+        const edits =
+          unloadEdits && (unloadEdits.revision ?? 0) >= (storedEdits?.revision ?? 0) ? unloadEdits : storedEdits;
         if (edits === undefined) release();
         else records.push({ lock: this.#createLock(key, unloadRecord, Promise.resolve(release)), edits });
       } catch (error) {

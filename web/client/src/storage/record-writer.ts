@@ -1,3 +1,4 @@
+import type { UnsentMarks } from "../conflicts/mark.js";
 import type { Op } from "../delta/delta.js";
 import { createRejection } from "../document/rejection.js";
 import type { LatticeError } from "../errors.js";
@@ -7,11 +8,18 @@ import type { Rejection } from "../types.js";
 import type { EditStore, RecordLock, StoredEdits } from "./edit-store.js";
 import type { StoreMonitor } from "./store-monitor.js";
 
+/** Writing a larger record synchronously would delay each keystroke, so that waits until the page unloads. */
+const MAX_SYNC_RECORD_LENGTH = 1 << 20;
+/** The approximate JSON length of a component without its text, and of a byte. */
+const OP_LENGTH = 32;
+const BYTE_LENGTH = 4;
+
 export interface RecordSource {
   readonly id: string;
   readonly error: LatticeError | null;
   readBaseLines(): Op[] | undefined;
   getRejections(): readonly Rejection[];
+  getUnsentMarks(): UnsentMarks;
 }
 
 /**
@@ -28,6 +36,8 @@ export class RecordWriter {
   #lock: RecordLock | null = null;
   #lastWrite: Promise<boolean> = Promise.resolve(true);
   #isWriteQueued = false;
+  #isFlushQueued = false;
+  #revision = 0;
   /** Whether the store lacks the state of the last request. */
   #isDirty = false;
   #isClosed = false;
@@ -44,6 +54,7 @@ export class RecordWriter {
   requestWrite(): Promise<boolean> {
     if (this.#isClosed) return Promise.resolve(false);
     this.#isDirty = true;
+    this.#queueFlush();
     if (!this.#isWriteQueued) {
       this.#isWriteQueued = true;
       this.#lastWrite = this.#lastWrite.then(() => this.#writeRecord());
@@ -60,9 +71,29 @@ export class RecordWriter {
     this.#lastWrite.then(async () => (await this.#lockRequest)?.release()).catch(() => undefined);
   }
 
+  /** A tab can close without `beforeunload`, and Firefox then loses what it writes in `pagehide`. */
+  #queueFlush(): void {
+    if (this.#isFlushQueued) return;
+    this.#isFlushQueued = true;
+    queueMicrotask(() => {
+      this.#isFlushQueued = false;
+      if (this.#estimateRecordLength() <= MAX_SYNC_RECORD_LENGTH) void this.#flushRecord();
+    });
+  }
+
+  #estimateRecordLength(): number {
+    let length = 0;
+    for (const { text } of this.#source.getRejections()) length += text.length;
+    for (const { edit, originals } of this.#state.pendingEdits) {
+      length += edit.insertedLength + OP_LENGTH * edit.ops.length + BYTE_LENGTH * originals.length;
+    }
+    return length;
+  }
+
   /** Stores the current state within this task, because a page that unloads runs no other. */
   async #flushRecord(): Promise<void> {
-    const record = this.#isDirty ? this.#createRecord() : null;
+    if (!this.#isDirty || (this.#lock !== null && !this.#lock.writeSync)) return;
+    const record = this.#createRecord();
     if (record === null) return;
     try {
       // Firefox may run no further microtask in a tab that closes.
@@ -86,7 +117,7 @@ export class RecordWriter {
     const write = this.#lastWrite;
     const record = this.#createRecord();
     const outcome = await this.#monitor.runOperation("store unsaved edits", async () =>
-      (await this.#acquireLock()).write(record),
+      (this.#lock ?? (await this.#acquireLock())).write(record),
     );
     if (outcome !== null && write === this.#lastWrite) this.#isDirty = false;
     return outcome !== null;
@@ -104,10 +135,12 @@ export class RecordWriter {
       if (edits.length > 0) rejections.push(createRejection(error.code, error.message + caveat, edits));
       pendingEdits = [];
     }
-    if (pendingEdits.length === 0 && rejections.length === 0) return null;
+    const { marks, collisions } = this.#source.getUnsentMarks();
+    if (pendingEdits.length === 0 && rejections.length === 0 && marks.length === 0) return null;
     return {
       // A tab with the previous SDK can recover a record without originals.
       formatVersion: pendingEdits.some(({ originals }) => originals.length > 0) ? 3 : 2,
+      revision: ++this.#revision,
       user,
       clientId,
       generation,
@@ -119,6 +152,8 @@ export class RecordWriter {
       originals: pendingEdits.map(({ originals }) => originals),
       heldOriginal: this.#state.originals.encodeHeldOriginal(),
       baseLines: this.#source.readBaseLines(),
+      marks,
+      collisions: pendingEdits.length > 0 ? collisions : [],
       rejections: rejections.map(({ code, message, deltas }) => ({
         code,
         message,

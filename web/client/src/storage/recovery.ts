@@ -1,3 +1,4 @@
+import { createMark, transformMark, type Mark } from "../conflicts/mark.js";
 import type { Op } from "../delta/delta.js";
 import { Edit } from "../delta/edit.js";
 import { areEditsEqual, containsEdit } from "../delta/remainder.js";
@@ -25,8 +26,11 @@ export interface RecoveryListener {
   readonly id: string;
   readonly user: string;
   readonly role: Role;
+  readonly generation: number;
   /** Takes over rejections from a record, and resolves with whether they are now stored elsewhere. */
   adoptRejections(rejections: readonly Rejection[]): Promise<boolean>;
+  /** Takes over marks from a record, and resolves with whether they are now stored elsewhere. */
+  adoptMarks(marks: readonly Mark[]): Promise<boolean>;
   /** `isBusy` or `savedEdits` has changed. */
   handleRecoveryProgress(): void;
   /** Some edits must stay in the store. */
@@ -117,13 +121,15 @@ export class Recovery {
       if (this.#isClosed) throw createClosedError();
       // A newer SDK in another tab may have written the record.
       if (record.formatVersion > 3) return;
-      // A later open with the role "editor" can save these edits.
-      if (record.edits.length > 0 && this.#listener.role === "viewer") return;
+      const marks = record.generation === this.#listener.generation ? [...(record.marks ?? [])] : [];
+      // A later open with the role "editor" can save these edits and marks.
+      if (record.edits.length + marks.length > 0 && this.#listener.role === "viewer") return;
       this.#completions.add(completion.promise);
       const rejections = record.rejections.map(({ code, message, edits }) =>
         createRejection(code, message, toEdits(edits)),
       );
-      const rejection = record.edits.length > 0 ? await this.#saveEdits(record) : null;
+      const rejection = record.edits.length > 0 ? await this.#saveEdits(record, marks) : null;
+      const areMarksStored = marks.length === 0 || this.#listener.adoptMarks(marks);
       this.#completions.delete(completion.promise);
       if (rejection === null || rejection.deltas.length === 0) {
         completion.resolve();
@@ -131,7 +137,8 @@ export class Recovery {
         rejections.push(rejection);
         completion.reject(new LatticeError(rejection.code, rejection.message));
       }
-      const isDeletable = rejections.length === 0 || (await this.#listener.adoptRejections(rejections));
+      const areRejectionsStored = rejections.length === 0 || (await this.#listener.adoptRejections(rejections));
+      const isDeletable = areRejectionsStored && (await areMarksStored);
       keepsLock = !isDeletable || !(await this.#monitor.runOperation("store unsaved edits", () => lock.write(null)));
     } catch (cause) {
       const error = cause as LatticeError;
@@ -145,14 +152,15 @@ export class Recovery {
     }
   }
 
-  /** Resolves with null if every edit is saved. */
-  async #saveEdits(record: StoredEdits, isFollowUp = false): Promise<Rejection | null> {
+  /** Resolves with null if every edit is saved, and then adds the marks of the record's collisions to `marks`. */
+  async #saveEdits(record: StoredEdits, marks: Mark[], isFollowUp = false): Promise<Rejection | null> {
     const state = restoreState(record);
     // Another copy of the record may hold other revisions, so each edit waits for its predecessor's entry.
     for (const pendingEdit of state.pendingEdits) pendingEdit.isComposed = true;
     const outcome = new Deferred<Rejection | null>();
     const savedEdits: Edit[] = [];
     let lineFormats = record.baseLines && new RecoveredLineFormats(state, record.baseLines);
+    const collisions = structuredClone(record.collisions ?? []);
     let headSeqAtOpen: number | undefined;
     const lastEdit = state.pendingEdits.at(-1)!;
     const storedOriginalsBytes = lastEdit.originals.length;
@@ -171,7 +179,10 @@ export class Recovery {
         if (message.type === "opened") headSeqAtOpen ??= message.headSeq;
       },
       prepareRemoteEntry: (logged) => lineFormats?.prepareRemoteEntry(logged),
-      handleRemoteEntry: (_author, logged, local) => lineFormats?.handleRemoteEntry(logged, local),
+      handleRemoteEntry(_author, logged, local) {
+        lineFormats?.handleRemoteEntry(logged, local);
+        for (const collision of collisions) transformMark(collision, local);
+      },
       handleOwnEntry(logged, expected) {
         // The repair's indexes do not include what a later revision has added.
         if (areEditsEqual(logged, expected)) lineFormats?.handleOwnEntry(logged);
@@ -198,6 +209,7 @@ export class Recovery {
       if (savedEdits.length > 0 && !isFollowUp) this.savedEdits.push(savedEdits);
       this.#listener.handleRecoveryProgress();
     });
+    if (rejection === null) for (const collision of collisions) marks.push(createMark(collision, state.seq));
     if (rejection !== null || this.#isClosed) return rejection;
     const { user, generation, resumeToken, seq } = state;
     const repair = lineFormats?.repair.toOps() ?? [];
@@ -216,7 +228,7 @@ export class Recovery {
       rejections: [],
     };
     // Its rejection loses no text, so it is not reported.
-    await this.#saveEdits({ ...followUp, formatVersion: 3, clientId: createRandomId(), firstClientSeq: 1 }, true);
+    await this.#saveEdits({ ...followUp, formatVersion: 3, clientId: createRandomId(), firstClientSeq: 1 }, [], true);
     return null;
   }
 }

@@ -1,4 +1,4 @@
-// The records of pages that unloaded during a write. A browser then aborts IndexedDB transactions, but localStorage is synchronous.
+// Copies of the records that are being written. A page that unloads aborts its IndexedDB transactions, but localStorage is synchronous.
 import type { StoredEdits } from "./edit-store.js";
 
 /** Returns undefined in a worker. */

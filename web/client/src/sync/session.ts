@@ -22,7 +22,9 @@ const DOWNGRADE_TIMEOUT_MILLIS = 10_000;
 
 /** The `SyncState` already includes each event when its method is called. An exception fails the session. */
 export interface SessionListener {
-  handleSnapshot?(runs: readonly Op[], checksum: number): void;
+  /** Called before a snapshot is applied. Returns the change to the local copy, or null to get the missed entries instead. */
+  prepareSnapshot?(runs: readonly Op[]): Edit | null;
+  handleSnapshot?(runs: readonly Op[], checksum: number, change: Edit): void;
   /** Called before the pending edits are transformed past `logged`. */
   prepareRemoteEntry?(logged: Edit): void;
   /** `logged` applies to the stored document, and `local` to the local copy. Neither may be modified. */
@@ -56,6 +58,8 @@ export class Session implements StreamListener {
   /** Null unless the role is "viewer". */
   #downgradeDeadlineMillis: number | null = null;
   #headSeqAtOpen = 0;
+  /** Whether the last snapshot was discarded, so that the next OPEN must accept none. */
+  #needsEntries = false;
   #isStopped = false;
 
   constructor(platform: Platform, settings: Settings, documentId: string, state: SyncState, listener: SessionListener) {
@@ -84,7 +88,7 @@ export class Session implements StreamListener {
   createOpenRequest(): OpenRequest {
     const { clientId, generation, seq, resumeToken, pendingEdits } = this.#state;
     // During a move, the current connection could advance past the snapshot.
-    const acceptsSnapshot = pendingEdits.length === 0 && !this.#state.hasSelection && !this.stream.isConnected;
+    const acceptsSnapshot = pendingEdits.length === 0 && !this.#needsEntries && !this.stream.isConnected;
     return { clientId, generation, seq, resumeToken, acceptsSnapshot, download: this.#download };
   }
 
@@ -200,17 +204,19 @@ export class Session implements StreamListener {
     snapshot.offset += part.length;
     if (content === null) return;
     this.#snapshot = null;
-    if (this.#state.pendingEdits.length > 0) {
-      // These edits were typed since OPEN. Only the missed entries can transform them, so ask for those instead.
+    const { ops } = readEdit(new ByteReader(decompressContent(content)));
+    // Only the missed entries can transform the edits that were typed since OPEN.
+    const change = this.#state.pendingEdits.length > 0 ? null : this.#listener.prepareSnapshot?.(ops);
+    if (!change) {
+      this.#needsEntries = true;
       this.disconnect();
       this.stream.connect();
       return;
     }
-    const { ops } = readEdit(new ByteReader(decompressContent(content)));
     this.#state.seq = seq;
-    this.#state.typingRun.clear();
+    this.#state.typingRun.transform(change);
     this.#startStreaming(snapshot.opened);
-    this.#listener.handleSnapshot?.(ops, checksum);
+    this.#listener.handleSnapshot?.(ops, checksum, change);
   }
 
   /** Returns the whole transfer once `part` has completed it. */
@@ -229,6 +235,7 @@ export class Session implements StreamListener {
   }
 
   #startStreaming(opened: MessageOf<"opened">): void {
+    this.#needsEntries = false;
     this.#state.generation = opened.generation;
     this.#state.resumeToken = opened.resumeToken;
     this.#startSender();

@@ -48,8 +48,6 @@ export class SyncState {
   user = "";
   clientId = createRandomId();
   generation = 0;
-  /** Whether the application has set a selection, which it can map through entries but not through a snapshot. */
-  hasSelection = false;
   /** What the last OPENED permitted. See `FEATURE_LEVELS`. */
   featureLevel: number = INITIAL_FEATURE_LEVEL;
   resumeToken: Uint8Array = new Uint8Array(0);

@@ -8,6 +8,7 @@ import { findPartitionIndex } from "../util/binary-search.js";
 import { createPlainSpan, type Interference, type Span, type Step } from "./span.js";
 
 export interface StepApplication {
+  readonly step: Step;
   readonly edit: Edit;
   /** Where `edit` meets what other users have changed since the step, in the content after it. */
   readonly overlaps: Overlap[];
@@ -63,6 +64,7 @@ export function computeStepApplication(spans: readonly Span[], step: Step, readC
     end: transformIndex(hunks, end, false),
   });
   return {
+    step,
     edit,
     overlaps: overlaps.map(transformOverlap),
     substitutes: substitutes.map(transformOverlap),

@@ -286,20 +286,20 @@ it.for(["a choice", "a dismissal"])("makes no other client send a request for %s
   expect(spies.flatMap((spy) => spy.mock.calls.filter(([path]) => path.includes(id)))).toEqual([]);
 });
 
-describe("known bugs", () => {
-  it.fails("a redo that restores the exact text ends the mark of its undo", async () => {
-    const { id, alice, bob } = await openCopies();
-    applyChange(alice, "valid[| for all goods]");
-    await expect.poll(() => bob.getText()).toContain("goods");
-    applyChange(bob, "all [|finished ]");
-    await expect.poll(() => alice.getText()).toContain("finished");
-    alice.undo();
-    await expect.poll(() => alice.getConflicts()).toHaveLength(1);
-    alice.redo();
-    await alice.waitUntilSaved();
-    await expect(freezeDocument(id)).resolves.toBeDefined();
-  });
+it("a redo that restores the exact text ends the mark of its undo", async () => {
+  const { id, alice, bob } = await openCopies();
+  applyChange(alice, "valid[| for all goods]");
+  await expect.poll(() => bob.getText()).toContain("goods");
+  applyChange(bob, "all [|finished ]");
+  await expect.poll(() => alice.getText()).toContain("finished");
+  alice.undo();
+  for (const copy of [alice, bob]) await expect.poll(() => copy.getConflicts()).toHaveLength(1);
+  alice.redo();
+  await waitForConflicts(bob, []);
+  await expect(freezeDocument(id)).resolves.toBeDefined();
+});
 
+describe("known bugs", () => {
   it.fails("a choice that is recovered from a closed tab appears once if another user chose the same", async () => {
     const { id, bob } = await mergeOffline("[250|500] for", "[250|300] for");
     const store = new MemoryStore();

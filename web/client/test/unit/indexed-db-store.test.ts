@@ -1,8 +1,9 @@
 import "fake-indexeddb/auto";
 import { setImmediate as yieldToEventLoop } from "node:timers/promises";
-import { expect, it, vi } from "vitest";
+import { beforeEach, expect, it, onTestFinished, vi } from "vitest";
 import type { StoredEdits } from "../../src/storage/edit-store.js";
 import { IndexedDbStore } from "../../src/storage/indexed-db-store.js";
+import { advanceTime, FakeCluster, insertAt } from "../support/fake-cluster.js";
 
 // Node.js 20 has no Web Locks. The editor's browser tests use the real ones.
 const heldLockNames = new Set<string>();
@@ -15,6 +16,21 @@ vi.stubGlobal("navigator", {
     },
   },
 });
+
+class FakeStorage {
+  getItem(name: string): unknown {
+    return Reflect.get(this, name) ?? null;
+  }
+
+  setItem(name: string, value: string): void {
+    Reflect.set(this, name, value);
+  }
+
+  removeItem(name: string): void {
+    Reflect.deleteProperty(this, name);
+  }
+}
+beforeEach(() => void vi.stubGlobal("localStorage", new FakeStorage()));
 
 const EDITS: StoredEdits = {
   formatVersion: 1,
@@ -48,4 +64,30 @@ it("hands a released record to exactly one claimant of the same user and documen
   claim!.lock.release();
   await yieldToEventLoop();
   expect(await store.claimAbandonedRecords("alice", "deal")).toEqual([]);
+});
+
+it("has each key in localStorage before its task ends, without an unload event", async () => {
+  vi.useFakeTimers({ toFake: ["setTimeout", "clearTimeout", "setInterval", "clearInterval", "performance"] });
+  onTestFinished(() => void vi.useRealTimers());
+  const document = await new FakeCluster("\n").openDocument({ store: new IndexedDbStore("keys") });
+  document.disconnect();
+  for (const [index, expected] of ["x", "xx"].entries()) {
+    document.submit(insertAt(index, "x")).catch(() => undefined);
+    await new Promise((resolve) => process.nextTick(resolve));
+    expect(Object.values(localStorage)).toEqual([expect.stringContaining(`"insert":"${expected}"`)]);
+    await advanceTime(100);
+  }
+  document.close();
+});
+
+it.for([1, 3])("recovers the later of revision 2 in IndexedDB and %i in localStorage", async (revision) => {
+  const store = new IndexedDbStore(`revision-${revision}`);
+  const lock = await store.createRecord("alice", "deal");
+  await lock.write({ ...EDITS, revision: 2 });
+  lock.writeSync!({ ...EDITS, revision });
+  lock.release();
+  await yieldToEventLoop();
+
+  const claims = await store.claimAbandonedRecords("alice", "deal");
+  expect(claims.map(({ edits }) => edits.revision)).toEqual([Math.max(revision, 2)]);
 });

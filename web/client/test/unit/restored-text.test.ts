@@ -100,15 +100,18 @@ it.for(["[ Buyer ]", "[ Buyer]"])("concurrent undos that reorder %s and the next
   ]);
 });
 
-it.fails("two undos of one deletion leave no mark if the first follows it within 2 s", async () => {
-  const { cluster, alice, bob } = await openPair("For 24 months only.\n");
-  for (const document of [bob, alice]) applyChange(document, "[24 months|]");
-  await advanceTime(500);
-  bob.undo();
-  await advanceTime(SETTLE_MILLIS);
-  alice.undo();
-  expect(await readOutcome(cluster)).toEqual(["For 24 months only.\n", []]);
-});
+it.for([300, SETTLE_MILLIS])(
+  "two undos of one deletion leave no mark if the first follows it within 2 s, and the second after %i ms",
+  async (delayMillis) => {
+    const { cluster, alice, bob } = await openPair("For 24 months only.\n");
+    for (const document of [bob, alice]) applyChange(document, "[24 months|]");
+    await advanceTime(500);
+    bob.undo();
+    await advanceTime(delayMillis);
+    alice.undo();
+    expect(await readOutcome(cluster)).toEqual(["For 24 months only.\n", []]);
+  },
+);
 
 it("an undo is marked if it finds its text typed by another user, who then types on", async () => {
   const { cluster, alice, bob } = await openPair("It is not.\n");
@@ -202,7 +205,7 @@ it.for([1, 2, 3, 4])(
   },
 );
 
-it.fails("concurrent undos of deletions that share a space do not double it unmarked", async () => {
+it("concurrent undos of deletions that share a space do not double it unmarked", async () => {
   const original = "The Buyer pays 500 USD.\n";
   const { cluster, alice, bob } = await openPair(original);
   applyChange(alice, "The[ |]");
@@ -214,19 +217,67 @@ it.fails("concurrent undos of deletions that share a space do not double it unma
   expect(text === original || marks.length > 0, `text=${text}`).toBe(true);
 });
 
-it.fails("an undo that doubles text is marked by the tab that recovers it", async () => {
-  const cluster = new FakeCluster("Pay 24 months.\n");
-  const store = new MemoryStore();
-  const closedTab = await cluster.openDocument({ store });
-  const bob = await cluster.openDocument({ user: "bob" });
-  applyChange(closedTab, "[24 months|]");
-  await advanceTime(SETTLE_MILLIS);
-  applyChange(bob, "Pay [|24 ]");
-  await advanceTime(SETTLE_MILLIS);
-  closedTab.disconnect();
-  closedTab.undo();
-  await advanceTime(SETTLE_MILLIS);
-  closedTab.close();
-  await cluster.openDocument({ store });
-  expect(await readOutcome(cluster)).toEqual(["Pay 24 24 months.\n", ["24 24 months"]]);
+it.for(["edit", "mark"])(
+  "an undo that doubles text is marked by the tab that recovers its unsent %s",
+  async (unsent) => {
+    const cluster = new FakeCluster("Pay 24 months.\n");
+    const store = new MemoryStore();
+    const closedTab = await cluster.openDocument({ store });
+    const bob = await cluster.openDocument({ user: "bob" });
+    applyChange(closedTab, "[24 months|]");
+    await advanceTime(SETTLE_MILLIS);
+    applyChange(bob, "Pay [|24 ]");
+    await advanceTime(SETTLE_MILLIS);
+    cluster.conflicts.isAvailable = false;
+    if (unsent === "edit") closedTab.disconnect();
+    closedTab.undo();
+    await advanceTime(SETTLE_MILLIS);
+    closedTab.close();
+    cluster.conflicts.isAvailable = true;
+    applyChange(bob, "[|Terms: ]Pay");
+    await cluster.openDocument({ store });
+    expect(await readOutcome(cluster)).toEqual(["Terms: Pay 24 24 months.\n", ["24 24 months"]]);
+    expect(store.getStoredEdits()).toEqual([]);
+  },
+);
+
+describe("the mark of an undo", () => {
+  async function undoAroundOtherText(own: string, other: string) {
+    const pair = await openPair("It is valid.\n");
+    applyChange(pair.alice, own);
+    await advanceTime(SETTLE_MILLIS);
+    applyChange(pair.bob, other);
+    await advanceTime(SETTLE_MILLIS);
+    pair.alice.undo();
+    return pair;
+  }
+
+  it.for([0, 200, SETTLE_MILLIS])(
+    "ends with a redo after %i ms, and returns with the next undo",
+    async (delayMillis) => {
+      const { cluster, alice } = await undoAroundOtherText("valid[| for all goods]", "all [|finished ]");
+      await advanceTime(delayMillis);
+      alice.redo();
+      expect(await readOutcome(cluster)).toEqual(["It is valid for all finished goods.\n", []]);
+      alice.undo();
+      expect(await readOutcome(cluster)).toEqual(["It is validfinished .\n", ["validfinished "]]);
+    },
+  );
+
+  it("stays while the redo is not saved", async () => {
+    const { cluster, alice } = await undoAroundOtherText("valid[| for all goods]", "all [|finished ]");
+    await advanceTime(SETTLE_MILLIS);
+    alice.disconnect();
+    alice.redo();
+    expect(await readOutcome(cluster)).toEqual(["It is validfinished .\n", ["validfinished "]]);
+  });
+
+  it("stays after a redo if another user has changed the passage since", async () => {
+    const { cluster, alice, bob } = await undoAroundOtherText("valid[| for all goods]", "all [|finished ]");
+    await advanceTime(SETTLE_MILLIS);
+    applyChange(bob, "fin[ish|]ed");
+    await advanceTime(SETTLE_MILLIS);
+    alice.redo();
+    expect((await readOutcome(cluster))[1]).toHaveLength(1);
+  });
 });

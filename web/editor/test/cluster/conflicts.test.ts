@@ -126,8 +126,6 @@ test.for(["at once", "in turn"])("two undos of one deletion, %s, restore it once
   }
   aliceLink.restore();
   for (const editor of [alice, bob]) await scenario.expectConvergence(editor, "For  only.\n");
-  // For 2 s, text that returns where both have deleted counts as a concurrent replacement, which is marked.
-  await alice.page.waitForTimeout(2500);
 
   if (order === "at once") aliceLink.holdMessages();
   await bob.press("Mod+z");
@@ -138,7 +136,7 @@ test.for(["at once", "in turn"])("two undos of one deletion, %s, restore it once
   aliceLink.restore();
 
   for (const editor of [alice, bob]) await scenario.expectConvergence(editor, "For 24 months only.!\n");
-  expect([await readConflict(alice), await readConflict(bob)]).toEqual([[], []]);
+  await Promise.all([expectConflict(alice, []), expectConflict(bob, [])]);
 });
 
 test("text typed offline in a deleted clause can bring the clause back", async ({ scenario }) => {

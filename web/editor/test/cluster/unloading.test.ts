@@ -69,10 +69,8 @@ test("the last keys of an offline tab are saved if it closes while IndexedDB is 
   await editor.select(0);
   await editor.type("Indemnity");
   await editor.waitForText("Indemnity\n");
-  // A user confirms the editor's warning. A plain `close` would skip that step.
-  editor.page.on("dialog", (dialog) => void dialog.accept().catch(() => undefined));
-  await editor.page.close({ runBeforeUnload: true });
-  await expect.poll(() => editor.page.isClosed(), POLL_OPTIONS).toBe(true);
+  // This close skips `beforeunload`.
+  await editor.page.close();
   await busyPage.close();
   network.restore();
 
