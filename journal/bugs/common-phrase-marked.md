@@ -6,6 +6,8 @@ A model tester found it in the fix of [api-2](api-2.md), before any release. Two
 
 **Fix.** Text without context awaits a paste only if it has 32 characters or is a sentence of more than three words. A match of under eight words between dissimilar sentences counts only if it contains the other side's whole change and three words on one side, as in 0.3.0, and it neither offers nor withholds a wording. A first fix lacked the condition on context, and offered to delete the `not` of `shall not be unreasonably` from an unrelated clause.
 
+[unrecognized-move](unrecognized-move.md) later removed the condition on context.
+
 **Test.** `CommonPhraseTest`, which fails without the fix.
 
 **Rejected.** Ignoring such matches altogether: a `not` that is deleted from a phrase would return unmarked if the phrase moves into a new sentence.

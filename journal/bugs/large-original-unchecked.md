@@ -8,4 +8,4 @@ A model found it by reading, and showed it in a unit test: an edit that changed 
 
 **Test.** `OriginalCheckerTest.checksAnEditWhoseFormatsExceedTheSizeOfAnOriginal`, which fails without the fix.
 
-**Not fixed.** The SDK still drops an original over 4 MiB, so the same edit made offline is not checked. In its unit tests, `conflicts.test.ts` has the expected failure "is reported although its formats exceed 4 MiB", with 750 long links. It passes with 650.
+**The clients.** The SDK and the Java client dropped such an original too, so the same edit made offline was not checked. Both now omit format changes above 2 MiB, which leaves room for a second original on the same edit. The tests are "is reported although its formats exceed 4 MiB" in the SDK's `conflicts.test.ts`, an expected failure before, and `OriginalReportTest.omitsFormatsThatExceedTheSizeOfAnOriginal`.

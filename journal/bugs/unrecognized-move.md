@@ -1,7 +1,13 @@
-# unrecognized-move: a short or heavily revised move brings back a deleted word unmarked
+# unrecognized-move: a short or heavily revised move brought back a deleted word unmarked
 
-**Open.** A model noted it as a limit of the fix of [api-2](api-2.md). One user deletes a word. Another concurrently moves that word alone, or moves and rewrites its sentence.
+A model noted it as a limit of the fix of [api-2](api-2.md). One user deletes a word. Another concurrently moves that word alone, or moves and rewrites its sentence.
 
-**Cause.** A moved word under 12 characters, or a moved sentence that keeps under half of its words and no long block, counts as a deletion and new text. A lower threshold would link unrelated clauses.
+**Cause.** A moved word under 12 characters, or a moved sentence that kept under half of its words and no long block, counted as a deletion and new text.
 
-**Expected to fail.** `OriginalCheckerTest.marksADeletedWordThatAShortMoveReinserts` and `marksADeletedWordThatAHeavilyRevisedMoveReinserts`.
+**Fix.** Where both sides deleted the same words and no move accounts for them, `WordAlignment.findPossibleCopy` looks for all of those words in that side's other inserts. It marks the likeliest occurrence, without wordings, if it is a whole insert or its sentence shares another word with theirs. This replaces the rule of three equal words on one side. On an unproven base, a short move is recognized by its length alone.
+
+**Two promises cannot both hold.** A rewritten move can share less with its source (`not liable`) than an unrelated clause does (`shall not be unreasonably`, see [common-phrase-marked](common-phrase-marked.md)), and both are the same deltas. So either a deleted `not` can return unmarked, or an unrelated one can be marked. The safer promise stays.
+
+**Cost.** One false mark where a user deletes or replaces a word in a clause that another deletes, while that other user writes the word in a sentence with one more word in common. It offers no wording, so no choice changes the unrelated clause.
+
+**Tests.** `OriginalCheckerTest.marksADeletedWordThatAShortMoveReinserts` and `marksADeletedWordThatAHeavilyRevisedMoveReinserts`, which were expected failures, and `CommonPhraseTest`.

@@ -1,3 +1,4 @@
+import { Delta } from "../delta/delta.js";
 import { Edit } from "../delta/edit.js";
 import { encodeOriginal, type Original } from "../protocol/client-messages.js";
 import { ByteWriter } from "../protocol/byte-writer.js";
@@ -72,7 +73,7 @@ export class Originals {
 
   /** Returns the held original for a recovery, in which every edit is late. */
   encodeHeldOriginal(): Uint8Array | undefined {
-    return this.#held === null ? undefined : encodeOriginal(this.#held, this.#state.clientId);
+    return this.#held === null ? undefined : encodeWithinLimit(this.#held, this.#state.clientId);
   }
 
   attachOriginal(carrier: PendingEdit, bytes: Uint8Array): void {
@@ -82,7 +83,7 @@ export class Originals {
 
   #reportIfLate(): void {
     if (this.#held === null || performance.now() <= this.#held.lateAtMillis) return;
-    const bytes = encodeOriginal(this.#held, this.mayAddEdit ? "" : this.#state.clientId);
+    const bytes = encodeWithinLimit(this.#held, this.mayAddEdit ? "" : this.#state.clientId);
     this.#held = null;
     if (bytes.length > MAX_ORIGINALS_BYTES) return;
     let carrier = this.#state.pendingEdits.at(-1)!;
@@ -92,4 +93,16 @@ export class Originals {
     }
     this.attachOriginal(carrier, bytes);
   }
+}
+
+/** Omits format changes, which move no index, above half the limit, because an edit may carry an earlier original too. */
+function encodeWithinLimit(original: Original, clientId: string): Uint8Array {
+  const bytes = encodeOriginal(original, clientId);
+  if (bytes.length <= MAX_ORIGINALS_BYTES / 2) return bytes;
+  const edits = original.edits.map(({ edit, isContinuation }) => {
+    const delta = new Delta();
+    for (const op of edit.toOps()) delta.push(op.retain === undefined ? op : { retain: op.retain });
+    return { edit: Edit.fromOps(delta.chop().ops), isContinuation };
+  });
+  return encodeOriginal({ ...original, edits }, clientId);
 }

@@ -98,7 +98,7 @@ describe("the original of an edit", () => {
     expect(listOriginals(cluster)).toHaveLength(1);
   });
 
-  it.fails("is reported although its formats exceed 4 MiB", async () => {
+  it("is reported although its formats exceed 4 MiB", async () => {
     const linkCount = 750;
     const { cluster, alice, bob } = await openPair(`Pay 250${" x".repeat(linkCount)}\n`);
     const edit = insertAt(4, "500").delete(3);

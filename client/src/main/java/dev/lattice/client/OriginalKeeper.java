@@ -1,16 +1,22 @@
 package dev.lattice.client;
 
 import dev.lattice.ot.Delta;
+import dev.lattice.protocol.Limits;
 import dev.lattice.protocol.Original;
+import dev.lattice.protocol.codec.OutlineCodec;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps pending edits as they were before a remote entry transformed them, by the rules in docs/protocol.md#originals. */
 final class OriginalKeeper {
     private static final long LATE_NANOS = TimeUnit.SECONDS.toNanos(2);
     private static final int MAX_CARRIER_COUNT = 8;
+
+    /** A larger original omits its format changes. Half the limit, because an edit may carry an earlier one too. */
+    private static final int MAX_FORMATTED_BYTES = Limits.MAX_ORIGINALS_BYTES / 2;
 
     private record KeptEdit(boolean continuation, Delta delta) {}
 
@@ -65,11 +71,19 @@ final class OriginalKeeper {
             return null;
         }
         kept = null;
+        byte[] encoded = encodeOriginal(original, UnaryOperator.identity());
+        return encoded.length > MAX_FORMATTED_BYTES
+                ? encodeOriginal(original, OutlineCodec::removeFormatChanges)
+                : encoded;
+    }
+
+    private static byte[] encodeOriginal(KeptOriginal original, UnaryOperator<Delta> convertDelta) {
         return new Original(
                         original.baseSeq(),
                         original.firstClientSeq(),
                         original.edits().stream()
-                                .map(edit -> Original.Edit.fromDelta(edit.continuation(), edit.delta()))
+                                .map(edit ->
+                                        Original.Edit.fromDelta(edit.continuation(), convertDelta.apply(edit.delta())))
                                 .toList())
                 .toBytes();
     }

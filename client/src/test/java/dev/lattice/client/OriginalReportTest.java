@@ -4,7 +4,9 @@ import static dev.lattice.client.ClientFixture.createRemoteEntry;
 import static dev.lattice.ot.Delta.insertAt;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.lattice.ot.Attributes;
 import dev.lattice.ot.Delta;
+import dev.lattice.ot.DeltaBuilder;
 import dev.lattice.protocol.Entry;
 import dev.lattice.protocol.Original;
 import dev.lattice.protocol.Originals;
@@ -41,6 +43,21 @@ class OriginalReportTest {
         assertThat(submits)
                 .map(OriginalReportTest::getOriginals)
                 .containsExactly(Originals.appendProvisional(new byte[0], original), original);
+    }
+
+    @Test
+    void omitsFormatsThatExceedTheSizeOfAnOriginal() {
+        int linkCount = 750;
+        DeltaBuilder edit = Delta.builder().insert("0");
+        for (int index = 0; index < linkCount; index++) {
+            edit.retain(1, Attributes.of("link", "https://example.com/" + index + "契".repeat(2000)));
+        }
+        var keeper = new OriginalKeeper(() -> 1);
+        keeper.handleOpened(true);
+
+        keeper.keepEdits(1, List.of(new PendingEdits.Edit(1, edit.build(), false, 0)));
+
+        assertThat(keeper.takeLateOriginal()).isEqualTo(encodeOriginal(insertAt(0, "0")));
     }
 
     @Test

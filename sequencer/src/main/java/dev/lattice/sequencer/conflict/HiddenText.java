@@ -31,18 +31,29 @@ final class HiddenText {
         return delta.isEmpty() ? base : base.createVersion(delta);
     }
 
-    /** Returns whether both sides deleted hidden text in {@code overlap}, which its removal may have inserted again or cut. */
-    static boolean mayReturn(DocumentText maskedBase, Overlap overlap) {
-        WordChange removal = overlap.removal();
-        return (mayBeCut(removal) || removal.hasInsert())
-                && maskedBase.subSequence(overlap.start(), overlap.end()).contains(PLACEHOLDER);
+    /** Returns whether {@code removal} may have inserted its hidden text again, or cut it for a later paste or undo. */
+    static boolean mayReturn(WordChange removal) {
+        return mayBeCut(removal) || removal.hasInsert();
     }
 
-    static boolean mayBeCut(WordChange change) {
+    static boolean isHidden(DocumentText maskedBase, Overlap overlap) {
+        return maskedBase.subSequence(overlap.start(), overlap.end()).contains(PLACEHOLDER);
+    }
+
+    private static boolean mayBeCut(WordChange change) {
         return change.end() - change.start() >= WordAlignment.MIN_MOVED_LENGTH;
     }
 
-    static boolean mayBePaste(WordChange change) {
-        return change.sideEnd() - change.sideStart() >= WordAlignment.MIN_MOVED_LENGTH;
+    /** Returns the length of {@code removal}, up to that at which it {@link #mayBeCut}. */
+    static int getCutLength(WordChange removal) {
+        return Math.min(removal.end() - removal.start(), WordAlignment.MIN_MOVED_LENGTH);
+    }
+
+    /** Any long insert may be a long cut. A short one may be a short cut of its own length, apart from a space. */
+    static boolean mayBePaste(WordChange change, int cutLength) {
+        int length = change.sideEnd() - change.sideStart();
+        return cutLength == WordAlignment.MIN_MOVED_LENGTH
+                ? length >= cutLength
+                : change.start() == change.end() && Math.abs(length - cutLength) <= 1;
     }
 }

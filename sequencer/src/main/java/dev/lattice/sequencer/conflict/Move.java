@@ -57,9 +57,15 @@ record Move(Overlap overlap, Copy copy) {
             List<Move> moves = new ArrayList<>();
             for (Copy copy : listCopies(mover, start, overlap.end())) {
                 Copy extended = includeSpaces(copy, overlap);
-                if (!extended.isPhrase() || (extended.isCertain() && keepsContext(overlap))) {
+                if (!extended.isPhrase()) {
                     moves.add(new Move(overlap, extended));
                 }
+            }
+            if (moves.isEmpty()) {
+                getCopies(mover)
+                        .alignment()
+                        .findPossibleCopy(start, overlap.end())
+                        .ifPresent(copy -> moves.add(new Move(overlap, includeSpaces(copy, overlap))));
             }
             return moves;
         }
@@ -95,19 +101,6 @@ record Move(Overlap overlap, Copy copy) {
         /** Returns whether {@code side} has the text of the other side's {@code copy} in its passage too. */
         boolean keepsText(Side side, Copy copy) {
             return listCopies(side, copy.start(), copy.end()).stream().anyMatch(own -> !own.isMoved());
-        }
-
-        /** Returns whether one copy has all of {@code overlap} and the words on one side of it. */
-        private boolean keepsContext(Overlap overlap) {
-            WordChange removal = overlap.removal();
-            int start = base.skipSpaces(overlap.start(), overlap.end());
-            int end = base.skipSpaces(overlap.end(), start);
-            return hasWholeCopy(removal.side(), CutContext.skipWords(base, start, removal.start()), end)
-                    || hasWholeCopy(removal.side(), start, CutContext.skipWords(base, end, removal.end()));
-        }
-
-        private boolean hasWholeCopy(Side side, int start, int end) {
-            return listCopies(side, start, end).stream().anyMatch(copy -> copy.start() == start && copy.end() == end);
         }
 
         private List<Copy> listCopies(Side side, int start, int end) {

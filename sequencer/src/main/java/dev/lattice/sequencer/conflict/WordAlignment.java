@@ -7,7 +7,10 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.LongPredicate;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the words of the base that one side deleted and inserted again: by a move, by an undo, or by a paste of a revision. A
@@ -58,7 +61,11 @@ final class WordAlignment {
     private static final int MIN_DISTINCT_WORD_COUNT = 8;
     private static final int[] SEED_TOKEN_COUNTS = {32, 8, 4, 2, 1};
     private static final int MAX_CANDIDATE_COUNT = 16;
+    private static final int MAX_POSSIBLE_COPY_COUNT = 256;
     private static final int SEED_COST = 3;
+
+    /** An insert is still whole with this many more tokens, such as a comma and a conjunction. */
+    private static final int MAX_ADDED_TOKEN_COUNT = 3;
 
     private final TokenList removed;
     private final TokenList inserted;
@@ -74,6 +81,9 @@ final class WordAlignment {
 
     /** The removed tokens that were matched only because their passage has an equal inserted one. */
     private final BitSet weakMatches = new BitSet();
+
+    /** The seeds of the inserted tokens without a certain match. */
+    private long @Nullable [] uncertainInserts;
 
     WordAlignment(DocumentText base, Side side, List<Passage> passages, CostMeter meter) {
         this.meter = meter;
@@ -117,6 +127,104 @@ final class WordAlignment {
             }
         }
         return copies;
+    }
+
+    /**
+     * Returns the likeliest insert of all the words in {@code [start, end)} of the base that no certain move accounts for.
+     * It must be a whole insert, or its sentence must share another word with theirs. No comparison can tell a short or a
+     * rewritten move from such new text.
+     */
+    Optional<Copy> findPossibleCopy(int start, int end) {
+        int first = removed.findToken(start);
+        int endToken = removed.findToken(end);
+        if (removed.countWords(first, endToken) == 0
+                || hasCertainNeighbor(first, -1)
+                || hasCertainNeighbor(endToken - 1, 1)) {
+            return Optional.empty();
+        }
+        int tokenCount = endToken - first;
+        long key = computeSeedKey(removed, first, 1);
+        long[] seeds = getUncertainInserts();
+        int bestToken = -1;
+        int bestScore = 0;
+        int firstIndex = findSeedIndex(seeds, key);
+        for (int index = firstIndex; hasKey(seeds, index, key); index++) {
+            if (bestToken >= 0 && index - firstIndex >= MAX_POSSIBLE_COPY_COUNT) {
+                break;
+            }
+            int score = scoreCopy(new Block(first, (int) seeds[index], tokenCount));
+            if (score > bestScore) {
+                bestScore = score;
+                bestToken = (int) seeds[index];
+            }
+        }
+        if (bestToken < 0) {
+            return Optional.empty();
+        }
+        meter.addBytes(Copy.HEAP_BYTES);
+        return Optional.of(new Copy(
+                removed.getStart(first),
+                removed.getEnd(endToken - 1),
+                inserted.getStart(bestToken),
+                inserted.getEnd(bestToken + tokenCount - 1),
+                inserted.getSentence(bestToken).passage(),
+                /* isMoved= */ true,
+                /* isPhrase= */ true,
+                /* isCertain= */ true));
+    }
+
+    private boolean hasCertainNeighbor(int token, int step) {
+        int neighbor = token + step;
+        Sentence sentence = removed.getSentence(token);
+        return sentence.firstToken() <= neighbor && neighbor < sentence.endToken() && isCertainMatch(neighbor);
+    }
+
+    private boolean isCertainMatch(int removedToken) {
+        return matches[removedToken] >= 0 && !phraseMatches.get(removedToken) && !weakMatches.get(removedToken);
+    }
+
+    private long[] getUncertainInserts() {
+        if (uncertainInserts == null) {
+            var certainInserts = new BitSet();
+            IntStream.range(0, matches.length)
+                    .filter(this::isCertainMatch)
+                    .forEach(token -> certainInserts.set(matches[token]));
+            uncertainInserts = IntStream.range(0, inserted.size())
+                    .filter(token -> !certainInserts.get(token))
+                    .mapToLong(token -> computeSeedKey(inserted, token, 1) | token)
+                    .toArray();
+            Arrays.sort(uncertainInserts);
+        }
+        return uncertainInserts;
+    }
+
+    /** Counts the other words that the sentences of {@code block} share, equal neighbors twice. Returns 0 if it is no move. */
+    private int scoreCopy(Block block) {
+        Sentence source = removed.getSentence(block.removedToken());
+        Sentence target = inserted.getSentence(block.insertedToken());
+        for (int offset = 0; offset < block.tokenCount(); offset++) {
+            if (!hasEqualToken(block, offset)) {
+                return 0;
+            }
+        }
+        if (source.passage().start() == target.passage().start()) {
+            return 0;
+        }
+        int otherWordCount =
+                countSharedWords(removed.listSortedWordHashes(source), inserted.listSortedWordHashes(target))
+                        - removed.countWords(block.removedToken(), block.removedToken() + block.tokenCount());
+        boolean isWholeInsert = target.getTokenCount() <= block.tokenCount() + MAX_ADDED_TOKEN_COUNT;
+        return Math.max(0, otherWordCount)
+                + (isWholeInsert ? 1 : 0)
+                + (hasEqualToken(block, -1) ? 1 : 0)
+                + (hasEqualToken(block, block.tokenCount()) ? 1 : 0);
+    }
+
+    private boolean hasEqualToken(Block block, int offset) {
+        meter.addCost(1);
+        return removed.sharesRange(block.removedToken(), block.removedToken() + offset)
+                && inserted.sharesRange(block.insertedToken(), block.insertedToken() + offset)
+                && removed.getHash(block.removedToken() + offset) == inserted.getHash(block.insertedToken() + offset);
     }
 
     private Copy createCopy(int first, int last) {
@@ -304,6 +412,11 @@ final class WordAlignment {
 
     /** Returns whether two sentences share at least two words, and at least half of their words. */
     private static boolean areSimilar(long[] words, long[] otherWords) {
+        int sharedCount = countSharedWords(words, otherWords);
+        return sharedCount >= 2 && 4 * sharedCount >= words.length + otherWords.length;
+    }
+
+    private static int countSharedWords(long[] words, long[] otherWords) {
         int sharedCount = 0;
         for (int index = 0, otherIndex = 0; index < words.length && otherIndex < otherWords.length; ) {
             int order = Long.compare(words[index], otherWords[otherIndex]);
@@ -311,6 +424,6 @@ final class WordAlignment {
             index += order <= 0 ? 1 : 0;
             otherIndex += order >= 0 ? 1 : 0;
         }
-        return sharedCount >= 2 && 4 * sharedCount >= words.length + otherWords.length;
+        return sharedCount;
     }
 }

@@ -55,6 +55,8 @@ final class WordComparison {
         }
     }
 
+    private record HiddenCut(Side side, int length) {}
+
     /** Changes that are further apart have an unchanged word between them, unless a word is longer than this. */
     private static final int MAX_WORD_LENGTH = 256;
 
@@ -77,8 +79,8 @@ final class WordComparison {
     /** By the start of their passages in the base. */
     private final Map<Integer, PassageHistory> histories = new TreeMap<>();
 
-    /** For each side, a passage from which it may have moved {@link HiddenText}. */
-    private final Map<Side, Passage> hiddenSources = new LinkedHashMap<>();
+    /** For each cut that may have moved {@link HiddenText}, one of its passages. */
+    private final Map<HiddenCut, Passage> hiddenSources = new LinkedHashMap<>();
 
     /** The starts of the passages that are a conflict as a whole. */
     private final Set<Integer> markedStarts = new HashSet<>();
@@ -160,10 +162,11 @@ final class WordComparison {
                 if (found.isEmpty() && deletesText && !overlap.removal().hasOnlyInserts()) {
                     deletions.add(overlap);
                 }
-                if (isRestricted && HiddenText.mayReturn(base, overlap)) {
-                    hasHiddenText = true;
-                    if (HiddenText.mayBeCut(overlap.removal())) {
-                        hiddenSources.putIfAbsent(side, passage);
+                if (isRestricted && HiddenText.isHidden(base, overlap)) {
+                    hasHiddenText |= HiddenText.mayReturn(overlap.removal());
+                    if (!overlap.removal().hasOnlyInserts()) {
+                        hiddenSources.putIfAbsent(
+                                new HiddenCut(side, HiddenText.getCutLength(overlap.removal())), passage);
                     }
                 }
             }
@@ -376,14 +379,15 @@ final class WordComparison {
                         : List.of());
     }
 
-    /** Marks each insert of {@code side} that may be the hidden text of {@code source}. */
-    private void markPossiblePastes(Side side, Passage source) {
+    /** Marks each insert that may be the hidden text of {@code cut}. */
+    private void markPossiblePastes(HiddenCut cut, Passage source) {
+        Side side = cut.side();
         for (Passage passage : passages) {
             for (WordChange change :
                     markedStarts.contains(passage.start()) ? List.<WordChange>of() : passage.listChanges(side)) {
                 int start = side.mergedIndexes.mapStart(change.sideStart());
                 int end = side.mergedIndexes.mapEnd(change.sideEnd());
-                if (HiddenText.mayBePaste(change) && start < end) {
+                if (HiddenText.mayBePaste(change, cut.length()) && start < end) {
                     meter.addBytes(BYTES_PER_RECORD);
                     addFinding(getHistory(source), start, end, List.of());
                 }

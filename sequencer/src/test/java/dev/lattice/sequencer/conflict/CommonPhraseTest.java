@@ -2,6 +2,7 @@ package dev.lattice.sequencer.conflict;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.lattice.protocol.Originals;
 import dev.lattice.sequencer.store.StoredMark;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -54,10 +55,53 @@ class CommonPhraseTest {
                 .containsExactly("in []");
     }
 
+    /** The new clause may be a rewrite of the deleted one. */
     @Test
-    void marksNoWordWithFewerThanThreeEqualWordsOnEachSide() {
+    void marksADeletedWordInASharedPhraseWithoutWordings() {
         assertThat(BatchScenario.mergeEdits("A\nGoods are packed in [accordance >]", REPLACEMENT)
                         .findMarks())
+                .map(mark -> mark.text() + BatchScenario.listWordings(mark.conflict()))
+                .containsExactly("accordance []");
+    }
+
+    @Test
+    void marksNoWordInASentenceThatSharesNoOther() {
+        assertThat(BatchScenario.mergeEdits(
+                                "Tax is [not >]included.\nB\n",
+                                "[Tax is not included.\n>]B\n[>Audits must not disrupt production.\n]C\n")
+                        .findMarks())
                 .isEmpty();
+    }
+
+    @Test
+    void marksNoWordElsewhereIfItsSentenceWasMovedWithoutIt() {
+        assertThat(BatchScenario.mergeEdits(
+                                "Sales tax is [not >]included here.\nB\n",
+                                "[Sales tax is not included here.\n>]B\n[>Sales tax is included here.\n]C\n[>It is not due.\n]D\n")
+                        .findMarks())
+                .isEmpty();
+    }
+
+    @Test
+    void marksOnlyTheLikeliestOccurrenceOfADeletedWord() {
+        var scenario = BatchScenario.mergeEdits(
+                "The Seller is [not >]liable for any indirect loss.\nB\n",
+                "[The Seller is not liable for any indirect loss.\n>]B\n[>Notices do not count for these purposes. "
+                        + "Both suppliers are not liable where damages were unforeseeable.\n]C\n");
+
+        assertThat(scenario.findMarks())
+                .map(mark -> mark.conflict().start())
+                .containsExactly(scenario.getHead().getText().indexOf("not liable"));
+    }
+
+    @Test
+    void marksAShortMoveOfHiddenTextByItsLength() {
+        var scenario = BatchScenario.mergeEdits(
+                "It shall [promptly >]pay the price today.\n",
+                "It shall [promptly >]pay the price [>promptly ]today.\n");
+
+        assertThat(DeletedWordPropertyTest.findMarks(scenario, Originals.NO_READABLE_SEQ))
+                .map(StoredMark::text)
+                .containsExactly("promptly ");
     }
 }

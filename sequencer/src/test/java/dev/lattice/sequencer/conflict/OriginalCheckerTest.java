@@ -15,7 +15,6 @@ import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class OriginalCheckerTest {
     /** The rows of the table in docs/conflicts.md. A slash is a newline, and a result is {@code merged{wordings}}. */
@@ -216,9 +215,6 @@ class OriginalCheckerTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "Moved text under 12 characters counts as a deletion and new text",
-            withExceptions = AssertionError.class)
     void marksADeletedWordThatAShortMoveReinserts() {
         var scenario = BatchScenario.mergeEdits(
                 "The Buyer shall [promptly >]pay the full price today.\n",
@@ -231,9 +227,6 @@ class OriginalCheckerTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "A moved sentence that keeps under half of its words counts as a deletion and new text",
-            withExceptions = AssertionError.class)
     void marksADeletedWordThatAHeavilyRevisedMoveReinserts() {
         var scenario = BatchScenario.mergeEdits(
                 "The Seller is [not >]liable for any indirect loss.\nEnglish law applies.\nEnd\n", """
