@@ -48,6 +48,9 @@ final class NodeProcess {
         // Without a timeout, a connection that sends half a request holds a thread forever. The JDK reads this once,
         // for every HTTP server of the process.
         System.setProperty("sun.net.httpserver.maxReqTime", "5");
+        // Otherwise a response's body waits 40 ms for the acknowledgement of its headers, which coordinators would
+        // time.
+        System.setProperty("sun.net.httpserver.nodelay", "true");
         var server = HttpServer.create(new InetSocketAddress(options.bindHost, options.monitoringPort), 0);
         server.createContext("/healthz", exchange -> sendText(exchange, 200, "ok\n"));
         server.createContext("/readyz", exchange -> {

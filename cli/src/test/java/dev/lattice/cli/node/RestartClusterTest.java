@@ -4,11 +4,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lattice.cli.TestCluster;
 import dev.lattice.cli.local.LocalCluster;
+import dev.lattice.coordination.zookeeper.Ensemble;
+import dev.lattice.coordination.zookeeper.EnsembleAdmin;
+import dev.lattice.coordination.zookeeper.MemberAddress;
+import dev.lattice.coordination.zookeeper.MemberReport;
 import dev.lattice.runtime.disk.FileOperations;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
@@ -89,6 +96,49 @@ class RestartClusterTest {
             assertThat(process.onExit()).succeedsWithin(Duration.ofSeconds(60));
             cluster.startNodes("coordinator-3");
         }
+    }
+
+    @Test
+    void slowLeaderOfCoordinatorsResignsAndStillVotes() throws Exception {
+        try (var cluster = new TestCluster(directory, 3, 1)) {
+            LocalCluster nodes = cluster.getCluster();
+            List<MemberAddress> members = IntStream.range(0, 3)
+                    .mapToObj(index ->
+                            new MemberAddress("127.0.0.1", nodes.getSpec().basePort() + 80 + 4 * index))
+                    .toList();
+            try (var admin = new EnsembleAdmin(new Ensemble(members, null))) {
+                MemberAddress slowMember = waitForLeader(admin, member -> true, () -> null);
+                String slowNodeId = "coordinator-" + (members.indexOf(slowMember) + 1);
+
+                // ZooKeeper itself tolerates stalls of up to 1.4 s.
+                MemberAddress successor = waitForLeader(admin, member -> !member.equals(slowMember), () -> {
+                    nodes.pauseNode(slowNodeId);
+                    Thread.sleep(700);
+                    nodes.resumeNode(slowNodeId);
+                    return null;
+                });
+
+                nodes.killNode("coordinator-" + (members.indexOf(successor) + 1));
+                waitForLeader(admin, member -> !member.equals(successor), () -> null);
+            }
+            nodes.stopNode("sequencer-1");
+            cluster.createDocument("deal", "{\"text\":\"kept\"}");
+        }
+    }
+
+    /** Repeats {@code action} until a member that {@code isExpected} accepts is the leader, and returns that member. */
+    private static MemberAddress waitForLeader(
+            EnsembleAdmin admin, Predicate<MemberAddress> isExpected, Callable<?> action) throws Exception {
+        for (int attempt = 0; attempt < 200; attempt++) {
+            action.call();
+            Thread.sleep(300);
+            for (var report : admin.fetchReports().entrySet()) {
+                if (report.getValue().state() == MemberReport.State.LEADING && isExpected.test(report.getKey())) {
+                    return report.getKey();
+                }
+            }
+        }
+        throw new AssertionError("No expected leader in reports=" + admin.fetchReports());
     }
 
     private static void prependText(TestCluster cluster, long baseSeq, String text) throws Exception {

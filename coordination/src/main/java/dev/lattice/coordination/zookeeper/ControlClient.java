@@ -44,11 +44,15 @@ final class ControlClient implements AutoCloseable {
     /** Asks {@code members} in parallel, and returns a mutable map of the reports of those that answer. */
     Map<MemberAddress, MemberReport> fetchReports(List<MemberAddress> members) {
         var responses = new LinkedHashMap<MemberAddress, CompletableFuture<Optional<MemberReport>>>();
-        members.forEach(
-                member -> responses.put(member, CompletableFuture.supplyAsync(() -> fetchReport(member), executor)));
+        members.forEach(member -> responses.put(member, requestReport(member)));
         var reports = new LinkedHashMap<MemberAddress, MemberReport>();
         responses.forEach((member, response) -> response.join().ifPresent(report -> reports.put(member, report)));
         return reports;
+    }
+
+    /** The result is empty if {@code member} does not answer. */
+    CompletableFuture<Optional<MemberReport>> requestReport(MemberAddress member) {
+        return CompletableFuture.supplyAsync(() -> fetchReport(member), executor);
     }
 
     void initializeDisk(MemberAddress member) {

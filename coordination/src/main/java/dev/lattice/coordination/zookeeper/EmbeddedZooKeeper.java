@@ -3,10 +3,12 @@ package dev.lattice.coordination.zookeeper;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.HashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.apache.zookeeper.server.NettyServerCnxnFactory;
 import org.apache.zookeeper.server.ServerCnxnFactory;
 import org.apache.zookeeper.server.ZKDatabase;
 import org.apache.zookeeper.server.ZooKeeperServer;
+import org.apache.zookeeper.server.quorum.Election;
 import org.apache.zookeeper.server.quorum.QuorumPeer;
 import org.apache.zookeeper.server.quorum.QuorumPeer.QuorumServer;
 import org.apache.zookeeper.server.quorum.QuorumPeerConfig;
@@ -23,6 +25,10 @@ final class EmbeddedZooKeeper {
     private static final int FAST_LEADER_ELECTION = 3;
     private static final int MAX_CONNECTIONS_PER_HOST = 2_000;
 
+    /** The time that the others get for an election without a leader that has resigned. */
+    private static final long ABSTENTION_MILLIS = 2_000;
+
+    private final AtomicBoolean resigned = new AtomicBoolean();
     private final QuorumPeer peer;
     private final ZKDatabase database;
 
@@ -54,6 +60,12 @@ final class EmbeddedZooKeeper {
                         SYNC_LIMIT_TICKS,
                         SYNC_LIMIT_TICKS,
                         connections) {
+                    @Override
+                    protected Election makeLEStrategy() {
+                        abstainIfResigned();
+                        return super.makeLEStrategy();
+                    }
+
                     @Override
                     public void setAcceptedEpoch(long epoch) throws IOException {
                         super.setAcceptedEpoch(epoch);
@@ -130,10 +142,37 @@ final class EmbeddedZooKeeper {
         return peer.getZabState() == QuorumPeer.ZabState.BROADCAST && server != null && server.isRunning();
     }
 
+    /** Closes and refuses client connections, or accepts them again. The server must be serving, and still votes. */
+    void setAcceptingClients(boolean accepting) {
+        peer.setZooKeeperServer(accepting ? peer.getActiveServer() : null);
+        if (!accepting) {
+            peer.closeAllConnections();
+        }
+    }
+
+    /** Makes the others elect a leader, which this member then follows. A leader ends its term once its server has stopped. */
+    void resignLeadership() {
+        ZooKeeperServer server = peer.getActiveServer();
+        if (server != null) {
+            resigned.set(true);
+            server.shutdown();
+        }
+    }
+
     /** Returns once the server has stopped using its database directory. */
     void stop() throws InterruptedException {
         peer.shutdown();
         peer.join();
+    }
+
+    private void abstainIfResigned() {
+        if (resigned.getAndSet(false)) {
+            try {
+                Thread.sleep(ABSTENTION_MILLIS);
+            } catch (InterruptedException exception) {
+                Thread.currentThread().interrupt();
+            }
+        }
     }
 
     private static long getServerId(Ensemble ensemble, MemberAddress member) {

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param position the end of the data on its disk; null if it has none, and while its ZooKeeper server runs
  * @param detail what it is waiting for, if anything
  * @param clusterId of its database; {@link ClusterIdentity#UNKNOWN_ID} if that has no cluster, or its release predates the field
+ * @param slowMembers the members that answer it much later than the others do
  */
 public record MemberReport(
         List<MemberAddress> members,
@@ -20,10 +21,23 @@ public record MemberReport(
         @Nullable Position position,
         String detail,
         NodeRelease release,
-        long clusterId) {
-    /** A coordinator of feature level 1 reports no release. */
+        long clusterId,
+        List<MemberAddress> slowMembers) {
+    /** A coordinator of feature level 1 reports no release, and one below level 4 no slow members. */
     public MemberReport {
         release = Objects.requireNonNullElse(release, NodeRelease.INITIAL);
+        slowMembers = Objects.requireNonNullElse(slowMembers, List.of());
+    }
+
+    /** A report without slow members. */
+    public MemberReport(
+            List<MemberAddress> members,
+            State state,
+            @Nullable Position position,
+            String detail,
+            NodeRelease release,
+            long clusterId) {
+        this(members, state, position, detail, release, clusterId, List.of());
     }
 
     /** The report of this process, for a database without a cluster. */

@@ -6,6 +6,8 @@ import dev.lattice.protocol.cluster.MetadataTable;
 import dev.lattice.protocol.cluster.NodeRelease;
 import dev.lattice.runtime.ClusterIdentity;
 import dev.lattice.runtime.EventLoop;
+import dev.lattice.runtime.health.OutlierDetector;
+import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -13,6 +15,8 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -39,9 +43,16 @@ final class MemberSupervisor implements AutoCloseable {
     private static final Duration ELECTION_TIMEOUT = Duration.ofSeconds(2);
     private static final Duration PURGE_INTERVAL = Duration.ofMinutes(10);
 
+    /** Bounds the elections under a load that makes any leader slow. */
+    private static final Duration RESIGNATION_INTERVAL = Duration.ofSeconds(30);
+
     private final MemberAddress self;
     private final MemberDisk disk;
     private final ControlClient controlClient;
+    private final ControlClient probeClient;
+    private final MemberMonitor monitor;
+    private final ScheduledExecutorService monitorExecutor =
+            Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("coordinator-monitor", true));
     private final EventLoop loop;
     private final Thread thread = new Thread(this::runUntilClosed, "coordinator-supervisor");
     private final CountDownLatch closeSignal = new CountDownLatch(1);
@@ -50,6 +61,7 @@ final class MemberSupervisor implements AutoCloseable {
     private volatile Set<MemberAddress> lostMembers = Set.of();
     private @Nullable EmbeddedZooKeeper server;
     private long stateStartNanos = System.nanoTime();
+    private long lastResignationNanos = System.nanoTime() - RESIGNATION_INTERVAL.toNanos();
     private long lastPurgeNanos = System.nanoTime();
 
     MemberSupervisor(Ensemble ensemble, MemberAddress self, MemberDisk disk, EventLoop loop) throws IOException {
@@ -58,11 +70,18 @@ final class MemberSupervisor implements AutoCloseable {
         this.disk = disk;
         this.loop = loop;
         controlClient = new ControlClient(ensemble);
+        probeClient = new ControlClient(ensemble);
+        monitor = new MemberMonitor(self, probeClient::requestReport, System::nanoTime);
         report = createReport(State.WAITING, disk.recoverDatabase(), "starting");
     }
 
     void start() {
         thread.start();
+        monitorExecutor.scheduleWithFixedDelay(
+                () -> monitor.sampleMembers(ensemble.members()),
+                0,
+                OutlierDetector.SAMPLE_INTERVAL_NANOS,
+                TimeUnit.NANOSECONDS);
     }
 
     MemberReport getReport() {
@@ -102,6 +121,7 @@ final class MemberSupervisor implements AutoCloseable {
     @Override
     public void close() throws IOException {
         closeSignal.countDown();
+        monitorExecutor.shutdown();
         try {
             thread.join();
             if (server != null) {
@@ -111,6 +131,7 @@ final class MemberSupervisor implements AutoCloseable {
             Thread.currentThread().interrupt();
         }
         controlClient.close();
+        probeClient.close();
     }
 
     private void runUntilClosed() {
@@ -195,7 +216,16 @@ final class MemberSupervisor implements AutoCloseable {
                 disk.deletePreviousDatabase();
             }
             lostMembers = Set.of();
-            setReport(runningServer.isLeader() ? State.LEADING : State.FOLLOWING, null, "");
+            boolean degraded = monitor.isDegraded();
+            setReport(
+                    runningServer.isLeader() ? State.LEADING : State.FOLLOWING,
+                    null,
+                    degraded ? "it is slow, so it leaves the clients to the others" : "");
+            runningServer.setAcceptingClients(!degraded);
+            if (degraded && runningServer.isLeader() && hasElapsed(lastResignationNanos, RESIGNATION_INTERVAL)) {
+                lastResignationNanos = System.nanoTime();
+                runningServer.resignLeadership();
+            }
             if (hasElapsed(lastPurgeNanos, PURGE_INTERVAL)) {
                 lastPurgeNanos = System.nanoTime();
                 disk.purgeOldSnapshots();
@@ -246,7 +276,8 @@ final class MemberSupervisor implements AutoCloseable {
 
     private MemberReport createReport(State state, @Nullable Position position, String detail) {
         long clusterId = server == null ? disk.getClusterId() : server.readClusterId();
-        return new MemberReport(ensemble.members(), state, position, detail, NodeRelease.CURRENT, clusterId);
+        return new MemberReport(
+                ensemble.members(), state, position, detail, NodeRelease.CURRENT, clusterId, monitor.listSlowMembers());
     }
 
     private static boolean hasElapsed(long startNanos, Duration duration) {

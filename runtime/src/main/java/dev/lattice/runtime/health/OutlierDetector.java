@@ -16,7 +16,7 @@ import java.util.concurrent.TimeUnit;
  */
 public final class OutlierDetector {
     /** The latency of a node from which nothing has arrived for {@link #SILENCE_NANOS}. It keeps its history. */
-    static final long SILENT = Long.MAX_VALUE;
+    public static final long SILENT = Long.MAX_VALUE;
 
     /** As long as a lease. Callers count silence in ticks, so that their own pauses do not add to it. */
     public static final long SILENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(1_500);
@@ -27,7 +27,7 @@ public final class OutlierDetector {
     /** A stall of 250 ms then delays some probe by more than {@link #SLOW_NANOS}, wherever it begins. */
     static final int SAMPLES_PER_SECOND = 8;
 
-    static final long SAMPLE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1) / SAMPLES_PER_SECOND;
+    public static final long SAMPLE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1) / SAMPLES_PER_SECOND;
 
     private static final int MEDIAN_MULTIPLE = 3;
 
@@ -89,7 +89,7 @@ public final class OutlierDetector {
      * @param latencyNanosByNode the measured nodes of one group, which have one role
      * @param degradedIds nodes that are no standard for the others, because they are slow or have no load
      */
-    Map<String, Long> updateOutliers(
+    public Map<String, Long> updateOutliers(
             long nowNanos, Map<String, Long> latencyNanosByNode, Collection<String> degradedIds) {
         advanceHistories(nowNanos, latencyNanosByNode.keySet());
         List<String> peerIds = selectPeers(latencyNanosByNode, degradedIds);

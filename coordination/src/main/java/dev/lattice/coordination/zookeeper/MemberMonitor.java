@@ -1,0 +1,86 @@
+package dev.lattice.coordination.zookeeper;
+
+import dev.lattice.runtime.health.LatencyMeter;
+import dev.lattice.runtime.health.OutlierDetector;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Times the reports of all members, to find one that is slow. ZooKeeper keeps any member that answers within 1.4 s, but a
+ * commit that one replica lacks waits for the leader, and for the member that holds the owner's session.
+ */
+final class MemberMonitor {
+    private static final class Probe {
+        final LatencyMeter meter = new LatencyMeter();
+        boolean pending;
+
+        /** Null if the latest request has failed. */
+        @Nullable
+        MemberReport report;
+    }
+
+    private final MemberAddress self;
+    private final Function<MemberAddress, CompletableFuture<Optional<MemberReport>>> requestReport;
+    private final LongSupplier getNanoTime;
+    private final OutlierDetector detector = new OutlierDetector();
+    private final Map<MemberAddress, Probe> probes = new HashMap<>();
+    private List<MemberAddress> slowMembers = List.of();
+
+    MemberMonitor(
+            MemberAddress self,
+            Function<MemberAddress, CompletableFuture<Optional<MemberReport>>> requestReport,
+            LongSupplier getNanoTime) {
+        this.self = self;
+        this.requestReport = requestReport;
+        this.getNanoTime = getNanoTime;
+    }
+
+    /** Call every {@link OutlierDetector#SAMPLE_INTERVAL_NANOS}. This member is probed too, so its own stalls blame no other. */
+    synchronized void sampleMembers(List<MemberAddress> members) {
+        long nowNanos = getNanoTime.getAsLong();
+        probes.keySet().retainAll(members);
+        var latencyNanosByMember = new HashMap<String, Long>();
+        for (MemberAddress member : members) {
+            Probe probe = probes.computeIfAbsent(member, unused -> new Probe());
+            latencyNanosByMember.put(
+                    member.toString(),
+                    probe.report == null ? OutlierDetector.SILENT : probe.meter.getLatencyNanos(nowNanos));
+            if (!probe.pending) {
+                probe.pending = true;
+                probe.meter.recordProbe(nowNanos);
+                requestReport.apply(member).thenAccept(report -> finishProbe(probe, report));
+            }
+        }
+        slowMembers = detector.updateOutliers(nowNanos, latencyNanosByMember, List.of()).keySet().stream()
+                .map(MemberAddress::parse)
+                .toList();
+    }
+
+    synchronized List<MemberAddress> listSlowMembers() {
+        return slowMembers;
+    }
+
+    /** Returns whether the others include a serving majority that finds only this member slow. */
+    synchronized boolean isDegraded() {
+        long voteCount = probes.entrySet().stream()
+                .filter(entry -> !entry.getKey().equals(self))
+                .map(entry -> entry.getValue().report)
+                .filter(report -> report != null
+                        && report.state().isServing()
+                        && report.slowMembers().equals(List.of(self)))
+                .count();
+        return 2 * voteCount > probes.size();
+    }
+
+    private synchronized void finishProbe(Probe probe, Optional<MemberReport> report) {
+        probe.meter.recordReply(getNanoTime.getAsLong());
+        probe.pending = false;
+        probe.report = report.orElse(null);
+    }
+}

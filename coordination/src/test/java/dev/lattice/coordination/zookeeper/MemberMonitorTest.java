@@ -1,0 +1,87 @@
+package dev.lattice.coordination.zookeeper;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.lattice.coordination.zookeeper.MemberReport.State;
+import dev.lattice.protocol.cluster.NodeRelease;
+import dev.lattice.runtime.health.OutlierDetector;
+import dev.lattice.testkit.Simulation;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.IntBinaryOperator;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class MemberMonitorTest {
+    private static final List<MemberAddress> MEMBERS =
+            Ensemble.parse("a:1,b:1,c:1", null).members();
+
+    private final Simulation simulation = new Simulation(1);
+    private final List<MemberMonitor> monitors = IntStream.range(0, 3)
+            .mapToObj(index -> new MemberMonitor(
+                    MEMBERS.get(index),
+                    member -> requestReport(index, MEMBERS.indexOf(member)),
+                    simulation::getNanoTime))
+            .toList();
+
+    private IntBinaryOperator getLatencyMillis = (source, target) -> source == 0 || target == 0 ? 900 : 1;
+    private int stoppedIndex = -1;
+
+    @Test
+    void slowMemberIsDegradedUntilItRecovers() {
+        assertThat(findDegradedAfter(5)).containsExactly(0);
+        assertThat(findDegradedAfter(60)).containsExactly(0);
+
+        getLatencyMillis = (source, target) -> 1;
+        assertThat(findDegradedAfter(8)).isEmpty();
+    }
+
+    @Test
+    void slowMemberServesAgainWhenAnotherStops() {
+        assertThat(findDegradedAfter(5)).containsExactly(0);
+
+        stoppedIndex = 1;
+        assertThat(findDegradedAfter(2)).isEmpty();
+    }
+
+    @Test
+    void neitherOneSlowLinkNorOverloadDegradesMember() {
+        getLatencyMillis = (source, target) -> source + target == 1 ? 900 : 1;
+        assertThat(findDegradedAfter(20)).isEmpty();
+
+        getLatencyMillis = (source, target) -> source == target ? 1 : 900;
+        assertThat(findDegradedAfter(20)).isEmpty();
+    }
+
+    private List<Integer> findDegradedAfter(int seconds) {
+        long endNanos = simulation.getNanoTime() + TimeUnit.SECONDS.toNanos(seconds);
+        while (simulation.getNanoTime() < endNanos) {
+            monitors.forEach(monitor -> monitor.sampleMembers(MEMBERS));
+            simulation.runFor(Duration.ofNanos(OutlierDetector.SAMPLE_INTERVAL_NANOS));
+        }
+        return IntStream.range(0, 3)
+                .filter(index -> monitors.get(index).isDegraded())
+                .boxed()
+                .toList();
+    }
+
+    private CompletableFuture<Optional<MemberReport>> requestReport(int sourceIndex, int targetIndex) {
+        var response = new CompletableFuture<Optional<MemberReport>>();
+        simulation.schedule(
+                TimeUnit.MILLISECONDS.toNanos(getLatencyMillis.applyAsInt(sourceIndex, targetIndex)), () -> {
+                    var report = new MemberReport(
+                            MEMBERS,
+                            State.FOLLOWING,
+                            null,
+                            "",
+                            NodeRelease.CURRENT,
+                            1,
+                            monitors.get(targetIndex).listSlowMembers());
+                    response.complete(targetIndex == stoppedIndex ? Optional.empty() : Optional.of(report));
+                });
+        return response;
+    }
+}
