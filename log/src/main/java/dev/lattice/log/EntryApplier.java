@@ -2,6 +2,7 @@ package dev.lattice.log;
 
 import dev.lattice.runtime.storage.KeyValueReader;
 import dev.lattice.runtime.storage.WriteBatch;
+import java.util.Arrays;
 import java.util.List;
 
 /**
@@ -23,4 +24,28 @@ public interface EntryApplier {
      * makes the log replace the replica. The log later compacts each deleted range, so that its values leave the disk.
      */
     void applyEntries(int shard, List<LogEntry> entries, KeyValueReader store, WriteBatch batch);
+
+    /**
+     * Like {@link #applyEntries}, for a damaged replica that stays in service. A partition to which an entry cannot be
+     * applied gets a value that fails {@link #checkValue}, so that its stale state is never read.
+     */
+    default void applyDespiteDamage(int shard, List<LogEntry> entries, KeyValueReader store, WriteBatch batch) {
+        applyEntries(shard, entries, store, batch);
+    }
+
+    /** Throws a {@code StorageException} that reports corruption if {@code value} marks a damaged partition. */
+    default void checkValue(KeyValueReader.KeyValue value) {}
+
+    /**
+     * Returns the key prefix of the partition that contains {@code key}, or of the first one after it. No prefix starts
+     * with another. A repair takes all values of a partition from one replica. By default, a shard is one partition.
+     */
+    default byte[] getPartitionPrefix(byte[] key) {
+        return Arrays.copyOf(key, createKeyPrefix(0).length);
+    }
+
+    /** Returns the prefixes of the partitions that {@code entry} may change. */
+    default List<byte[]> listChangedPartitions(int shard, LogEntry entry) {
+        return List.of(createKeyPrefix(shard));
+    }
 }

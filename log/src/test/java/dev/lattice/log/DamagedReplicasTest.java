@@ -16,7 +16,6 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Bad blocks that a copy meets, or that a store knows of at its start. */
 class DamagedReplicasTest {
@@ -70,9 +69,6 @@ class DamagedReplicasTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "Replicas are not merged, so the shard waits for force-recover",
-            withExceptions = AssertionError.class)
     void shardStaysServedIfEachKeyIsReadableOnTwoReplicas() {
         nodes.forEach(node -> restartWithBadBlock(node, false));
 

@@ -16,7 +16,7 @@ class AdminReadTest {
         fixture.gateway.createDocument("damaged", "ab\n");
         fixture.runForMillis(1000);
         IntStream.range(0, 20).forEach(index -> fixture.disk.corruptStore());
-        admin.sendRequest(new AdminRequest.OpenSnapshot(0, 0, ""), ByteReader::readVarint);
+        admin.sendRequest(new AdminRequest.OpenSnapshot(0, 0, "", ""), ByteReader::readVarint);
 
         assertThat(admin.sendRequest(new AdminRequest.ReadValues(), ByteReader::readVarint))
                 .isEqualTo(ErrorCode.INTERNAL_ERROR);

@@ -9,6 +9,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.Callable;
+import java.util.stream.IntStream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
@@ -34,8 +35,16 @@ public final class BackupCommand implements Callable<Integer> {
             BackupManifest.reserveDirectory(directory);
             Instant startedAt = Instant.now();
             List<Long> commitIndexes = cluster.readCommitIndexes(config.shardCount());
+            List<ShardReader> readers = IntStream.range(0, config.shardCount())
+                    .mapToObj(shard -> new ShardReader(cluster, shard, commitIndexes.get(shard)))
+                    .toList();
             List<ShardFile.Summary> files = cluster.processShards(
-                    "Backing up", config.shardCount(), shard -> backUpShard(cluster, shard, commitIndexes.get(shard)));
+                    "Backing up", config.shardCount(), shard -> backUpShard(cluster, shard, readers.get(shard)));
+            BackupManifest.writeOmissions(
+                    directory,
+                    readers.stream()
+                            .flatMap(reader -> reader.describeLostSections().stream())
+                            .toList());
             List<Revocation> revocations = cluster.getAdmin().readTable(MetadataTable.REVOCATIONS).values().stream()
                     .flatMap(bucket -> bucket.value().listRevocations().stream())
                     .toList();
@@ -55,12 +64,12 @@ public final class BackupCommand implements Callable<Integer> {
                     directory,
                     files.stream().mapToLong(ShardFile.Summary::byteCount).sum());
         }
+        BackupManifest.requireNoOmission(directory);
         return 0;
     }
 
-    private ShardFile.Summary backUpShard(ClusterAccess cluster, int shard, long minIndex)
+    private ShardFile.Summary backUpShard(ClusterAccess cluster, int shard, ShardReader reader)
             throws IOException, InterruptedException {
-        var reader = new ShardReader(cluster, shard, minIndex);
         return cluster.retryTask(
                         unused -> new ShardFile(directory, shard).writeDocuments(reader, cluster::countDocument))
                 .processShard(shard);

@@ -34,6 +34,7 @@ record BackupManifest(
     private static final String FILE_NAME = "manifest.json";
     private static final String TEMPORARY_FILE_NAME = FILE_NAME + ".tmp";
     private static final String CHECKSUM_FILE_NAME = "manifest.sha256";
+    private static final String OMISSIONS_FILE_NAME = "omitted.txt";
     private static final ObjectMapper JSON = new ObjectMapper();
 
     /** Format 1 holds values up to feature level 2, format 2 up to level 3, and each later level has its own format. */
@@ -81,6 +82,21 @@ record BackupManifest(
                     file + " has formatVersion=" + version + ", but this release reads 1 to " + FORMAT_VERSION);
         }
         return JSON.treeToValue(manifest, BackupManifest.class);
+    }
+
+    /** Records the ranges of document IDs that the backup lacks. Call it before {@link #writeManifest}. */
+    static void writeOmissions(Path directory, List<String> descriptions) throws IOException {
+        if (!descriptions.isEmpty()) {
+            FileOperations.syncPath(Files.write(directory.resolve(OMISSIONS_FILE_NAME), descriptions));
+        }
+    }
+
+    static void requireNoOmission(Path directory) throws IOException {
+        Path file = directory.resolve(OMISSIONS_FILE_NAME);
+        if (Files.exists(file)) {
+            throw new IllegalStateException("The backup has every document but those that " + file + " lists:\n"
+                    + Files.readString(file).strip());
+        }
     }
 
     void writeManifest(Path directory) throws IOException {

@@ -11,6 +11,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -44,7 +45,8 @@ final class ReplicaReader {
         this.lastReceivedDocumentId = startDocumentId;
         this.connection = connection;
         this.shard = shard;
-        this.appliedIndex = sendRead(new AdminRequest.OpenSnapshot(shard, minIndex, startDocumentId))
+        this.appliedIndex = sendRead(new AdminRequest.OpenSnapshot(
+                        shard, minIndex, startDocumentId, Objects.requireNonNullElse(endDocumentId, "")))
                 .readVarint();
     }
 
@@ -101,6 +103,11 @@ final class ReplicaReader {
             }
         }
         return null;
+    }
+
+    /** See {@link AdminRequest.LocateDamage}. */
+    List<String> locateDamage() throws InterruptedException {
+        return sendRead(new AdminRequest.LocateDamage()).readList(ByteReader::readString);
     }
 
     /** Returns the entries between {@code afterIndex} and this replica's position, by document. */

@@ -54,6 +54,7 @@ public final class RestoreCommand implements Callable<Integer> {
             requireNoSkippedDocument(skippedIds.stream().flatMap(List::stream).toList());
         }
         System.out.printf("Restored %d documents as of %s.%n", manifest.countDocuments(), manifest.startedAt());
+        BackupManifest.requireNoOmission(directory);
         return 0;
     }
 

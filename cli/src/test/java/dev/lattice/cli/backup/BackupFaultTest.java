@@ -65,6 +65,41 @@ class BackupFaultTest {
     }
 
     @Test
+    void backupOmitsOnlyDocumentThatNoneCanRead() throws Exception {
+        List<String> texts =
+                IntStream.range(0, 8).mapToObj(BackupFaultTest::createText).toList();
+        String backup = directory.resolve("backup").toString();
+        int lostIndex = 5;
+        try (var source = new TestCluster(directory.resolve("source"), 1, 1)) {
+            for (int index = 0; index < texts.size(); index++) {
+                source.createDocument("contract-" + index, "{\"text\":\"" + texts.get(index) + "\"}");
+            }
+            for (int number = 1; number <= 3; number++) {
+                flipStoredBit(source, "sequencer-" + number, texts.get(number));
+                flipStoredBit(source, "sequencer-" + number, texts.get(lostIndex));
+            }
+
+            CommandResult result = source.runAdmin("backup", backup);
+
+            result.assertFailure("No replica of shard 0 can read");
+            assertThat(result.output()).contains("Backed up 7 documents");
+            assertThat(source.submitEdit("contract-0", "client", 1, 1, "[{\"insert\":\"a\"}]")
+                            .status())
+                    .isEqualTo(200);
+        }
+        try (var target = new TestCluster(directory.resolve("target"), 1, 1)) {
+            target.runAdmin("restore", backup).assertFailure("No replica of shard 0 can read");
+
+            for (int index = 0; index < texts.size(); index++) {
+                assertThat(index == lostIndex
+                                || target.readText("contract-" + index).equals(texts.get(index) + "\n"))
+                        .isTrue();
+            }
+            target.runAdmin("verify").assertSuccess("7 documents");
+        }
+    }
+
+    @Test
     void restoreWritesOtherDocumentsAndFailsForIdThatWasTaken() throws Exception {
         String backup = directory.resolve("backup").toString();
         try (var source = new TestCluster(directory.resolve("source"), 1, 1)) {

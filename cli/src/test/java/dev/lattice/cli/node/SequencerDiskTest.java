@@ -5,17 +5,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.lattice.log.EntryApplier;
 import dev.lattice.log.disk.SegmentJournal;
 import dev.lattice.runtime.disk.FileOperations;
-import dev.lattice.runtime.storage.StorageException;
 import dev.lattice.runtime.storage.WriteBatch;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.NullAndEmptySource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SequencerDiskTest {
     @TempDir
@@ -27,7 +29,8 @@ class SequencerDiskTest {
         disk.journal.appendRecord(7, new byte[] {1});
         disk.store.write(new WriteBatch().put(new byte[] {1}, new byte[] {2}), true);
         closeDisk(disk);
-        Files.writeString(directory.resolve("replicas/store/CURRENT"), "damaged");
+        Path current = directory.resolve("replicas/store/CURRENT");
+        Files.delete(current.resolveSibling(Files.readString(current).strip()));
 
         disk = SequencerDisk.open(directory);
         var recordNumbers = new ArrayList<Long>();
@@ -36,7 +39,7 @@ class SequencerDiskTest {
         closeDisk(disk);
         assertThat(recordNumbers).containsExactly(7L);
         assertThat(value).isNull();
-        assertThat(directory).isDirectoryRecursivelyContaining("glob:**/damaged-*/store/CURRENT");
+        assertThat(directory).isDirectoryRecursivelyContaining("glob:**/damaged-*/store/*.sst");
     }
 
     @Test
@@ -58,15 +61,24 @@ class SequencerDiskTest {
         assertThat(value).containsExactly(2);
     }
 
-    @Test
-    @ExpectedToFail(value = "A missing manifest does not count as corruption", withExceptions = StorageException.class)
-    void opensWhenCurrentFileNamesMissingManifest() throws IOException {
-        closeDisk(SequencerDisk.open(directory));
-        Files.writeString(directory.resolve("replicas/store/CURRENT"), "MANIFEST-999999\n");
+    @ParameterizedTest
+    @NullAndEmptySource
+    @ValueSource(strings = {"MANIFEST-999999\n", "damaged", "damaged\n"})
+    void keepsValuesIfCurrentFileIsMissingOrDamaged(@Nullable String content) throws IOException {
+        SequencerDisk disk = SequencerDisk.open(directory);
+        disk.store.write(new WriteBatch().put(new byte[] {1}, new byte[] {2}), true);
+        closeDisk(disk);
+        Path current = directory.resolve("replicas/store/CURRENT");
+        Files.delete(current);
+        if (content != null) {
+            Files.writeString(current, content);
+        }
 
-        closeDisk(SequencerDisk.open(directory));
+        disk = SequencerDisk.open(directory);
+        byte[] value = disk.store.get(new byte[] {1});
+        closeDisk(disk);
 
-        assertThat(directory).isDirectoryRecursivelyContaining("glob:**/damaged-*/store/CURRENT");
+        assertThat(value).containsExactly(2);
     }
 
     private static void closeDisk(SequencerDisk disk) {

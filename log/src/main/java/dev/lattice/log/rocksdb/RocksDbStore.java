@@ -73,6 +73,7 @@ public final class RocksDbStore extends RocksDbReader implements KeyValueStore, 
                     .loadLibrary(
                             Objects.requireNonNull(directory.toAbsolutePath().getParent())
                                     .toString());
+            ManifestRepair.repairCurrentFile(directory);
             Options options = createOptions();
             return new RocksDbStore(directory, openDatabase(options, directory), options);
         } catch (RocksDBException exception) {
@@ -85,10 +86,13 @@ public final class RocksDbStore extends RocksDbReader implements KeyValueStore, 
     /** Opens a store for reading, although it has a damaged table file. Call {@link #open} first, which loads the library. */
     static RocksDbStore openDamaged(Path directory) {
         try {
+            ManifestRepair.repairCurrentFile(directory);
             Options options = createOptions().setCreateIfMissing(false).setParanoidChecks(false);
             return new RocksDbStore(directory, RocksDB.openReadOnly(options, directory.toString()), options);
         } catch (RocksDBException exception) {
             throw translateException("open of " + directory, exception);
+        } catch (IOException exception) {
+            throw new StorageException("Cannot open directory=" + directory + ": " + exception, false, exception);
         }
     }
 

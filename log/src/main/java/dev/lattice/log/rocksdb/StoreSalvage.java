@@ -2,12 +2,11 @@ package dev.lattice.log.rocksdb;
 
 import dev.lattice.log.EntryApplier;
 import dev.lattice.log.rocksdb.LostRanges.Range;
+import dev.lattice.log.storage.DamageLocator;
 import dev.lattice.log.storage.StoreFormat;
 import dev.lattice.runtime.storage.KeyValueReader;
 import dev.lattice.runtime.storage.KeyValueStore;
-import dev.lattice.runtime.storage.StorageException;
 import dev.lattice.runtime.storage.WriteBatch;
-import java.math.BigInteger;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -21,9 +20,6 @@ import java.util.Optional;
  */
 public final class StoreSalvage {
     private static final int BATCH_BYTES = 4 << 20;
-
-    /** How far past its first differing byte the end of a lost range is located. */
-    private static final int PRECISION_BYTES = 16;
 
     private final KeyValueReader source;
     private final KeyValueStore target;
@@ -57,7 +53,8 @@ public final class StoreSalvage {
     }
 
     private void copyKey(byte[] key) {
-        if (!tryRead(() -> Optional.ofNullable(source.get(key)).ifPresent(value -> batch.put(key, value)))) {
+        if (!DamageLocator.tryRead(
+                () -> Optional.ofNullable(source.get(key)).ifPresent(value -> batch.put(key, value)))) {
             lostRanges.add(Range.fromKey(key));
         }
     }
@@ -68,8 +65,8 @@ public final class StoreSalvage {
         byte[] endKey = {(byte) (tag + 1)};
         nextKey = new byte[] {(byte) tag};
         while (Arrays.compareUnsigned(nextKey, endKey) < 0) {
-            if (!tryRead(() -> source.scanRange(nextKey, endKey, this::addValue))) {
-                byte[] readableKey = findReadableKey(nextKey, endKey);
+            if (!DamageLocator.tryRead(() -> source.scanRange(nextKey, endKey, this::addValue))) {
+                byte[] readableKey = new DamageLocator(source, value -> {}).findReadableKey(nextKey, endKey);
                 unreadableRanges.add(new Range(nextKey, readableKey));
                 nextKey = readableKey;
             } else if (batchBytes < BATCH_BYTES) {
@@ -88,58 +85,5 @@ public final class StoreSalvage {
         batchBytes += value.key().length + (long) value.value().length;
         nextKey = Range.fromKey(value.key()).endKey();
         return batchBytes < BATCH_BYTES;
-    }
-
-    /** Returns a key shortly after the damage at {@code unreadableKey}. Skips ever shorter prefixes, and then bisects. */
-    private byte[] findReadableKey(byte[] unreadableKey, byte[] endKey) {
-        int length = unreadableKey.length;
-        byte[] lowKey = unreadableKey;
-        byte[] highKey = incrementPrefix(unreadableKey, length);
-        while (!isReadable(highKey, endKey)) {
-            lowKey = highKey;
-            highKey = incrementPrefix(unreadableKey, --length);
-        }
-        length += PRECISION_BYTES;
-        for (int step = 0; step < PRECISION_BYTES * Byte.SIZE; step++) {
-            byte[] middleKey = toKey(
-                    toNumber(lowKey, length).add(toNumber(highKey, length)).shiftRight(1), length);
-            if (Arrays.compareUnsigned(middleKey, lowKey) <= 0) {
-                break;
-            } else if (isReadable(middleKey, endKey)) {
-                highKey = middleKey;
-            } else {
-                lowKey = middleKey;
-            }
-        }
-        return highKey;
-    }
-
-    private boolean isReadable(byte[] key, byte[] endKey) {
-        return Arrays.compareUnsigned(key, endKey) >= 0 || tryRead(() -> source.scanRange(key, endKey, value -> false));
-    }
-
-    private static byte[] incrementPrefix(byte[] key, int length) {
-        return toKey(toNumber(key, length).add(BigInteger.ONE), length);
-    }
-
-    private static BigInteger toNumber(byte[] key, int length) {
-        return new BigInteger(1, Arrays.copyOf(key, length));
-    }
-
-    private static byte[] toKey(BigInteger number, int length) {
-        byte[] bytes = number.toByteArray();
-        return Arrays.copyOfRange(bytes, bytes.length - length, bytes.length);
-    }
-
-    private static boolean tryRead(Runnable read) {
-        try {
-            read.run();
-            return true;
-        } catch (StorageException exception) {
-            if (!exception.isCorruption()) {
-                throw exception;
-            }
-            return false;
-        }
     }
 }

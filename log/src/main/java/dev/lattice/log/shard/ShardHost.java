@@ -14,6 +14,7 @@ import dev.lattice.log.storage.NodeStorage;
 import dev.lattice.log.storage.Replica;
 import dev.lattice.log.storage.ReplicaState;
 import dev.lattice.log.storage.StoreFormat;
+import dev.lattice.log.transfer.ReplicaRepairs;
 import dev.lattice.log.transfer.TransferServer;
 import dev.lattice.log.transfer.Transfers;
 import dev.lattice.log.transport.Hello;
@@ -50,6 +51,7 @@ public final class ShardHost {
     private final ShardServices services;
     private final ShardEvents events;
     private final TransferServer transferServer;
+    private final ReplicaRepairs repairs;
     private final CommitLatency commitLatency;
     private boolean closed;
 
@@ -79,6 +81,12 @@ public final class ShardHost {
                 listener);
         commitLatency = new CommitLatency(context.getLoop(), storage.getGroupCommit(), network);
         transferServer = new TransferServer(context, storage, hello, this::reportCorruption);
+        repairs = new ReplicaRepairs(
+                context,
+                storage,
+                services.transfers(),
+                shard -> Quorum.listMembers(directory.getRecord(shard)),
+                shard -> shards.get(shard).handleDamage());
         for (Replica replica : storage.getReplicas()) {
             shards.add(new Shard(services, replica));
         }
@@ -134,6 +142,7 @@ public final class ShardHost {
         services.scheduler().handleTick();
         services.transfers().handleTick();
         transferServer.handleTick();
+        repairs.handleTick();
         storage.handleTick(transferServer::isBeingCopied);
     }
 
@@ -177,7 +186,7 @@ public final class ShardHost {
     }
 
     /**
-     * Takes the replica out of service, unless it is the only one, or a forced recovery has left its shard with two. No peer may
+     * Takes the replica out of service, unless it is being repaired in place, it is the only one, or a forced recovery has left its shard with two. No peer may
      * then be able to repair it, and its intact documents stay available.
      */
     public void reportCorruption(int shard) {
@@ -185,10 +194,13 @@ public final class ShardHost {
         long resetCount = replica.getResetCount();
         context.getLoop().execute(() -> {
             ShardRecord record = services.directory().getRecord(shard);
-            if (!closed
-                    && replica.getResetCount() == resetCount
-                    && record.replicas().size() > (record.recoveryEpoch() == 0 ? 1 : 2)) {
+            if (closed || replica.getResetCount() != resetCount || replica.isDamageTolerated()) {
+                return;
+            }
+            if (record.replicas().size() > (record.recoveryEpoch() == 0 ? 1 : 2)) {
                 replica.requireCopy();
+            } else {
+                replica.setDamageTolerated(true);
             }
         });
     }
@@ -271,6 +283,7 @@ public final class ShardHost {
         services.directory().stop();
         services.network().close();
         transferServer.close();
+        repairs.close();
         for (int shard = 0; shard < shards.size(); shard++) {
             shards.get(shard).resignRole();
             services.transfers().cancelTransfer(shard);

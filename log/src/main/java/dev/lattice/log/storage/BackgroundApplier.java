@@ -86,8 +86,9 @@ final class BackgroundApplier {
             return;
         }
         int shard = replica.getShard();
+        boolean isDamageTolerated = replica.isDamageTolerated();
         storeWriter.submitTask(
-                store -> writeEntries(store, shard, entries),
+                store -> writeEntries(store, shard, entries, isDamageTolerated),
                 retainedBytes -> {
                     retention.addBatch(shard, entries.getLastIndex(), retainedBytes);
                     if (replica.getResetCount() == resetCount) {
@@ -112,7 +113,7 @@ final class BackgroundApplier {
     }
 
     /** Runs on the apply thread, and returns the bytes retained for catch-up. */
-    private int writeEntries(KeyValueStore store, int shard, EntryBatch entries) {
+    private int writeEntries(KeyValueStore store, int shard, EntryBatch entries, boolean isDamageTolerated) {
         var batch = new WriteBatch();
         int retainedBytes = StoreFormat.putRetainedEntries(batch, shard, entries);
         LogPosition storedPosition = StoreFormat.readAppliedPosition(store, shard);
@@ -125,7 +126,11 @@ final class BackgroundApplier {
             }
             List<LogEntry> userEntries = entries.getUserEntries();
             if (!userEntries.isEmpty()) {
-                entryApplier.applyEntries(shard, userEntries, store, batch);
+                if (isDamageTolerated) {
+                    entryApplier.applyDespiteDamage(shard, userEntries, store, batch);
+                } else {
+                    entryApplier.applyEntries(shard, userEntries, store, batch);
+                }
                 StorePurger.recordDeletedRanges(batch, shard, entries.getLastIndex());
             }
             StoreFormat.putAppliedPosition(batch, shard, entries.getLastPosition());

@@ -18,6 +18,7 @@ public final class NodeStorage {
     }
 
     private final NodeContext context;
+    private final EntryApplier entryApplier;
     private final GroupCommit groupCommit;
     private final StoreWriter storeWriter;
     private final BatchRetention retention;
@@ -31,6 +32,7 @@ public final class NodeStorage {
 
     public NodeStorage(NodeContext context, DiskContents contents, EntryApplier entryApplier) {
         this.context = context;
+        this.entryApplier = entryApplier;
         int shardCount = contents.replicas().size();
         groupCommit = new GroupCommit(context, contents.writeCounter());
         storeWriter = new StoreWriter(context);
@@ -59,6 +61,10 @@ public final class NodeStorage {
 
     public Replica getReplica(int shard) {
         return replicas.get(shard);
+    }
+
+    public EntryApplier getEntryApplier() {
+        return entryApplier;
     }
 
     public GroupCommit getGroupCommit() {

@@ -38,6 +38,7 @@ public final class Replica {
 
     private long commitIndex;
     private long reportedBytes;
+    private boolean isDamageTolerated;
     private long lastIndexAtCheckpoint = Long.MAX_VALUE;
 
     Replica(int shard, DiskContents.StoredReplica stored, GroupCommit groupCommit, Observer observer) {
@@ -169,17 +170,29 @@ public final class Replica {
 
     /** Takes the replica out of service. Its data stays until a peer has begun to send a replacement. */
     public void requireCopy() {
+        isDamageTolerated = false;
         if (!health.needsCopy()) {
             setHealth(health.markDamaged());
             observer.onCopyRequired(this);
         }
     }
 
-    /** Returns a damaged replica to service as it is, unless a copy has begun to replace it. For a forced recovery. */
+    /** Returns a damaged replica to service as it is, unless a copy has begun to replace it. */
     public void acceptDamagedState() {
         if (health.contents() == ReplicaHealth.Contents.DAMAGED && tail.getLastIndex() > 0) {
             setHealth(health.acceptDamage());
+            isDamageTolerated = true;
+            observer.onCommitAdvanced(this);
         }
+    }
+
+    /** Returns whether the replica is in service although some of its partitions may be unreadable. Not durable. */
+    public boolean isDamageTolerated() {
+        return isDamageTolerated;
+    }
+
+    public void setDamageTolerated(boolean isTolerated) {
+        isDamageTolerated = isTolerated && !health.needsCopy();
     }
 
     /** Drops the log. The caller deletes the stored state, but only after this change is fsynced. */

@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  * USABLE    -> DAMAGED     markDamaged
- * DAMAGED   -> USABLE      acceptDamage, in a forced recovery
+ * DAMAGED   -> USABLE      acceptDamage, in a forced recovery or for a repair in place
  * any       -> DISCARDED   discardLog, for a copy or a removal
  * DISCARDED -> USABLE      restoreLog
  *

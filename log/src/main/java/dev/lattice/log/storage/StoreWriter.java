@@ -37,7 +37,8 @@ public final class StoreWriter {
                 failure -> onFailure.run());
     }
 
-    <T> void submitTask(Function<KeyValueStore, T> task, Consumer<T> onSuccess, Consumer<StorageException> onFailure) {
+    public <T> void submitTask(
+            Function<KeyValueStore, T> task, Consumer<T> onSuccess, Consumer<StorageException> onFailure) {
         if (closed) {
             return;
         }

@@ -1,9 +1,14 @@
 package dev.lattice.log.transfer;
 
+import dev.lattice.log.EntryApplier;
+import dev.lattice.log.storage.PartitionReader;
+import dev.lattice.log.storage.PartitionReader.KeyRange;
 import dev.lattice.log.storage.StoreFormat;
 import dev.lattice.runtime.storage.KeyValueReader.KeyValue;
 import dev.lattice.runtime.storage.KeyValueStore;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Optional;
 
 /** The state of one shard as a peer is copying it. It outlives links, so that an interrupted copy resumes. */
 final class CopySnapshot {
@@ -41,16 +46,42 @@ final class CopySnapshot {
     }
 
     /** Blocks; called between {@link #beginRead} and {@link #endRead}. */
-    TransferResponse.Chunk readChunk(byte[] startKey, int maxBytes) {
+    TransferResponse.Chunk readChunk(EntryApplier applier, byte[] startKey, int maxBytes) {
         var items = new ArrayList<KeyValue>();
         var remainingBytes = new long[] {maxBytes};
         snapshot.scanRange(startKey, StoreFormat.createStateEndKey(shard), item -> {
+            applier.checkValue(item);
             items.add(item);
             remainingBytes[0] -= item.key().length + (long) item.value().length;
             return remainingBytes[0] > 0;
         });
         return new TransferResponse.Chunk(
                 id, StoreFormat.readAppliedPosition(snapshot, shard), items, remainingBytes[0] > 0);
+    }
+
+    /** Like {@link #readChunk}, but ends the page at damage instead of failing. */
+    TransferResponse.RangePage readRange(EntryApplier applier, byte[] startKey, byte[] endKey, int maxBytes) {
+        var items = new ArrayList<KeyValue>();
+        var remainingBytes = new long[] {maxBytes};
+        Optional<KeyRange> damage = new PartitionReader(snapshot, applier).scanUntilDamage(startKey, endKey, item -> {
+            items.add(item);
+            remainingBytes[0] -= item.key().length + (long) item.value().length;
+            return remainingBytes[0] > 0;
+        });
+        byte[] readEndKey = endKey;
+        if (remainingBytes[0] <= 0) {
+            byte[] lastKey = items.get(items.size() - 1).key();
+            readEndKey = Arrays.copyOf(lastKey, lastKey.length + 1);
+        }
+        KeyRange skipped = damage.orElse(new KeyRange(readEndKey, readEndKey));
+        return new TransferResponse.RangePage(
+                skipped.startKey(),
+                skipped.endKey(),
+                new TransferResponse.Chunk(
+                        id,
+                        StoreFormat.readAppliedPosition(snapshot, shard),
+                        items,
+                        Arrays.equals(skipped.endKey(), endKey)));
     }
 
     void endRead() {

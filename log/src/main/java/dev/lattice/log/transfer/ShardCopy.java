@@ -103,7 +103,7 @@ final class ShardCopy extends Transfer {
         }
     }
 
-    private static long countBytes(TransferResponse.Chunk chunk) {
+    static long countBytes(TransferResponse.Chunk chunk) {
         return chunk.items().stream()
                 .mapToLong(item -> item.key().length + (long) item.value().length)
                 .sum();

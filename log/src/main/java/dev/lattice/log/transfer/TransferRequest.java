@@ -21,6 +21,8 @@ public sealed interface TransferRequest extends TypedMessage {
                         LogPosition.readFrom(fields),
                         LogPosition.readFrom(fields));
             case ReadChunk.TYPE -> new ReadChunk(fields.readVarint32(), fields.readVarint(), fields.readBytes());
+            case ReadRange.TYPE ->
+                new ReadRange(fields.readVarint32(), fields.readVarint(), fields.readBytes(), fields.readBytes());
             default -> null;
         };
     }
@@ -59,6 +61,25 @@ public sealed interface TransferRequest extends TypedMessage {
         @Override
         public void writeFields(ByteWriter writer) {
             writer.writeVarint(shard).writeVarint(snapshotId).writeBytes(startKey);
+        }
+    }
+
+    /** Reads a page of {@code [startKey, endKey)}, for a repair. For an unknown {@code snapshotId}, the source starts a new snapshot. */
+    record ReadRange(int shard, long snapshotId, byte[] startKey, byte[] endKey)
+            implements TransferRequest, ShardMessage {
+        static final int TYPE = 3;
+
+        @Override
+        public int getType() {
+            return TYPE;
+        }
+
+        @Override
+        public void writeFields(ByteWriter writer) {
+            writer.writeVarint(shard)
+                    .writeVarint(snapshotId)
+                    .writeBytes(startKey)
+                    .writeBytes(endKey);
         }
     }
 }

@@ -18,12 +18,8 @@ public sealed interface TransferResponse extends TypedMessage {
         return switch (type) {
             case Entries.TYPE -> new Entries(EntryBatch.readFrom(fields), fields.readVarint(), fields.readVarint());
             case NotRetained.TYPE -> new NotRetained();
-            case Chunk.TYPE ->
-                new Chunk(
-                        fields.readVarint(),
-                        LogPosition.readFrom(fields),
-                        fields.readList(item -> new KeyValue(item.readBytes(), item.readBytes())),
-                        fields.readBoolean());
+            case Chunk.TYPE -> Chunk.readFields(fields);
+            case RangePage.TYPE -> new RangePage(fields.readBytes(), fields.readBytes(), Chunk.readFields(fields));
             case Unavailable.TYPE -> new Unavailable();
             default -> null;
         };
@@ -63,6 +59,14 @@ public sealed interface TransferResponse extends TypedMessage {
             implements TransferResponse {
         static final int TYPE = 3;
 
+        static Chunk readFields(ByteReader fields) {
+            return new Chunk(
+                    fields.readVarint(),
+                    LogPosition.readFrom(fields),
+                    fields.readList(item -> new KeyValue(item.readBytes(), item.readBytes())),
+                    fields.readBoolean());
+        }
+
         @Override
         public int getType() {
             return TYPE;
@@ -90,5 +94,20 @@ public sealed interface TransferResponse extends TypedMessage {
 
         @Override
         public void writeFields(ByteWriter writer) {}
+    }
+
+    /** {@code chunk} has every requested key below {@code readEndKey}. The source cannot read those from there to {@code nextKey}. */
+    record RangePage(byte[] readEndKey, byte[] nextKey, Chunk chunk) implements TransferResponse {
+        static final int TYPE = 5;
+
+        @Override
+        public int getType() {
+            return TYPE;
+        }
+
+        @Override
+        public void writeFields(ByteWriter writer) {
+            chunk.writeFields(writer.writeBytes(readEndKey).writeBytes(nextKey));
+        }
     }
 }

@@ -17,7 +17,6 @@ import dev.lattice.runtime.LinkListener;
 import dev.lattice.runtime.Network;
 import dev.lattice.runtime.storage.KeyValueStore;
 import dev.lattice.runtime.storage.StorageException;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -37,14 +36,10 @@ public final class TransferServer {
 
     private record SnapshotKey(String receiverId, int shard) {}
 
-    /** A copy that met a bad block. */
-    private record FailedCopy(long resetCount, long failureNanos) {}
-
     private final NodeContext context;
     private final NodeStorage storage;
     private final Hello localHello;
     private final IntConsumer reportCorruption;
-    private final Map<Integer, FailedCopy> failedCopies = new HashMap<>();
     private final Map<SnapshotKey, CopySnapshot> snapshots = new LinkedHashMap<>();
     private final Map<String, Link> linksByNode = new LinkedHashMap<>();
     private final int[] snapshotCounts;
@@ -98,7 +93,7 @@ public final class TransferServer {
                     tail.readBatch(afterIndex, lastIndex, maxBytes), commitIndex, appliedIndex));
         } else {
             KeyValueStore store = context.environment().store();
-            readStore(replica, () -> {}, respond, () -> {
+            readStore(replica, respond, () -> {
                 EntryBatch batch = StoreFormat.readRetainedEntries(store, request.shard(), afterIndex, maxBytes);
                 return batch == null
                         ? new TransferResponse.NotRetained()
@@ -110,33 +105,52 @@ public final class TransferServer {
     private void readChunk(String receiverId, TransferRequest.ReadChunk request, Consumer<TransferResponse> respond) {
         int shard = request.shard();
         Replica replica = storage.getReplica(shard);
-        if (!replica.getState().isVerified() || replica.getState().needsCopy() || hasRecentFailedCopy(replica)) {
+        if (!replica.getState().isVerified() || replica.getState().needsCopy() || replica.isDamageTolerated()) {
             respond.accept(new TransferResponse.Unavailable());
             return;
         }
         CopySnapshot snapshot = getSnapshot(new SnapshotKey(receiverId, shard), request.snapshotId());
         byte[] startKey =
                 snapshot.getId() == request.snapshotId() ? request.startKey() : EntryApplier.createKeyPrefix(shard);
+        readSnapshot(
+                replica,
+                snapshot,
+                respond,
+                () -> snapshot.readChunk(
+                        storage.getEntryApplier(), startKey, context.settings().batchBytes()));
+    }
+
+    private void readRange(String receiverId, TransferRequest.ReadRange request, Consumer<TransferResponse> respond) {
+        Replica replica = storage.getReplica(request.shard());
+        if (replica.getState().needsCopy()) {
+            respond.accept(new TransferResponse.Unavailable());
+            return;
+        }
+        CopySnapshot snapshot = getSnapshot(new SnapshotKey(receiverId, request.shard()), request.snapshotId());
+        readSnapshot(
+                replica,
+                snapshot,
+                respond,
+                () -> snapshot.readRange(
+                        storage.getEntryApplier(),
+                        request.startKey(),
+                        request.endKey(),
+                        context.settings().batchBytes()));
+    }
+
+    private void readSnapshot(
+            Replica replica,
+            CopySnapshot snapshot,
+            Consumer<TransferResponse> respond,
+            Supplier<TransferResponse> read) {
         snapshot.beginRead(context.clock().getNanos());
         readStore(
                 replica,
-                () -> failedCopies.put(
-                        shard,
-                        new FailedCopy(replica.getResetCount(), context.clock().getNanos())),
                 response -> {
                     snapshot.endRead();
                     respond.accept(response);
                 },
-                () -> snapshot.readChunk(startKey, context.settings().batchBytes()));
-    }
-
-    /** A damaged replica that stays in service would otherwise send its readable part without a pause. */
-    private boolean hasRecentFailedCopy(Replica replica) {
-        FailedCopy failure = failedCopies.get(replica.getShard());
-        return failure != null
-                && failure.resetCount() == replica.getResetCount()
-                && context.clock().getNanosSince(failure.failureNanos())
-                        < SNAPSHOT_LINK_TIMEOUTS * context.settings().getLinkTimeoutNanos();
+                read);
     }
 
     /** Returns the snapshot with {@code snapshotId} if it is still open, and otherwise a new one. */
@@ -169,17 +183,13 @@ public final class TransferServer {
         }
     }
 
-    private void readStore(
-            Replica replica,
-            Runnable onCorruption,
-            Consumer<TransferResponse> respond,
-            Supplier<TransferResponse> read) {
+    private void readStore(Replica replica, Consumer<TransferResponse> respond, Supplier<TransferResponse> read) {
+
         long resetCount = replica.getResetCount();
         context.environment().readExecutor().submit(read, respond, failure -> {
             StorageException cause = StorageFailures.requireStorageFailure(failure);
             LOGGER.error("Cannot read shard={} for a peer", replica.getShard(), cause);
             if (cause.isCorruption() && !closed && replica.getResetCount() == resetCount) {
-                onCorruption.run();
                 reportCorruption.accept(replica.getShard());
             }
             respond.accept(new TransferResponse.Unavailable());

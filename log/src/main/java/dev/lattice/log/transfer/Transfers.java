@@ -109,6 +109,20 @@ public final class Transfers {
         }
     }
 
+    boolean hasTransfer(int shard) {
+        return transfers[shard] != null;
+    }
+
+    /** Sends a request of a repair in place, which shares the rate limit of copies and runs beside a catch-up. */
+    void requestRange(String sourceId, TransferRequest.ReadRange request, Consumer<TransferResponse> callback) {
+        throttle.runWhenAllowed(() -> client.sendRequest(sourceId, request, response -> {
+            if (response instanceof TransferResponse.RangePage page) {
+                throttle.recordBytes(ShardCopy.countBytes(page.chunk()));
+            }
+            callback.accept(response);
+        }));
+    }
+
     public long getReceivedPageCount() {
         return client.getReceivedPageCount();
     }

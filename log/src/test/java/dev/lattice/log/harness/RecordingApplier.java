@@ -7,6 +7,7 @@ import dev.lattice.protocol.codec.ByteWriter;
 import dev.lattice.runtime.storage.KeyValueReader;
 import dev.lattice.runtime.storage.WriteBatch;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 
 /** Stores one key per entry, and fails if an entry is applied twice or out of order. */
@@ -22,12 +23,21 @@ final class RecordingApplier implements EntryApplier {
                         "Applying index=%d of shard=%d after lastIndex=%d".formatted(entry.index(), shard, lastIndex));
             }
             lastIndex = entry.index();
-            byte[] key = new ByteWriter()
-                    .writeRaw(EntryApplier.createKeyPrefix(shard))
-                    .writeInt64(entry.index())
-                    .toByteArray();
-            batch.put(key, entry.payload());
+            batch.put(listChangedPartitions(shard, entry).get(0), entry.payload());
         }
+    }
+
+    @Override
+    public byte[] getPartitionPrefix(byte[] key) {
+        return Arrays.copyOf(key, EntryApplier.createKeyPrefix(0).length + Long.BYTES);
+    }
+
+    @Override
+    public List<byte[]> listChangedPartitions(int shard, LogEntry entry) {
+        return List.of(new ByteWriter()
+                .writeRaw(EntryApplier.createKeyPrefix(shard))
+                .writeInt64(entry.index())
+                .toByteArray());
     }
 
     static List<RecordedEntry> readEntries(KeyValueReader store, int shard) {

@@ -17,7 +17,11 @@ public sealed interface AdminRequest extends TypedMessage {
             case ReadCommitIndex.TYPE -> new ReadCommitIndex(fields.readVarint32());
             case OpenSnapshot.TYPE ->
                 new OpenSnapshot(
-                        fields.readVarint32(), fields.readVarint(), fields.hasRemaining() ? fields.readString() : "");
+                        fields.readVarint32(),
+                        fields.readVarint(),
+                        fields.hasRemaining() ? fields.readString() : "",
+                        fields.hasRemaining() ? fields.readString() : "");
+            case LocateDamage.TYPE -> new LocateDamage();
             case ReadValues.TYPE -> new ReadValues();
             case ReadLog.TYPE -> new ReadLog(fields.readVarint());
             case RestorePart.TYPE -> new RestorePart(fields.readInt64(), fields.readBytes());
@@ -46,8 +50,10 @@ public sealed interface AdminRequest extends TypedMessage {
     /** Replaces the link's snapshot, or fails retryably until the replica has applied {@code minIndex}. Result: its applied index.
      *
      * @param startDocumentId values of lower IDs are skipped, except by release 0.3.0 and earlier
+     * @param endDocumentId likewise for this ID and higher ones, unless it is empty
      */
-    record OpenSnapshot(int shard, long minIndex, String startDocumentId) implements AdminRequest {
+    record OpenSnapshot(int shard, long minIndex, String startDocumentId, String endDocumentId)
+            implements AdminRequest {
         static final int TYPE = 2;
 
         @Override
@@ -57,7 +63,10 @@ public sealed interface AdminRequest extends TypedMessage {
 
         @Override
         public void writeFields(ByteWriter writer) {
-            writer.writeVarint(shard).writeVarint(minIndex).writeString(startDocumentId);
+            writer.writeVarint(shard)
+                    .writeVarint(minIndex)
+                    .writeString(startDocumentId)
+                    .writeString(endDocumentId);
         }
     }
 
@@ -140,6 +149,22 @@ public sealed interface AdminRequest extends TypedMessage {
     /** Result: the number of gateways that have a live link to this sequencer, as a varint. */
     record CountGateways() implements AdminRequest {
         static final int TYPE = 6;
+
+        @Override
+        public int getType() {
+            return TYPE;
+        }
+
+        @Override
+        public void writeFields(ByteWriter writer) {}
+    }
+
+    /**
+     * Result: a list with the bounds of the snapshot's first range of unreadable document IDs, if it has one. The start is
+     * inclusive. The end is exclusive, and is omitted if the range reaches the end of the snapshot.
+     */
+    record LocateDamage() implements AdminRequest {
+        static final int TYPE = 8;
 
         @Override
         public int getType() {

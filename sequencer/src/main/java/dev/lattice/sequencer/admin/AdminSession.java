@@ -103,6 +103,10 @@ public final class AdminSession implements LinkListener {
             ShardSnapshot source = requireSnapshot();
             runInBackground(() ->
                     encodeResult(writer -> writer.writeList(source.readNextValues(), StoredDocument::writeValue)));
+        } else if (request instanceof AdminRequest.LocateDamage) {
+            ShardSnapshot source = requireSnapshot();
+            runInBackground(
+                    () -> encodeResult(writer -> writer.writeList(source.locateDamage(), ByteWriter::writeString)));
         } else if (request instanceof AdminRequest.ReadLog read) {
             ShardSnapshot source = requireSnapshot();
             runInBackground(() -> readLog(source, read.afterIndex()));
@@ -141,7 +145,8 @@ public final class AdminSession implements LinkListener {
 
     private byte[] openSnapshot(AdminRequest.OpenSnapshot request) {
         closeSnapshot();
-        snapshot = new ShardSnapshot(environment.store(), request.shard(), request.startDocumentId());
+        snapshot = new ShardSnapshot(
+                environment.store(), request.shard(), request.startDocumentId(), request.endDocumentId());
         long appliedIndex = snapshot.readAppliedIndex();
         return appliedIndex >= request.minIndex()
                 ? encodeResult(writer -> writer.writeVarint(appliedIndex))

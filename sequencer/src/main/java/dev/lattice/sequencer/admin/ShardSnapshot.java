@@ -2,16 +2,19 @@ package dev.lattice.sequencer.admin;
 
 import dev.lattice.log.EntryApplier;
 import dev.lattice.log.storage.EntryBatch;
+import dev.lattice.log.storage.PartitionReader;
 import dev.lattice.log.storage.StoreFormat;
 import dev.lattice.protocol.codec.ByteWriter;
 import dev.lattice.runtime.storage.KeyValueReader.KeyValue;
 import dev.lattice.runtime.storage.KeyValueStore;
 import dev.lattice.runtime.storage.StorageException;
+import dev.lattice.sequencer.store.DocumentApplier;
 import dev.lattice.sequencer.store.UploadIndex;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A replica's stored documents at one log position, read a page at a time. Methods block; call one at a time. */
@@ -21,17 +24,15 @@ final class ShardSnapshot implements AutoCloseable {
 
     private final KeyValueStore.Snapshot snapshot;
     private final int shard;
+    private final EntryApplier applier = new DocumentApplier();
+    private final byte[] endKey;
     private byte[] nextKey;
 
-    ShardSnapshot(KeyValueStore store, int shard, String startDocumentId) {
+    ShardSnapshot(KeyValueStore store, int shard, String startDocumentId, String endDocumentId) {
         this.snapshot = store.openSnapshot();
         this.shard = shard;
-        this.nextKey = startDocumentId.isEmpty()
-                ? new UploadIndex(shard).createEndKey()
-                : new ByteWriter()
-                        .writeRaw(EntryApplier.createKeyPrefix(shard))
-                        .writeRaw(startDocumentId.getBytes(StandardCharsets.UTF_8))
-                        .toByteArray();
+        this.nextKey = startDocumentId.isEmpty() ? new UploadIndex(shard).createEndKey() : encodeBound(startDocumentId);
+        this.endKey = endDocumentId.isEmpty() ? StoreFormat.createStateEndKey(shard) : encodeBound(endDocumentId);
     }
 
     /** Returns 0 for a replica that is being copied, since a copy writes its position last. */
@@ -43,7 +44,8 @@ final class ShardSnapshot implements AutoCloseable {
         List<KeyValue> values = new ArrayList<>();
         long[] byteCount = {0};
         try {
-            snapshot.scanRange(nextKey, StoreFormat.createStateEndKey(shard), value -> {
+            snapshot.scanRange(nextKey, endKey, value -> {
+                applier.checkValue(value);
                 values.add(value);
                 byteCount[0] += value.key().length + (long) value.value().length;
                 return byteCount[0] < PAGE_BYTES;
@@ -61,6 +63,16 @@ final class ShardSnapshot implements AutoCloseable {
         return values;
     }
 
+    /** See {@link AdminRequest.LocateDamage}. */
+    List<String> locateDamage() {
+        return new PartitionReader(snapshot, applier)
+                .scanUntilDamage(nextKey, endKey, value -> true).stream()
+                        .flatMap(range -> Stream.of(range.startKey(), range.endKey()))
+                        .filter(key -> !Arrays.equals(key, endKey))
+                        .map(this::decodeBound)
+                        .toList();
+    }
+
     @Nullable
     EntryBatch readLog(long afterIndex) {
         return StoreFormat.readRetainedEntries(snapshot, shard, afterIndex, PAGE_BYTES);
@@ -69,5 +81,19 @@ final class ShardSnapshot implements AutoCloseable {
     @Override
     public void close() {
         snapshot.close();
+    }
+
+    /** IDs are ASCII, but a bound between two IDs can have any byte. */
+    private byte[] encodeBound(String documentId) {
+        return new ByteWriter()
+                .writeRaw(EntryApplier.createKeyPrefix(shard))
+                .writeRaw(documentId.getBytes(StandardCharsets.ISO_8859_1))
+                .toByteArray();
+    }
+
+    private String decodeBound(byte[] key) {
+        int offset = EntryApplier.createKeyPrefix(shard).length;
+        // The zero byte that ends a partition's prefix is not part of its ID.
+        return new String(key, offset, key.length - offset, StandardCharsets.ISO_8859_1).replace("\0", "");
     }
 }

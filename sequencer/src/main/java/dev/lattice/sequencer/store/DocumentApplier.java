@@ -2,6 +2,7 @@ package dev.lattice.sequencer.store;
 
 import dev.lattice.log.EntryApplier;
 import dev.lattice.log.LogEntry;
+import dev.lattice.log.storage.DamageLocator;
 import dev.lattice.ot.InvalidDeltaException;
 import dev.lattice.protocol.Entry;
 import dev.lattice.protocol.StagedContent;
@@ -11,10 +12,12 @@ import dev.lattice.runtime.storage.KeyValueReader;
 import dev.lattice.runtime.storage.StorageException;
 import dev.lattice.runtime.storage.WriteBatch;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -31,6 +34,55 @@ public final class DocumentApplier implements EntryApplier {
 
     @Override
     public void applyEntries(int shard, List<LogEntry> entries, KeyValueReader store, WriteBatch batch) {
+        visitDocuments(
+                shard,
+                entries,
+                batch,
+                (documentId, records) -> applyDocumentRecords(shard, documentId, records, store, batch, false));
+    }
+
+    @Override
+    public void applyDespiteDamage(int shard, List<LogEntry> entries, KeyValueReader store, WriteBatch batch) {
+        visitDocuments(shard, entries, batch, (documentId, records) -> {
+            List<WriteBatch.Mutation> mutations = batch.getMutations();
+            int firstMutationIndex = mutations.size();
+            if (!DamageLocator.tryRead(() -> applyDocumentRecords(shard, documentId, records, store, batch, true))) {
+                LOGGER.error(
+                        "Keeping the records of the unreadable document={} until a repair replaces it", documentId);
+                mutations.subList(firstMutationIndex, mutations.size()).clear();
+                var keys = new DocumentKeys(shard, documentId);
+                batch.put(keys.createMetadataKey(), DocumentMetadata.createDamageMarker());
+                records.forEach(
+                        decoded -> batch.put(keys.createUnappliedRecordKey(decoded.logIndex()), decoded.payload()));
+            }
+        });
+    }
+
+    @Override
+    public void checkValue(KeyValueReader.KeyValue value) {
+        if (value.key()[value.key().length - 1] == DocumentKeys.METADATA
+                && getPartitionPrefix(value.key()).length == value.key().length - 1) {
+            DocumentMetadata.requireUndamaged(value.value());
+        }
+    }
+
+    /** Each document is a partition. So are a shard's {@link UploadIndex} and {@link RequestOutcomes} together. */
+    @Override
+    public byte[] getPartitionPrefix(byte[] key) {
+        return Arrays.copyOf(key, DocumentKeys.findIdEnd(key) + 1);
+    }
+
+    @Override
+    public List<byte[]> listChangedPartitions(int shard, LogEntry entry) {
+        LogRecord record = LogRecord.decode(entry.payload());
+        byte[] prefix = getPartitionPrefix(new DocumentKeys(shard, record.documentId()).createMetadataKey());
+        return record instanceof LogRecord.Edit
+                ? List.of(prefix)
+                : List.of(prefix, getPartitionPrefix(EntryApplier.createKeyPrefix(shard)));
+    }
+
+    private static void visitDocuments(
+            int shard, List<LogEntry> entries, WriteBatch batch, BiConsumer<String, List<DecodedRecord>> applyRecords) {
         try {
             Map<String, List<DecodedRecord>> recordsByDocument = new LinkedHashMap<>();
             for (LogEntry entry : entries) {
@@ -40,8 +92,7 @@ public final class DocumentApplier implements EntryApplier {
                         .computeIfAbsent(record.documentId(), documentId -> new ArrayList<>())
                         .add(new DecodedRecord(record, entry.payload(), entry.index()));
             }
-            recordsByDocument.forEach(
-                    (documentId, records) -> applyDocumentRecords(shard, documentId, records, store, batch));
+            recordsByDocument.forEach(applyRecords);
         } catch (MalformedDataException | InvalidDeltaException exception) {
             throw new StorageException(
                     "Cannot apply entries to shard=" + shard + ": " + exception.getMessage(), true, exception);
@@ -50,7 +101,12 @@ public final class DocumentApplier implements EntryApplier {
 
     /** Applies each restoration, and each run of other records, to the values that the preceding steps have written. */
     private static void applyDocumentRecords(
-            int shard, String documentId, List<DecodedRecord> records, KeyValueReader store, WriteBatch batch) {
+            int shard,
+            String documentId,
+            List<DecodedRecord> records,
+            KeyValueReader store,
+            WriteBatch batch,
+            boolean isDamageTolerated) {
         List<WriteBatch.Mutation> mutations = batch.getMutations();
         int firstMutationIndex = mutations.size();
         int startIndex = 0;
@@ -66,7 +122,7 @@ public final class DocumentApplier implements EntryApplier {
                         && !(records.get(endIndex).record() instanceof LogRecord.Restoration)) {
                     endIndex++;
                 }
-                new DocumentUpdate(shard, documentId, values, batch)
+                new DocumentUpdate(shard, documentId, values, batch, isDamageTolerated)
                         .applyRecords(records.subList(startIndex, endIndex));
             }
             startIndex = endIndex;
@@ -106,12 +162,15 @@ public final class DocumentApplier implements EntryApplier {
         private final List<LogRecord> appliedRecords = new ArrayList<>();
         private final ClientChanges clientChanges = new ClientChanges();
         private final boolean hadStagedParts;
+        private final boolean isDamageTolerated;
         private long chunkDeltaBytes;
         private String stopCause = "";
         private DocumentHead head;
         private SnapshotSchedule schedule;
 
-        DocumentUpdate(int shard, String documentId, KeyValueReader store, WriteBatch batch) {
+        DocumentUpdate(
+                int shard, String documentId, KeyValueReader store, WriteBatch batch, boolean isDamageTolerated) {
+            this.isDamageTolerated = isDamageTolerated;
             this.shard = shard;
             this.documentId = documentId;
             this.keys = new DocumentKeys(shard, documentId);
@@ -317,7 +376,10 @@ public final class DocumentApplier implements EntryApplier {
             try {
                 snapshot = SnapshotCodec.encode(
                         new DocumentReader(store, shard, documentId, appliedRecords).readContent(head.seq()));
-            } catch (MalformedDataException | InvalidDeltaException exception) {
+            } catch (MalformedDataException | InvalidDeltaException | StorageException exception) {
+                if (exception instanceof StorageException failure && !(isDamageTolerated && failure.isCorruption())) {
+                    throw failure;
+                }
                 // A snapshot only shortens reads, so an unreadable document must not stop the rest of its shard.
                 LOGGER.error("Cannot build a snapshot of document={} at seq={}", documentId, head.seq(), exception);
                 schedule = schedule.postponeSnapshot();

@@ -16,13 +16,14 @@ final class DocumentKeys {
     private static final int HISTORY = 'h';
     private static final int CONFLICT = 'k';
     private static final int RESOLUTION = 'l';
-    private static final int METADATA = 'm';
+    static final int METADATA = 'm';
     private static final int NAME = 'n';
     private static final int CHECK = 'o';
     private static final int PART = 'p';
     private static final int RESTORING = 'r';
     private static final int SNAPSHOT = 's';
     private static final int HELD_RECORD = 'u';
+    private static final int UNAPPLIED_RECORD = 'v';
     private static final int AUTHOR = 'w';
 
     private final byte[] prefix;
@@ -44,11 +45,17 @@ final class DocumentKeys {
     /** Returns the ID of the document that a key of any shard belongs to. */
     static String parseDocumentId(byte[] key) {
         int start = EntryApplier.createKeyPrefix(0).length;
-        int end = start;
+        int end = findIdEnd(key);
+        return new ByteReader(key, start, end - start).readUtf8(end - start);
+    }
+
+    /** Returns the index of the zero byte after the document ID, or the length of {@code key} if it has none. */
+    static int findIdEnd(byte[] key) {
+        int end = EntryApplier.createKeyPrefix(0).length;
         while (end < key.length && key[end] != 0) {
             end++;
         }
-        return new ByteReader(key, start, end - start).readUtf8(end - start);
+        return end;
     }
 
     /** Returns whether the keys or values of {@code suffix}'s kind depend on where a replica split its log into batches. */
@@ -137,6 +144,11 @@ final class DocumentKeys {
 
     byte[] createHeldRecordKey(long ordinal) {
         return startKey(HELD_RECORD).writeInt64(ordinal).toByteArray();
+    }
+
+    /** Holds a record of a damaged document, for a manual recovery if no replica can read that document. */
+    byte[] createUnappliedRecordKey(long logIndex) {
+        return startKey(UNAPPLIED_RECORD).writeInt64(logIndex).toByteArray();
     }
 
     byte[] createPartKey(long uploadId, int index) {

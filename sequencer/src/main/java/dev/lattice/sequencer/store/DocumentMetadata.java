@@ -4,17 +4,32 @@ import dev.lattice.protocol.codec.ByteReader;
 import dev.lattice.protocol.codec.ByteWriter;
 import dev.lattice.protocol.codec.Encodable;
 import dev.lattice.runtime.storage.KeyValueReader;
+import dev.lattice.runtime.storage.StorageException;
 
 /** The one stored value per document that every apply rewrites. */
 record DocumentMetadata(DocumentHead head, SnapshotSchedule schedule) implements Encodable {
+    /** Replaces the metadata of a document that lacks records on this replica. No release decodes it. */
+    private static final byte DAMAGE_MARKER = 0;
+
     static DocumentMetadata load(KeyValueReader store, DocumentKeys keys) {
         byte[] value = store.get(keys.createMetadataKey());
         if (value == null) {
             return new DocumentMetadata(DocumentHead.ABSENT, SnapshotSchedule.INITIAL);
         }
+        requireUndamaged(value);
         ByteReader reader = StoredFormat.openValue(value);
         var stored = new DocumentMetadata(DocumentHead.readFrom(reader), SnapshotSchedule.readFrom(reader));
         return stored.head.exists() ? stored : LostMetadata.rebuildIfLost(stored, store, keys);
+    }
+
+    static byte[] createDamageMarker() {
+        return new byte[] {DAMAGE_MARKER};
+    }
+
+    static void requireUndamaged(byte[] value) {
+        if (value.length == 1 && value[0] == DAMAGE_MARKER) {
+            throw new StorageException("A bad block has kept records of the document from being applied", true, null);
+        }
     }
 
     /** Returns whether the store holds parts of a creation that has not finished. */

@@ -1,6 +1,5 @@
 package dev.lattice.simulation.cluster;
 
-import dev.lattice.log.EntryApplier;
 import dev.lattice.log.LogEnvironment;
 import dev.lattice.log.LogNode;
 import dev.lattice.log.ReplicatedLog;
@@ -133,11 +132,7 @@ public final class SequencerHost extends Host {
                 disk.createSerialExecutor(process),
                 disk.createParallelExecutor(process),
                 cluster.getContext().getMetrics());
-        var documentApplier = new DocumentApplier();
-        EntryApplier observedApplier = (shard, entries, store, batch) -> {
-            entries.forEach(entry -> cluster.getCommitCheck().recordCommit(shard, entry));
-            documentApplier.applyEntries(shard, entries, store, batch);
-        };
+        var observedApplier = new ObservedApplier(new DocumentApplier(), cluster.getCommitCheck()::recordCommit);
         var log = new ObservedLog(
                 cluster.getContext(),
                 cluster.getCommitCheck(),

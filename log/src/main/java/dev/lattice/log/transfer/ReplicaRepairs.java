@@ -1,0 +1,193 @@
+package dev.lattice.log.transfer;
+
+import dev.lattice.log.EntryApplier;
+import dev.lattice.log.NodeContext;
+import dev.lattice.log.storage.NodeStorage;
+import dev.lattice.log.storage.PartitionReader;
+import dev.lattice.log.storage.PartitionReader.KeyRange;
+import dev.lattice.log.storage.Replica;
+import dev.lattice.log.storage.StorageFailures;
+import dev.lattice.log.storage.StoreFormat;
+import dev.lattice.runtime.storage.KeyValueStore;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.BooleanSupplier;
+import java.util.function.IntConsumer;
+import java.util.function.IntFunction;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Repairs in place the damaged replicas that get no copy, because their peers are damaged too. Such a replica returns to
+ * service, and repeats a pass until it is whole: locate the unreadable ranges, then request each from every peer. A node
+ * runs one pass at a time. See journal/bugs/all-replicas-corrupt.md.
+ */
+public final class ReplicaRepairs {
+    private static final Logger LOGGER = LoggerFactory.getLogger(ReplicaRepairs.class);
+
+    /** The delay before a pass grows by one lease timeout per pass, up to this many. */
+    private static final int MAX_DELAY_LEASE_TIMEOUTS = 200;
+
+    private final NodeContext context;
+    private final NodeStorage storage;
+    private final Transfers transfers;
+    private final IntFunction<List<String>> listMembers;
+    private final IntConsumer onResumed;
+    private final long[] delayStartNanos;
+    private final int[] passCounts;
+    private boolean isRunning;
+    private boolean isClosed;
+
+    public ReplicaRepairs(
+            NodeContext context,
+            NodeStorage storage,
+            Transfers transfers,
+            IntFunction<List<String>> listMembers,
+            IntConsumer onResumed) {
+        this.context = context;
+        this.storage = storage;
+        this.transfers = transfers;
+        this.listMembers = listMembers;
+        this.onResumed = onResumed;
+        this.delayStartNanos = new long[storage.getReplicas().size()];
+        this.passCounts = new int[delayStartNanos.length];
+        Arrays.fill(delayStartNanos, context.clock().getNanos());
+    }
+
+    public void handleTick() {
+        long nowNanos = context.clock().getNanos();
+        Replica dueReplica = null;
+        long maxOverdueNanos = 0;
+        for (Replica replica : storage.getReplicas()) {
+            int shard = replica.getShard();
+            if (!isDamaged(replica)) {
+                delayStartNanos[shard] = nowNanos;
+                passCounts[shard] = 0;
+                continue;
+            }
+            // The first delay leaves time for a failover and the start of a copy.
+            long delayNanos = Math.min(2 + passCounts[shard], MAX_DELAY_LEASE_TIMEOUTS)
+                    * context.settings().leaseTimeoutNanos();
+            long overdueNanos = nowNanos - delayStartNanos[shard] - delayNanos;
+            if (overdueNanos > maxOverdueNanos
+                    && !transfers.hasTransfer(shard)
+                    && listMembers.apply(shard).contains(context.getNodeId())) {
+                maxOverdueNanos = overdueNanos;
+                dueReplica = replica;
+            }
+        }
+        if (dueReplica != null && !isRunning && !isClosed) {
+            startPass(dueReplica);
+        }
+    }
+
+    public void close() {
+        isClosed = true;
+    }
+
+    private static boolean isDamaged(Replica replica) {
+        return replica.isDamageTolerated()
+                || (replica.getState().needsCopy() && replica.getTail().getLastIndex() > 0);
+    }
+
+    private void startPass(Replica replica) {
+        int shard = replica.getShard();
+        long resetCount = replica.getResetCount();
+        BooleanSupplier isActive = () -> !isClosed && replica.getResetCount() == resetCount;
+        isRunning = true;
+        context.environment()
+                .readExecutor()
+                .submit(
+                        () -> listDamagedRanges(shard),
+                        ranges -> {
+                            if (!isActive.getAsBoolean()) {
+                                finishPass(shard);
+                            } else if (ranges.isEmpty()) {
+                                if (replica.isDamageTolerated()) {
+                                    LOGGER.info("Repaired shard={} in place", shard);
+                                    replica.setDamageTolerated(false);
+                                }
+                                finishPass(shard);
+                            } else {
+                                LOGGER.error(
+                                        "The replica of shard={} has unreadable keys in rangeCount={}; requesting them from its peers",
+                                        shard,
+                                        ranges.size());
+                                resumeReplica(replica);
+                                List<String> sourceIds = listMembers.apply(shard).stream()
+                                        .filter(nodeId -> !context.isLocalNode(nodeId))
+                                        .toList();
+                                repairRanges(replica, ranges, sourceIds, 0, isActive);
+                            }
+                        },
+                        failure -> {
+                            LOGGER.error(
+                                    "Cannot locate the damage of shard={}",
+                                    shard,
+                                    StorageFailures.requireStorageFailure(failure));
+                            finishPass(shard);
+                        });
+    }
+
+    private void resumeReplica(Replica replica) {
+        if (replica.getState().needsCopy()) {
+            transfers.cancelTransfer(replica.getShard());
+            replica.acceptDamagedState();
+            onResumed.accept(replica.getShard());
+        }
+    }
+
+    /** Runs one {@link RangeRepair} for each pair of a range and a source, from {@code pairIndex} on. */
+    private void repairRanges(
+            Replica replica, List<KeyRange> ranges, List<String> sourceIds, int pairIndex, BooleanSupplier isActive) {
+        if (pairIndex == ranges.size() * sourceIds.size() || !isActive.getAsBoolean()) {
+            finishPass(replica.getShard());
+            return;
+        }
+        new RangeRepair(
+                        context,
+                        storage,
+                        transfers,
+                        replica,
+                        sourceIds.get(pairIndex / ranges.size()),
+                        ranges.get(pairIndex % ranges.size()),
+                        isActive,
+                        () -> repairRanges(replica, ranges, sourceIds, pairIndex + 1, isActive))
+                .start();
+    }
+
+    private void finishPass(int shard) {
+        isRunning = false;
+        delayStartNanos[shard] = context.clock().getNanos();
+        passCounts[shard]++;
+    }
+
+    /** Blocks. Fails if the applied position is unreadable, which only a copy repairs. */
+    private List<KeyRange> listDamagedRanges(int shard) {
+        try (KeyValueStore.Snapshot snapshot = context.environment().store().openSnapshot()) {
+            StoreFormat.readAppliedPosition(snapshot, shard);
+            EntryApplier applier = storage.getEntryApplier();
+            List<KeyRange> ranges = new ArrayList<>();
+            byte[] endKey = StoreFormat.createStateEndKey(shard);
+            byte[][] lastKey = {EntryApplier.createKeyPrefix(shard)};
+            while (Arrays.compareUnsigned(lastKey[0], endKey) < 0) {
+                Optional<KeyRange> damage = new PartitionReader(snapshot, applier)
+                        .scanUntilDamage(lastKey[0], endKey, value -> {
+                            lastKey[0] = value.key();
+                            return true;
+                        });
+                if (damage.isEmpty()) {
+                    break;
+                }
+                // RocksDB's iterator skips a deleted bad block only if the deletion also covers the key before it.
+                ranges.add(new KeyRange(
+                        PartitionReader.getPartitionStart(applier, lastKey[0]),
+                        damage.get().endKey()));
+                lastKey[0] = damage.get().endKey();
+            }
+            return ranges;
+        }
+    }
+}
