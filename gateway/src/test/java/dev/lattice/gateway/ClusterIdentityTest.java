@@ -17,7 +17,6 @@ import dev.lattice.testkit.SimulatedProcess;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ClusterIdentityTest {
     private final GatewayFixture fixture = new GatewayFixture();
@@ -25,22 +24,19 @@ class ClusterIdentityTest {
     private final Network startingNetwork = fixture.network.attachProcess(startingProcess);
 
     @Test
-    @ExpectedToFail(
-            value = "A gateway stays in the only cluster that it reached at its start",
-            withExceptions = AssertionError.class)
     void doesNotServeClusterOfOneSeedOnceTheOtherSeedsAnswer() {
         startSequencer("foreign", 2);
         fixture.network.partitionHosts("starting", "s1");
         fixture.network.partitionHosts("starting", "s2");
         ShardRouter router = startRouter("foreign", "s1", "s2");
-        fixture.runMillis(5_000);
+        fixture.runMillis(30_000);
+        assertThat(router.isReady()).isFalse();
 
         fixture.network.healPartitions();
         fixture.runMillis(10_000);
 
-        assertThat(router.isReady() && startingNetwork.getClusterIdentity().getClusterId() == 2)
-                .as("whether the gateway serves clusterId=2")
-                .isFalse();
+        assertThat(router.isReady()).isTrue();
+        assertThat(startingNetwork.getClusterIdentity().getClusterId()).isEqualTo(1);
     }
 
     @Test
@@ -120,7 +116,12 @@ class ClusterIdentityTest {
                         silentProcess, fixture.network.attachProcess(silentProcess), "silent", List.of(), fixture.store)
                 .announceOwner(1, "s1");
         silentProcess.pause();
-        ShardRouter router = startRouter("silent", "down", "s1");
+        var process = new SimulatedProcess(fixture.simulation, "live");
+        var nodes = List.of(new NodeAddress("silent", "silent"), new NodeAddress("down", "down"));
+        new FakeSequencer(process, fixture.network.attachProcess(process), "live", nodes, fixture.store)
+                .announceOwner(1, "live");
+
+        ShardRouter router = startRouter("silent", "down", "live");
         fixture.runMillis(3_500);
 
         assertThat(router.isReady()).isTrue();

@@ -5,6 +5,7 @@ import dev.lattice.protocol.codec.MalformedDataException;
 import dev.lattice.protocol.link.GatewayIdentity;
 import dev.lattice.protocol.link.GatewayMessage;
 import dev.lattice.protocol.link.HealthReport;
+import dev.lattice.protocol.link.NodeAddress;
 import dev.lattice.protocol.link.OwnerMessage;
 import dev.lattice.runtime.ClusterIdentity;
 import dev.lattice.runtime.Link;
@@ -14,6 +15,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -90,6 +92,15 @@ final class SequencerLink implements LinkListener {
     /** Returns the cluster that the sequencer has named on the current connection, or {@link ClusterIdentity#UNKNOWN_ID}. */
     long getClusterId() {
         return clusterId;
+    }
+
+    /** Returns the addresses that the sequencer has listed as its cluster's, while it awaits admission. */
+    List<String> listAnnouncedAddresses() {
+        return heldMessages.stream()
+                .flatMap(
+                        message -> message instanceof OwnerMessage.ShardMap map ? map.nodes().stream() : Stream.empty())
+                .map(NodeAddress::address)
+                .toList();
     }
 
     boolean isAwaitingAdmission() {

@@ -11,12 +11,12 @@ import dev.lattice.runtime.ClusterIdentity;
 import dev.lattice.runtime.EventLoop;
 import dev.lattice.runtime.Network;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -68,6 +68,7 @@ public final class ShardRouter {
     private @Nullable RouteTable routes;
     private List<String> retiredNodeIds = List.of();
     private int startupTicksLeft = STARTUP_TICKS;
+    private int unboundTickCount;
 
     public ShardRouter(EventLoop loop, Network network, GatewayIdentity identity, List<String> seedAddresses) {
         this.loop = loop;
@@ -155,6 +156,12 @@ public final class ShardRouter {
         linksByAddress.values().removeIf(this::closeIfObsolete);
         linksByAddress.values().forEach(SequencerLink::handleTick);
         if (routes == null) {
+            if (++unboundTickCount % STARTUP_TICKS == 0 && !clusterIdsBySeed.isEmpty()) {
+                LOGGER.warn(
+                        "Waiting for most of --sequencers={} to answer, or to be advertised by those that have: clusterIds={}",
+                        seedAddresses,
+                        clusterIdsBySeed);
+            }
             admitSequencers();
         } else {
             boolean reachesAllShards = routes.countReachableShards() == routes.getShardCount();
@@ -203,15 +210,15 @@ public final class ShardRouter {
         }
     }
 
-    /** Returns the cluster of a majority of the seeds, not counting those whose connection has failed without an answer. */
+    /**
+     * Returns the only cluster that has a majority of all seeds. A seed whose connection has failed without an answer counts
+     * for each cluster that lists its address, so a sequencer of another cluster cannot decide alone.
+     */
     private long findClusterIdOfSeeds() {
-        int pendingCount = 0;
         boolean hasNewAnswer = false;
         for (SequencerLink seed : linksByAddress.values()) {
             if (seed.isAwaitingAdmission()) {
                 hasNewAnswer |= clusterIdsBySeed.put(seed.getAddress(), seed.getClusterId()) == null;
-            } else if (seed.getFailureCount() == 0) {
-                pendingCount++;
             }
         }
         if (hasNewAnswer && Set.copyOf(clusterIdsBySeed.values()).size() > 1) {
@@ -219,11 +226,26 @@ public final class ShardRouter {
                     "--sequencers names several clusters, with clusterIds={}; correct it and restart",
                     clusterIdsBySeed);
         }
-        int voterCount = clusterIdsBySeed.size() + pendingCount;
-        return clusterIdsBySeed.values().stream()
-                .filter(clusterId -> 2 * Collections.frequency(clusterIdsBySeed.values(), clusterId) > voterCount)
-                .findFirst()
-                .orElse(ClusterIdentity.UNKNOWN_ID);
+        List<Long> clusterIds = clusterIdsBySeed.values().stream()
+                .distinct()
+                .filter(clusterId -> 2 * countSeeds(clusterId) > linksByAddress.size())
+                .toList();
+        return clusterIds.size() == 1 ? clusterIds.get(0) : ClusterIdentity.UNKNOWN_ID;
+    }
+
+    private long countSeeds(long clusterId) {
+        Set<String> addresses = linksByAddress.values().stream()
+                .filter(seed -> seed.getClusterId() == clusterId)
+                .flatMap(seed -> seed.listAnnouncedAddresses().stream())
+                .collect(Collectors.toSet());
+        return linksByAddress.values().stream()
+                .filter(seed -> {
+                    Long answer = clusterIdsBySeed.get(seed.getAddress());
+                    return answer != null
+                            ? answer == clusterId
+                            : seed.getFailureCount() > 0 && addresses.contains(seed.getAddress());
+                })
+                .count();
     }
 
     private void applyShardMap(SequencerLink source, OwnerMessage.ShardMap map) {
