@@ -29,7 +29,7 @@ class DamagedReplicasTest {
     }
 
     @Test
-    void noReplicaIsDiscardedAndForcedRecoveryKeepsShardServed() {
+    void noReplicaIsDiscardedAndShardStaysServedAcrossRestarts() {
         long commitIndex = nodes.get(0).getLog().getCommitIndex(0);
         nodes.forEach(node -> restartWithBadBlock(node, false));
 
@@ -40,7 +40,6 @@ class DamagedReplicasTest {
         assertThat(nodes)
                 .allSatisfy(node -> assertThat(node.getLog().getCommitIndex(0)).isGreaterThanOrEqualTo(commitIndex));
         nodes.get(0).kill();
-        cluster.forceRecovery(0);
         nodes.get(0).start();
         assertShardStaysServed();
         nodes.forEach(TestNode::kill);

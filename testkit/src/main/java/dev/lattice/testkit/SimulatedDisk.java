@@ -76,6 +76,11 @@ public final class SimulatedDisk {
         store.corruptValue(random);
     }
 
+    /** Like {@link #corruptStore}, for the value of {@code key}. */
+    public void corruptValue(byte[] key) {
+        store.corruptValue(key);
+    }
+
     private long sampleDelayNanos() {
         return random.nextLong(maxDelayNanos / 10, maxDelayNanos + 1);
     }

@@ -77,6 +77,10 @@ final class SimulatedStore extends SortedMapSnapshot implements KeyValueStore {
         }
     }
 
+    void corruptValue(byte[] key) {
+        replaceValue(key, CORRUPT_VALUE);
+    }
+
     void copyTo(SimulatedStore target) {
         // A process that returns to this copy needs its open snapshots as they are now, even if it closes them first.
         detachSnapshots();

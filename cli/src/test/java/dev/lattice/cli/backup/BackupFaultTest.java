@@ -65,25 +65,26 @@ class BackupFaultTest {
     }
 
     @Test
-    void backupOmitsOnlyDocumentThatNoneCanRead() throws Exception {
+    void backupOmitsOnlyDocumentsThatNoneCanRead() throws Exception {
         List<String> texts =
                 IntStream.range(0, 8).mapToObj(BackupFaultTest::createText).toList();
         String backup = directory.resolve("backup").toString();
-        int lostIndex = 5;
+        // The block with the text of contract-5 starts with the head of contract-4.
+        List<Integer> lostIndexes = List.of(4, 5);
         try (var source = new TestCluster(directory.resolve("source"), 1, 1)) {
             for (int index = 0; index < texts.size(); index++) {
                 source.createDocument("contract-" + index, "{\"text\":\"" + texts.get(index) + "\"}");
             }
             for (int number = 1; number <= 3; number++) {
                 flipStoredBit(source, "sequencer-" + number, texts.get(number));
-                flipStoredBit(source, "sequencer-" + number, texts.get(lostIndex));
+                flipStoredBit(source, "sequencer-" + number, texts.get(5));
             }
 
             CommandResult result = source.runAdmin("backup", backup);
 
             result.assertFailure("No replica of shard 0 can read");
-            assertThat(result.output()).contains("Backed up 7 documents");
-            assertThat(source.submitEdit("contract-0", "client", 1, 1, "[{\"insert\":\"a\"}]")
+            assertThat(result.output()).contains("Backed up 6 documents");
+            assertThat(source.submitEdit("contract-7", "client", 1, 1, "[{\"insert\":\"a\"}]")
                             .status())
                     .isEqualTo(200);
         }
@@ -91,11 +92,11 @@ class BackupFaultTest {
             target.runAdmin("restore", backup).assertFailure("No replica of shard 0 can read");
 
             for (int index = 0; index < texts.size(); index++) {
-                assertThat(index == lostIndex
+                assertThat(lostIndexes.contains(index)
                                 || target.readText("contract-" + index).equals(texts.get(index) + "\n"))
                         .isTrue();
             }
-            target.runAdmin("verify").assertSuccess("7 documents");
+            target.runAdmin("verify").assertSuccess("6 documents");
         }
     }
 

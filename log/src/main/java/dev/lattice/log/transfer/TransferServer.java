@@ -233,6 +233,8 @@ public final class TransferServer {
                 readEntries(readEntries, respond);
             } else if (request instanceof TransferRequest.ReadChunk readChunk) {
                 readChunk(nodeId, readChunk, respond);
+            } else if (request instanceof TransferRequest.ReadRange readRange) {
+                readRange(nodeId, readRange, respond);
             }
         }
     }
