@@ -8,6 +8,7 @@ import dev.lattice.gateway.auth.Role;
 import dev.lattice.protocol.client.ServerMessage;
 import dev.lattice.protocol.link.GatewayMessage;
 import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -30,6 +31,23 @@ class ClockSkewTest {
         assertThat(GatewayFixture.selectByType(fixture.first.messages, GatewayMessage.ClockQuery.class))
                 .last()
                 .satisfies(query -> assertThat(query.skewMillis()).isCloseTo(skewMillis, within(100L)));
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {-120 * MINUTE_MILLIS, 120 * MINUTE_MILLIS})
+    void tellsEachSequencerTheTrueTimeAlthoughOneHasWrongClock(long skewMillis) {
+        fixture.firstProcess.stepWallClock(skewMillis);
+        fixture.first.messages.clear();
+        fixture.second.messages.clear();
+
+        fixture.runMillis(5_100);
+
+        for (FakeSequencer sequencer : List.of(fixture.first, fixture.second)) {
+            assertThat(GatewayFixture.selectByType(sequencer.messages, GatewayMessage.ClockCorrection.class))
+                    .isNotEmpty()
+                    .allSatisfy(correction ->
+                            assertThat(correction.medianMillis()).isBetween(nowMillis, nowMillis + 5_100));
+        }
     }
 
     @Test

@@ -101,7 +101,7 @@ public final class SequencerNode {
                     new RevocationRelay(environment.loop(), environment.metadata()),
                     new KeyedRequests(shards),
                     metrics);
-            var health = new SequencerHealth(environment, log, directory);
+            var health = new SequencerHealth(environment, log, directory, shards.getStampClock());
             var gateways = new GatewayRoster(environment.loop());
             var statusReporter = new StatusReporter(environment, log, shards, activeDocuments, health, gateways);
             health.setChangeListener(statusReporter::reportChange);

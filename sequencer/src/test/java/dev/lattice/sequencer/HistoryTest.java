@@ -14,6 +14,8 @@ import dev.lattice.protocol.history.Passage;
 import dev.lattice.protocol.link.DocumentRequest;
 import dev.lattice.protocol.link.DocumentResponse;
 import dev.lattice.protocol.link.DocumentResponse.Committed;
+import dev.lattice.protocol.link.GatewayMessage;
+import dev.lattice.protocol.link.OwnerMessage;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -21,7 +23,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class HistoryTest {
     private static final String DOCUMENT_ID = "contract";
@@ -58,10 +59,8 @@ class HistoryTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "A stamp under 15 hours ahead hides the later versions",
-            withExceptions = AssertionError.class)
     void findsVersionByTimeAfterEntryStampedMinutesAhead() {
+        reportMedianTime(fixture.process.getWallClockMillis());
         long creationMillis = fixture.process.getWallClockMillis();
         long skewMillis = 30 * 60_000;
         fixture.process.stepWallClock(skewMillis);
@@ -124,9 +123,26 @@ class HistoryTest {
     }
 
     @Test
-    @ExpectedToFail(value = "The correct stamp is disregarded", withExceptions = AssertionError.class)
     void findsVersionByTimeNearClockThatIsDaysBehind() {
-        assertThat(findVersionAfterClockStepsBack(48, 47)).isEqualTo(new Committed(1));
+        long hourMillis = 3_600_000;
+        fixture.process.stepWallClock(100 * hourMillis);
+        long editMillis = fixture.process.getWallClockMillis();
+        submitEdit("alice", Delta.insertAt(0, "a"));
+        fixture.process.stepWallClock(-48 * hourMillis);
+        reportMedianTime(editMillis + 5_000);
+        submitEdit("alice", Delta.insertAt(0, "b"));
+
+        assertThat(call(new DocumentRequest.FindVersion(editMillis - 47 * hourMillis)))
+                .isEqualTo(new Committed(1));
+        assertThat(call(new DocumentRequest.FindVersion(editMillis + 2_000))).isEqualTo(new Committed(2));
+        assertThat(call(new DocumentRequest.FindVersion(editMillis + 7_000))).isEqualTo(new Committed(3));
+    }
+
+    private void reportMedianTime(long medianMillis) {
+        gateway.sendMessage(new GatewayMessage.ClockQuery(0, 0));
+        long reportedMillis = gateway.takeMessage(OwnerMessage.ClockReply.class).wallClockMillis();
+        gateway.sendMessage(new GatewayMessage.ClockCorrection(reportedMillis, medianMillis));
+        fixture.runForMillis(10);
     }
 
     /** Edits before and after a step of {@code stepHours}, and queries the time {@code ageHours} before both edits. */

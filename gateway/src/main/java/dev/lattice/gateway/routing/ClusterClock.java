@@ -9,12 +9,13 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * The time by which a gateway judges tokens: the median of its own wall clock and those of the sequencers. One wrong
- * clock, of either role, therefore neither refuses a valid token nor accepts an expired one.
+ * clock, of either role, therefore neither refuses a valid token nor accepts an expired one. It also tells each sequencer their median, by which owners stamp entries.
  */
 public final class ClusterClock {
     private static final int QUERY_INTERVAL_TICKS = 50;
@@ -28,7 +29,7 @@ public final class ClusterClock {
     private static final Logger LOGGER = LoggerFactory.getLogger(ClusterClock.class);
 
     /** {@code offsetMillis} is a sequencer's wall clock minus this process's monotonic clock, so a step of the own wall clock leaves it valid. */
-    private record Sample(long offsetMillis, long receivedMillis) {}
+    private record Sample(long offsetMillis, long receivedMillis, long reportedMillis) {}
 
     private final EventLoop loop;
     private final ShardRouter router;
@@ -37,6 +38,7 @@ public final class ClusterClock {
 
     private final Map<String, Sample> samplesByNode = new HashMap<>();
     private long[] sortedOffsetsMillis = {};
+    private @Nullable Long announcedOffsetMillis;
     private long tickCount;
     private boolean skewed;
 
@@ -96,6 +98,29 @@ public final class ClusterClock {
         skewListener.accept(skewMillis);
     }
 
+    /** Sends the sequencers' median to {@code answeringLink}, or to all if it has moved. This machine's clock only breaks a tie. */
+    private void sendCorrections(SequencerLink answeringLink) {
+        int count = sortedOffsetsMillis.length;
+        if (count < 2) {
+            return;
+        }
+        long ownMillis = loop.getWallClockMillis() - getMonotonicMillis();
+        long medianMillis =
+                Math.max(sortedOffsetsMillis[(count - 1) / 2], Math.min(ownMillis, sortedOffsetsMillis[count / 2]));
+        Set<SequencerLink> links = Set.of(answeringLink);
+        if (announcedOffsetMillis == null || Math.abs(medianMillis - announcedOffsetMillis) >= PRECISION_MILLIS) {
+            announcedOffsetMillis = medianMillis;
+            links = queriedLinks;
+        }
+        for (SequencerLink link : links) {
+            Sample sample = samplesByNode.get(link.getNodeId());
+            if (sample != null) {
+                link.send(new GatewayMessage.ClockCorrection(
+                        sample.reportedMillis(), sample.reportedMillis() - sample.offsetMillis() + medianMillis));
+            }
+        }
+    }
+
     private final class RouterEvents implements ShardRouter.Listener {
         @Override
         public void onRouteChanged(int shard) {}
@@ -107,7 +132,11 @@ public final class ClusterClock {
                 if (nowMillis - reply.queryMillis() <= PRECISION_MILLIS && link.getNodeId() != null) {
                     addSample(
                             link.getNodeId(),
-                            new Sample(reply.wallClockMillis() - (reply.queryMillis() + nowMillis) / 2, nowMillis));
+                            new Sample(
+                                    reply.wallClockMillis() - (reply.queryMillis() + nowMillis) / 2,
+                                    nowMillis,
+                                    reply.wallClockMillis()));
+                    sendCorrections(link);
                 }
             } else if (message instanceof OwnerMessage.Gateways && queriedLinks.add(link)) {
                 // This is the answer to Hello.

@@ -42,6 +42,7 @@ public sealed interface GatewayMessage extends TypedMessage {
             case Probe.TYPE -> new Probe(HealthReport.readFrom(fields));
             case ProbeReply.TYPE -> new ProbeReply(fields.readVarint());
             case ClockQuery.TYPE -> new ClockQuery(fields.readInt64(), fields.readInt64());
+            case ClockCorrection.TYPE -> new ClockCorrection(fields.readInt64(), fields.readInt64());
             default -> null;
         };
     }
@@ -313,6 +314,21 @@ public sealed interface GatewayMessage extends TypedMessage {
         @Override
         public void writeFields(ByteWriter writer) {
             writer.writeInt64(queryMillis).writeInt64(skewMillis);
+        }
+    }
+
+    /** The median of the sequencers' clocks was {@code medianMillis} when the receiver last answered a {@link ClockQuery}, with {@code reportedMillis}. */
+    record ClockCorrection(long reportedMillis, long medianMillis) implements GatewayMessage {
+        public static final int TYPE = 34;
+
+        @Override
+        public int getType() {
+            return TYPE;
+        }
+
+        @Override
+        public void writeFields(ByteWriter writer) {
+            writer.writeInt64(reportedMillis).writeInt64(medianMillis);
         }
     }
 }

@@ -284,7 +284,7 @@ final class DocumentSequencer {
             handleLateEdit(submission, client);
             return;
         }
-        long timeMillis = Math.max(0, loop.getWallClockMillis());
+        long timeMillis = log.getStampClock().getTimeMillis();
         var preparation =
                 new EditPreparation(submission, bridge, recentEntries, Objects.requireNonNull(content), timeMillis);
         String user = submission.client().user();

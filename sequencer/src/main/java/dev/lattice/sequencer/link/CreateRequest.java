@@ -141,7 +141,7 @@ record CreateRequest(ServiceContext context, DocumentLog document, Responder res
     }
 
     private Entry createEntry(String user, byte[] delta) {
-        return new Entry(user, "", 0, Math.max(0, context.loop().getWallClockMillis()), delta);
+        return new Entry(user, "", 0, context.shards().getStampClock().getTimeMillis(), delta);
     }
 
     private static Validation validateDelta(ByteSource content) {

@@ -75,8 +75,8 @@ record LifecycleRequest(ServiceContext context, DocumentLog document, Responder 
         } else if (!document.canAppend()) {
             respond.accept(Failures.createBacklogFull());
         } else {
-            var stamp =
-                    new FreezeStamp(request.user(), Math.max(0, context.loop().getWallClockMillis()));
+            var stamp = new FreezeStamp(
+                    request.user(), context.shards().getStampClock().getTimeMillis());
             document.appendAuthorName(request.user(), request.authorName());
             document.appendRecord(new LogRecord.Freeze(document.getDocumentId(), stamp));
             awaitCommit(this::readFreeze);

@@ -109,7 +109,7 @@ public final class RequestSession implements LinkListener {
                     documentId,
                     respond,
                     history -> history.findVersion(
-                            find.timeMillis(), context.loop().getWallClockMillis()));
+                            find.timeMillis(), context.shards().getStampClock().getTimeMillis()));
         } else if (request instanceof DocumentRequest.ListVersions list) {
             startHistoryRead(documentId, respond, history -> history.listVersions(list));
         } else if (request instanceof DocumentRequest.ListAuthors list) {

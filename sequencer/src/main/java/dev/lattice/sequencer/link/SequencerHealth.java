@@ -11,11 +11,13 @@ import dev.lattice.runtime.EventLoop;
 import dev.lattice.runtime.Link;
 import dev.lattice.runtime.health.HealthMonitor;
 import dev.lattice.runtime.health.ProbedLink;
+import dev.lattice.sequencer.shard.StampClock;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.function.BinaryOperator;
 import java.util.stream.Collectors;
@@ -25,6 +27,7 @@ public final class SequencerHealth {
     private final EventLoop loop;
     private final ReplicatedLog log;
     private final ShardDirectory directory;
+    private final StampClock stampClock;
     private final HealthMonitor monitor;
     private final EvictionLog sequencerEvictions;
     private final EvictionLog gatewayEvictions;
@@ -32,7 +35,9 @@ public final class SequencerHealth {
     private Map<String, GatewayIdentity> liveGateways = Map.of();
     private Runnable changeListener = () -> {};
 
-    public SequencerHealth(LogEnvironment environment, ReplicatedLog log, ShardDirectory directory) {
+    public SequencerHealth(
+            LogEnvironment environment, ReplicatedLog log, ShardDirectory directory, StampClock stampClock) {
+        this.stampClock = stampClock;
         this.loop = environment.loop();
         this.log = log;
         this.directory = directory;
@@ -99,7 +104,14 @@ public final class SequencerHealth {
             gateway.recordReply(loop.getNanoTime(), reply.extraMicros());
         } else if (message instanceof GatewayMessage.ClockQuery query) {
             gateway.clockSkewMillis = query.skewMillis();
-            session.sendMessage(new OwnerMessage.ClockReply(query.queryMillis(), loop.getWallClockMillis()));
+            gateway.reportedMillis = loop.getWallClockMillis();
+            gateway.reportedMonotonicMillis = stampClock.getMonotonicMillis();
+            session.sendMessage(new OwnerMessage.ClockReply(query.queryMillis(), gateway.reportedMillis));
+        } else if (message instanceof GatewayMessage.ClockCorrection correction
+                && correction.reportedMillis() == gateway.reportedMillis) {
+            gateway.medianOffsetMillis = OptionalLong.of(correction.medianMillis() - gateway.reportedMonotonicMillis);
+            stampClock.setReportedOffsets(
+                    gateways.values().stream().flatMapToLong(link -> link.medianOffsetMillis.stream()));
         }
     }
 
@@ -147,6 +159,12 @@ public final class SequencerHealth {
         boolean observed = true;
 
         long clockSkewMillis;
+
+        /** This node's wall clock in its latest answer to a clock query. */
+        long reportedMillis;
+
+        long reportedMonotonicMillis;
+        OptionalLong medianOffsetMillis = OptionalLong.empty();
 
         Gateway(LiveSession session, GatewayIdentity identity) {
             super(identity.gatewayId(), identity.cell());

@@ -80,6 +80,10 @@ public final class DocumentLog {
         return tasks;
     }
 
+    public StampClock getStampClock() {
+        return shard.node.getStampClock();
+    }
+
     public String getDocumentId() {
         return documentId;
     }

@@ -38,6 +38,7 @@ public final class ServedShards {
     final StandbyDocuments standbyDocuments;
     final MemoryBudget budget;
     final StallMeter stalls;
+    private final StampClock stampClock;
     private final ClusterLevel clusterLevel;
     private final Map<TaskClass, TaskQueue> taskQueues = new EnumMap<>(TaskClass.class);
     private final @Nullable ServedShard[] shards;
@@ -51,6 +52,7 @@ public final class ServedShards {
             SequencerSettings settings,
             SequencerMetrics metrics) {
         this.loop = environment.loop();
+        this.stampClock = new StampClock(loop);
         this.store = environment.store();
         this.clusterLevel = environment.getClusterLevel();
         this.log = log;
@@ -76,6 +78,10 @@ public final class ServedShards {
 
     public int getShardCount() {
         return shards.length;
+    }
+
+    public StampClock getStampClock() {
+        return stampClock;
     }
 
     public MemoryBudget getBudget() {
