@@ -5,11 +5,13 @@ import dev.lattice.protocol.codec.ByteWriter;
 import dev.lattice.protocol.codec.Encodable;
 import dev.lattice.runtime.storage.KeyValueReader;
 import dev.lattice.runtime.storage.StorageException;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
 
 /** The one stored value per document that every apply rewrites. */
 record DocumentMetadata(DocumentHead head, SnapshotSchedule schedule) implements Encodable {
     /** Replaces the metadata of a document that lacks records on this replica. No release decodes it. */
-    private static final byte DAMAGE_MARKER = 0;
+    private static final byte[] DAMAGE_MARKER = "\0damaged".getBytes(StandardCharsets.US_ASCII);
 
     static DocumentMetadata load(KeyValueReader store, DocumentKeys keys) {
         byte[] value = store.get(keys.createMetadataKey());
@@ -23,11 +25,11 @@ record DocumentMetadata(DocumentHead head, SnapshotSchedule schedule) implements
     }
 
     static byte[] createDamageMarker() {
-        return new byte[] {DAMAGE_MARKER};
+        return DAMAGE_MARKER.clone();
     }
 
     static void requireUndamaged(byte[] value) {
-        if (value.length == 1 && value[0] == DAMAGE_MARKER) {
+        if (Arrays.equals(value, DAMAGE_MARKER)) {
             throw new StorageException("A bad block has kept records of the document from being applied", true, null);
         }
     }
