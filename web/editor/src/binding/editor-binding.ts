@@ -16,17 +16,16 @@ import { applyDelta } from "./delta-to-transaction.js";
 import { createLineViewPlugin } from "./line-view-plugin.js";
 import { PointerTracker } from "./pointer-tracker.js";
 import { ReadOnlyGuard } from "./read-only-guard.js";
+import { CONCURRENCY_MILLIS, RemoteEnters } from "./remote-enters.js";
 import { CATCHES_UP, createRemoteTransaction } from "./remote-transaction.js";
 import { RenderBuffer } from "./render-buffer.js";
 import { preserveVisibleText } from "./scroll-anchor.js";
-import { convertTransformToDelta } from "./transaction-to-delta.js";
+import { convertLocalTransform } from "./transaction-to-delta.js";
 import { findCaretAfterUndo } from "./undo-caret.js";
 import { isTyping, UndoGrouping } from "./undo-grouping.js";
 
 /** A hidden tab gets no animation frames, so a buffer of this many edits is rendered without one. */
 const MAX_BUFFERED_EDITS = 500;
-/** A remote edit within this time of a local one may have been made without it. */
-const CONCURRENCY_MILLIS = 2000;
 
 type UpdateListener = (transactions: readonly Transaction[]) => void;
 
@@ -54,6 +53,7 @@ export class EditorBinding {
   readonly #options: BindingOptions;
   readonly #buffer = new RenderBuffer();
   readonly #undoGrouping = new UndoGrouping();
+  readonly #remoteEnters = new RemoteEnters();
   readonly #pointerTracker: PointerTracker;
   readonly #readOnlyGuard: ReadOnlyGuard;
   readonly #updateListeners = new Set<UpdateListener>();
@@ -150,7 +150,11 @@ export class EditorBinding {
 
   #handleLocalTransaction(rootTransaction: Transaction): void {
     const { state, transactions } = this.view.state.applyTransaction(rootTransaction);
-    const edit = composeDeltas(transactions.map(convertTransformToDelta));
+    const followsRemoteEnter = (index: number) =>
+      this.#remoteEnters.hasCaretAt(this.#buffer.transformIndex(index), this.#liveDocument.getParticipants());
+    const edit = composeDeltas(
+      transactions.map((transaction) => convertLocalTransform(transaction, followsRemoteEnter)),
+    );
     const hasEdit = edit.ops.length > 0;
     if (hasEdit && !this.#runEditOperation(() => this.#submitEdit(edit, rootTransaction))) return;
     if (hasEdit) this.#lastEditMillis = rootTransaction.time;
@@ -215,6 +219,7 @@ export class EditorBinding {
 
   #handleChange(change: Change): void {
     this.#buffer.append(change.delta);
+    this.#remoteEnters.handleChange(change);
     this.#undisplayedChanges?.push(change);
     if (this.#buffer.editCount >= MAX_BUFFERED_EDITS) this.#renderUnlessSelecting();
     this.#scheduleRender();

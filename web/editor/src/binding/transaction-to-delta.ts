@@ -22,19 +22,35 @@ interface ChangedRange {
 
 /** Returns the edit that `transform` makes. The edit never deletes or follows the final newline. */
 export function convertTransformToDelta(transform: Transform): Delta {
+  return convertLocalTransform(transform, () => false);
+}
+
+/** Like `convertTransformToDelta`, but adds no empty line at an index for which `followsRemoteEnter` is true. */
+export function convertLocalTransform(transform: Transform, followsRemoteEnter: (index: number) => boolean): Delta {
   const docs = [...transform.docs, transform.doc];
   // ProseMirror reads all changes of one DOM mutation, such as two corrected typos, as one replacement.
   const isDomChange = transform instanceof Transaction && transform.getMeta("uiEvent") === "input";
   const diff = isDomChange ? diffWords : replaceChangedText;
-  return composeDeltas(transform.steps.map((step, index) => convertStep(step, docs[index]!, docs[index + 1]!, diff)));
+  return composeDeltas(
+    transform.steps.map((step, index) => convertStep(step, docs[index]!, docs[index + 1]!, diff, followsRemoteEnter)),
+  );
 }
 
-function convertStep(step: Step, before: Node, after: Node, diff: typeof diffWords): Delta {
+function convertStep(
+  step: Step,
+  before: Node,
+  after: Node,
+  diff: typeof diffWords,
+  followsRemoteEnter: (index: number) => boolean,
+): Delta {
   const positions = findChangedPositions(step, before, after);
   if (positions === null) return new Delta();
   const range = convertToIndexes(positions, before, after);
-  if (replacesFollowingLines(range, before, after)) return convertFollowingLines(range, before, after, diff);
   const { from, oldEnd, newEnd } = range;
+  const isOneKey = oldEnd === from && newEnd === from + 1;
+  if (replacesFollowingLines(range, before, after) && !(isOneKey && followsRemoteEnter(from + 1))) {
+    return convertFollowingLines(range, before, after, diff);
+  }
   const removed = convertNodeToDelta(before, from, oldEnd);
   const inserted = convertNodeToDelta(after, from, newEnd);
   const delta = new Delta().retain(from).concat(diff(removed, inserted));

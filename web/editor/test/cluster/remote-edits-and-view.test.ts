@@ -17,6 +17,34 @@ test("after its own Enter, a caret stays with its line when another user adds on
   await scenario.expectConvergence(editor, "Heading\nClause\nNow The Seller\nEnd\n");
 });
 
+test.for(["Heading", ""])(
+  "right after its own %j and Enter, a caret stays with its line through another user's Enter above",
+  async (heading, { scenario }) => {
+    const { editor: alice } = await scenario.start("Intro\nThe Seller\nEnd\n");
+    const bob = await scenario.openWindow({ user: "bob" });
+    // With the pages' clocks stopped, the second Enter follows the first at once on a machine of any speed.
+    for (const { page } of [alice, bob]) {
+      await page.evaluate(() => {
+        const nowMillis = Date.now();
+        Date.now = () => nowMillis;
+      });
+    }
+    await alice.select("Intro\n".length);
+    await alice.type(heading);
+    await alice.press("Enter");
+    await bob.waitForText(`Intro\n${heading}\nThe Seller\nEnd\n`);
+    await bob.select(`Intro\n${heading}`.length);
+    await bob.press("Enter");
+    await alice.waitForText(`Intro\n${heading}\n\nThe Seller\nEnd\n`);
+    await bob.type("Clause");
+    await alice.waitForText(`Intro\n${heading}\nClause\nThe Seller\nEnd\n`);
+
+    await alice.type("Now ");
+
+    await scenario.expectConvergence(alice, `Intro\n${heading}\nClause\nNow The Seller\nEnd\n`);
+  },
+);
+
 test.for([
   { index: 7, expected: "Second.\nAlice\nBob\n" },
   { index: 3, expected: "Sec\nAlice\nBobond.\n" },
