@@ -124,7 +124,16 @@ describe.each(LOAD_BALANCER_KINDS)("behind %s", (kind) => {
       vi.stubEnv("LATTICE_ADVERTISE_URL", `${url}/?route=${id}`);
       await cluster.startNode(id);
     }
-    const { client, documents } = await openCopies(url, `routed-${kind}`, 8);
+    const { client, documents } = await openCopies(url, `routed-${kind}`, 0);
+    // A client gets one route, at its open. That omits a gateway which has just started or stalled.
+    await vi.waitFor(
+      async () => {
+        for (const document of documents.splice(0)) document.close();
+        documents.push(...(await Promise.all(Array.from({ length: 8 }, () => client.openDocument(`routed-${kind}`)))));
+        await expect.poll(async () => (await readGauges("connections")).sort(), { timeout: 10_000 }).toEqual([0, 8]);
+      },
+      { timeout: 70_000 },
+    );
     const stopTyping = startTyping(documents);
     await expect.poll(async () => (await readGauges("connections")).sort(), { timeout: 70_000 }).toEqual([0, 8]);
 
