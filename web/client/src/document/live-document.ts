@@ -47,6 +47,7 @@ export class LiveDocument extends Emitter<Api.DocumentEvents> implements Api.Lat
   readonly #recordWriter: RecordWriter | null;
   readonly #storeMonitor = new StoreMonitor((error) => this.#reportStorageError(error));
   #recovery: Recovery | null = null;
+  #reconnectsAfterRecovery = false;
   #loading: InitialLoad | null = null;
   #rejections: readonly Api.Rejection[] = [];
   #reportedStatus: Api.DocumentStatus = "offline";
@@ -220,12 +221,14 @@ export class LiveDocument extends Emitter<Api.DocumentEvents> implements Api.Lat
   }
 
   disconnect(): void {
+    this.#reconnectsAfterRecovery = false;
     this.#session.disconnect();
     this.#recovery?.disconnect();
     this.#reportStatus();
   }
 
   reconnect(): void {
+    this.#reconnectsAfterRecovery = false;
     if (this.error === null && !this.#session.stream.isConnected) this.#session.stream.connect();
     this.#recovery?.reconnect();
   }
@@ -381,7 +384,16 @@ export class LiveDocument extends Emitter<Api.DocumentEvents> implements Api.Lat
     return this.#recordWriter?.requestWrite() ?? false;
   }
 
+  /** A browser allows only six HTTP streams to a host, so the recovery may be waiting for this document's. */
+  handleRecoveryConnectionLoss(): void {
+    if (!this.#session.stream.connection?.isFallback) return;
+    this.#reconnectsAfterRecovery = true;
+    this.#session.disconnect();
+    this.#reportStatus();
+  }
+
   handleRecoveryProgress(): void {
+    if (this.#reconnectsAfterRecovery && !this.isRecovering) this.reconnect();
     this.#reportStatus();
     this.emit("recovery", undefined);
   }

@@ -33,6 +33,8 @@ export interface RecoveryListener {
   adoptMarks(marks: readonly Mark[]): Promise<boolean>;
   /** `isBusy` or `savedEdits` has changed. */
   handleRecoveryProgress(): void;
+  /** A record's connection, or an attempt to open it, has failed. */
+  handleRecoveryConnectionLoss(): void;
   /** Some edits must stay in the store. */
   handleRecoveryFailure(error: LatticeError): void;
 }
@@ -198,6 +200,7 @@ export class Recovery {
         if (state.seq > headSeqAtOpen! && !recorded.isEmpty) savedEdits.push(recorded);
         if (isLast) finishSession(null);
       },
+      handleConnectionLoss: () => this.#listener.handleRecoveryConnectionLoss(),
       handleRejection: failSession,
       handleFailure: (error) => failSession(error, state.getUnsavedEdits()),
     });

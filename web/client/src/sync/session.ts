@@ -10,15 +10,11 @@ import { readEdit } from "../protocol/edit-codec.js";
 import type { MessageOf, ServerMessage } from "../protocol/server-messages.js";
 import type { Settings } from "../settings.js";
 import { FEATURE_LEVELS } from "../protocol/feature-level.js";
-import type { Role } from "../types.js";
 import { Download, type Part } from "./download.js";
 import { EditSender } from "./edit-sender.js";
 import { Stream, type StreamListener } from "./stream.js";
 import type { SyncState } from "./sync-state.js";
 import type { Upload } from "./upload.js";
-
-/** An edit that was sent before the role became "viewer" may be acknowledged for this long. It covers an owner failover. */
-const DOWNGRADE_TIMEOUT_MILLIS = 10_000;
 
 /** The `SyncState` already includes each event when its method is called. An exception fails the session. */
 export interface SessionListener {
@@ -55,8 +51,7 @@ export class Session implements StreamListener {
   #download: Download | null = null;
   /** Takes effect once the stream has reached its `lastSeq`. */
   #rejection: MessageOf<"rejected"> | null = null;
-  /** Null unless the role is "viewer". */
-  #downgradeDeadlineMillis: number | null = null;
+  #isViewer = false;
   #headSeqAtOpen = 0;
   /** Whether the last snapshot was discarded, so that the next OPEN must accept none. */
   #needsEntries = false;
@@ -143,8 +138,8 @@ export class Session implements StreamListener {
         this.sender.stop();
         break;
       case "tokenAccepted":
-        if ((message.role === "viewer") !== (this.#downgradeDeadlineMillis !== null)) {
-          this.#setRole(message.role);
+        if ((message.role === "viewer") !== this.#isViewer) {
+          this.#isViewer = message.role === "viewer";
           this.sender.stop();
           if (this.#snapshot === null) this.#startSender();
         }
@@ -158,7 +153,9 @@ export class Session implements StreamListener {
   handleBatchEnd(): void {
     if (this.#isStopped) return;
     if (this.#rejection !== null && this.#state.seq >= this.#rejection.lastSeq) this.#applyRejection(this.#rejection);
-    else if (this.#downgradeDeadlineMillis !== null) this.#rejectViewerEdits(this.#downgradeDeadlineMillis);
+    else if (this.#hasOnlyUnsentViewerEdits() && this.stream.isConnected) {
+      this.#applyRejection({ code: "forbidden", message: `The token's role has changed to "viewer"` });
+    }
     this.sender.sendEdits();
     this.#listener.handleBatchEnd?.();
   }
@@ -190,7 +187,7 @@ export class Session implements StreamListener {
     state.originals.requestCheck();
     this.sender.stop();
     this.#headSeqAtOpen = opened.headSeq;
-    this.#setRole(opened.role);
+    this.#isViewer = opened.role === "viewer";
     this.#snapshot = opened.sendsSnapshot ? { opened, offset: opened.snapshotOffset } : null;
     if (opened.snapshotOffset === 0 && this.#download?.opened) this.#download = null;
     if (!opened.sendsSnapshot) this.#startStreaming(opened);
@@ -242,22 +239,12 @@ export class Session implements StreamListener {
   }
 
   #startSender(): void {
-    if (this.#rejection === null && this.#downgradeDeadlineMillis === null) this.sender.start(this.#headSeqAtOpen);
+    if (this.#rejection === null && !this.#hasOnlyUnsentViewerEdits()) this.sender.start(this.#headSeqAtOpen);
   }
 
-  #setRole(role: Role): void {
-    if (role === "viewer") this.#downgradeDeadlineMillis ??= performance.now() + DOWNGRADE_TIMEOUT_MILLIS;
-    else this.#downgradeDeadlineMillis = null;
-  }
-
-  /** A viewer cannot ask the owner about its pending edits, because the gateway would close the connection. */
-  #rejectViewerEdits(deadlineMillis: number): void {
-    const { pendingEdits, seq } = this.#state;
-    if (pendingEdits.length === 0 || !this.stream.isConnected || seq < this.#headSeqAtOpen) return;
-    const wasSent = pendingEdits[0]!.sendCount > 0;
-    if (wasSent && performance.now() < deadlineMillis) return;
-    const caveat = wasSent ? " (edits that were already sent may still be saved)" : "";
-    this.#applyRejection({ code: "forbidden", message: `The token's role has changed to "viewer"${caveat}` });
+  /** Only the owner can reject an edit that was sent, because another gateway may still forward it. */
+  #hasOnlyUnsentViewerEdits(): boolean {
+    return this.#isViewer && this.#state.pendingEdits[0]?.sendCount === 0;
   }
 
   #applyRejection({ code, message }: { code: string; message: string }): void {
@@ -266,8 +253,9 @@ export class Session implements StreamListener {
     const rejectedEdits = this.#state.getUnsavedEdits();
     for (const pendingEdit of this.#state.pendingEdits) pendingEdit.saved.reject(error);
     this.#state.replaceClientId();
-    // The sender stays stopped until the connection with the new client ID is open.
-    this.stream.reopen();
+    // An edit that is sent on the old connection would be logged under the old client ID.
+    this.disconnect();
+    this.stream.connect();
     this.#listener.handleRejection(error, rejectedEdits);
   }
 }

@@ -66,11 +66,7 @@ export class Stream implements ConnectionListener, ProbeHandler, RaceHandler {
 
   /** Starts opening a connection, unless that is in progress. The current connection serves until then. */
   connect(): void {
-    if (!this.#isLeaving || this.#race.attempts.length === 0) this.reopen();
-  }
-
-  /** Like `connect`, but abandons the attempts in progress, because an OPEN may be out of date. */
-  reopen(): void {
+    if (this.#isLeaving && this.#race.attempts.length > 0) return;
     this.#stopProbe();
     this.#startRace("reconnect");
   }

@@ -36,6 +36,7 @@ export class FakeConnection implements Socket {
   #upload = new ByteWriter();
   #expiresAtMillis = Infinity;
   #role = "editor";
+  #isResumed = false;
   #heartbeatTimer: ReturnType<typeof setInterval> | undefined;
 
   constructor(
@@ -161,6 +162,7 @@ export class FakeConnection implements Socket {
     this.user = (JSON.parse(token) as TokenClaims).user;
     this.clientId = reader.readString();
     const [generation, seq, resumeToken] = [reader.readVarint(), reader.readVarint(), reader.readString()];
+    this.#isResumed = seq > 0;
     const sendsSnapshot = seq === 0 || (reader.readBoolean() && this.cluster.prefersSnapshots);
     const fields = this.#acceptToken(token, new ByteWriter().writeString(this.user));
 
@@ -228,7 +230,8 @@ export class FakeConnection implements Socket {
     isContinuation,
     originalsBytes,
   }: ReturnType<typeof readSubmit>): void {
-    if (this.#role === "viewer") {
+    const isViewer = this.#role === "viewer";
+    if (isViewer && !this.#isResumed) {
       this.sendError("forbidden", false);
       return;
     }
@@ -238,11 +241,11 @@ export class FakeConnection implements Socket {
     if (originalsBytes > 0) submission.originals = encodedDelta.subarray(-originalsBytes);
     this.cluster.submissions.push(submission);
     if (this.cluster.ignoresSubmissions) return;
-    const outcome = this.cluster.log.submitEdit(submission);
+    const outcome = this.cluster.log.submitEdit(submission, isViewer);
     if (outcome.type === "resend") this.sendResend(attempt, outcome.lastSeq);
     if (outcome.type === "rejected") {
       const fields = new ByteWriter()
-        .writeString("document_frozen")
+        .writeString(isViewer ? "forbidden" : "document_frozen")
         .writeString("Fake rejection")
         .writeString(clientId);
       this.sendMessage(22, fields.writeVarint(outcome.lastClientSeq).writeVarint(outcome.lastSeq));

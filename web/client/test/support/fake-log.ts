@@ -47,7 +47,10 @@ export class FakeLog {
     return getDeltaText(this.getContent());
   }
 
-  submitEdit(submission: Submission): ClientRecord & { type: "logged" | "duplicate" | "resend" | "rejected" } {
+  submitEdit(
+    submission: Submission,
+    isForbidden = false,
+  ): ClientRecord & { type: "logged" | "duplicate" | "resend" | "rejected" } {
     const { user, clientId, clientSeq, baseSeq } = submission;
     const key = `${user} ${clientId}`;
     const client = this.#clients.get(key) ?? {
@@ -61,7 +64,7 @@ export class FakeLog {
     if (clientSeq <= client.lastClientSeq) return { ...client, type: "duplicate" };
     if (client.isClosed) return { ...client, type: "rejected" };
     if (clientSeq > client.lastClientSeq + 1 || baseSeq < client.bridgeBaseSeq) return { ...client, type: "resend" };
-    client.isClosed = this.shouldReject(submission);
+    client.isClosed = isForbidden || this.shouldReject(submission);
     if (client.isClosed) return { ...client, type: "rejected" };
 
     const tailStart = Math.max(baseSeq, client.lastSeq);

@@ -48,3 +48,44 @@ it.for([false, true])(
     expect(cluster.log.getText()).toBe(`AR${savedText}\n`);
   },
 );
+
+it("never saves an edit that it has rejected, although a paused gateway forwards it later", async () => {
+  const cluster = new FakeCluster("\n");
+  let role = "editor";
+  const document = await cluster.openDocument({ token: () => Promise.resolve(createToken({ user: "alice", role })) });
+  const paused = cluster.getConnection(document);
+  paused.holdsInput = paused.dropsOutput = true;
+  role = "viewer";
+  void document.submit(insertAt(0, "A"));
+  await advanceTime(20_000);
+  expect(document.getRejections()).toMatchObject([{ code: "forbidden", text: "A" }]);
+
+  paused.releaseInput();
+
+  expect(cluster.log.getText()).toBe("\n");
+});
+
+it("saves a key once if the role returns before the connection of the new client ID opens", async () => {
+  const cluster = new FakeCluster("\n");
+  let role = "editor";
+  const token = () => {
+    // Only the connection that has asked for this token gets through.
+    if (role === "viewer") cluster.isReachable = () => false;
+    return Promise.resolve(createToken({ user: "alice", role, expiresAtMillis: Date.now() + 10_000 }));
+  };
+  const document = await cluster.openDocument({ token });
+  document.disconnect();
+  void document.submit(insertAt(0, "A"));
+  role = "viewer";
+  document.reconnect();
+  await advanceTime(1000);
+  expect(document.getRejections()).toHaveLength(1);
+
+  role = "editor";
+  document.on("role", () => queueMicrotask(() => void document.submit(insertAt(0, "B"))));
+  await advanceTime(6000);
+  cluster.isReachable = () => true;
+  await advanceTime(10_000);
+
+  expect([document.status, cluster.log.getText()]).toEqual(["saved", "B\n"]);
+});

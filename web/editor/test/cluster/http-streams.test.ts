@@ -38,6 +38,21 @@ test.for(["own", "other"] as const)(
   },
 );
 
+test("the sixth tab on HTTP streams recovers its edits after a reload", async ({ scenario }) => {
+  await scenario.createDocument("\n");
+  const proxy = await OfficeProxy.start(scenario.cluster.gatewayUrls[0]!);
+  const profile = await scenario.createProfile();
+  for (let count = 1; count < CONNECTION_LIMIT; count++) await openWindowBehind(proxy, scenario, profile);
+  const closing = await openWindowBehind(proxy, scenario, profile);
+  await closing.page.evaluate(() => void (window.fetch = () => Promise.reject(new TypeError("offline"))));
+  await closing.textbox.click();
+  await closing.page.keyboard.type("Agreed");
+  await closing.waitForText("Agreed\n");
+  await closing.page.close();
+
+  await scenario.expectConvergence(await openWindowBehind(proxy, scenario, profile), "Agreed\n");
+});
+
 test("an HTTP stream passes a proxy that demands its login cookie", async ({ scenario }) => {
   await scenario.createDocument("\n");
   const proxy = await OfficeProxy.start(scenario.cluster.gatewayUrls[0]!);

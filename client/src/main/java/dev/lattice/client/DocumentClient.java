@@ -16,7 +16,6 @@ import java.net.URI;
 import java.util.Base64;
 import java.util.List;
 import java.util.Objects;
-import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -29,9 +28,6 @@ import org.jspecify.annotations.Nullable;
 public final class DocumentClient {
     static final String VIEWER_ROLE = "viewer";
     private static final long NOT_CATCHING_UP = Long.MAX_VALUE;
-
-    /** An edit that was sent before the role became viewer may be acknowledged for this long. It covers an owner failover. */
-    private static final long DOWNGRADE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
 
     private final ClientEnvironment environment;
     private final DocumentCopy copy;
@@ -49,7 +45,6 @@ public final class DocumentClient {
     private String role = "";
     private byte[] resumeToken = {};
     private long generation;
-    private long roleChangeNanos;
     private int featureLevel = FeatureLevel.INITIAL;
     private long catchUpSeq = NOT_CATCHING_UP;
 
@@ -208,7 +203,7 @@ public final class DocumentClient {
             return;
         }
         user = opened.user();
-        setRole(opened.role());
+        role = opened.role();
         featureLevel = opened.featureLevel();
         pendingEdits.handleOpened(featureLevel);
         presence.handleOpened(Feature.PRESENCE_LISTS.isEnabledAt(featureLevel));
@@ -231,35 +226,14 @@ public final class DocumentClient {
     }
 
     private void startSender(GatewayConnection connection, long headSeq) {
-        if (rejected == null && !role.equals(VIEWER_ROLE)) {
+        if (rejected == null && !hasOnlyUnsentViewerEdits()) {
             sender.start(connection, headSeq);
         }
     }
 
-    private void setRole(String newRole) {
-        if (!newRole.equals(role)) {
-            role = newRole;
-            roleChangeNanos = environment.loop().getNanoTime();
-        }
-    }
-
-    /** A viewer cannot ask the owner about its pending edits, because the gateway would close the connection. */
-    private void rejectViewerEdits() {
-        if (pendingEdits.isEmpty()
-                || connector.getActiveConnection() == null
-                || (catchUpSeq != NOT_CATCHING_UP && getSeq() < catchUpSeq)) {
-            return;
-        }
-        PendingEdits.Edit oldest = pendingEdits.get(0);
-        if (oldest.sendCount == 0 || environment.loop().getNanoTime() - roleChangeNanos >= DOWNGRADE_TIMEOUT_NANOS) {
-            rejected = new ServerMessage.Rejected(
-                    ErrorCode.FORBIDDEN.getWireName(),
-                    "The token's role has changed to viewer"
-                            + (oldest.sendCount == 0 ? "" : " (edits that were already sent may still be saved)"),
-                    clientId,
-                    oldest.clientSeq - 1,
-                    getSeq());
-        }
+    /** Only the owner can reject an edit that was sent, because another gateway may still forward it. */
+    private boolean hasOnlyUnsentViewerEdits() {
+        return role.equals(VIEWER_ROLE) && !pendingEdits.isEmpty() && pendingEdits.get(0).sendCount == 0;
     }
 
     private void handleSnapshotPart(GatewayConnection connection, ServerMessage.Snapshot part) {
@@ -324,7 +298,7 @@ public final class DocumentClient {
             sender.stop();
         } else if (message instanceof ServerMessage.TokenAccepted accepted
                 && !accepted.role().equals(role)) {
-            setRole(accepted.role());
+            role = accepted.role();
             sender.stop();
             if (!isAwaitingSnapshot()) {
                 startSender(connection, getSeq());
@@ -337,8 +311,13 @@ public final class DocumentClient {
 
     /** Runs once after a message, so that edits are sent with the newest base that the message gave. */
     private void finishInput() {
-        if (rejected == null && role.equals(VIEWER_ROLE)) {
-            rejectViewerEdits();
+        if (rejected == null && hasOnlyUnsentViewerEdits() && connector.getActiveConnection() != null) {
+            rejected = new ServerMessage.Rejected(
+                    ErrorCode.FORBIDDEN.getWireName(),
+                    "The token's role has changed to viewer",
+                    clientId,
+                    pendingEdits.get(0).clientSeq - 1,
+                    getSeq());
         }
         if (rejected != null && getSeq() >= rejected.lastSeq() && !isStopped()) {
             revertRejectedEdits(rejected);

@@ -29,7 +29,7 @@ class TokenChangeTest {
     }
 
     @Test
-    void viewerRoleRejectsOnlyTheEditsThatAreNotAcknowledgedInTime() {
+    void viewerHandsBackSentEditsOnlyAfterTheOwnerRejectsThem() {
         FakeSocket first = fixture.openDocument("\n");
         fixture.submit(Delta.insertAt(0, "A"));
         fixture.submit(Delta.insertAt(1, "B"));
@@ -40,12 +40,16 @@ class TokenChangeTest {
                 new ServerMessage.Failure("forbidden", "", false, 0));
         FakeSocket second = fixture.waitForOpenMessage();
         second.deliverMessages(fixture.createOpened(1, false));
-        fixture.advanceWithHeartbeats(4000);
+        fixture.advanceMillis(100);
         fixture.deliverEntries(fixture.createOwnEntry(1, Delta.insertAt(0, "A")));
-        fixture.advanceWithHeartbeats(8001);
+        assertThat(fixture.rejections).isEmpty();
+        second.deliverMessages(new ServerMessage.Rejected(
+                "forbidden", "", second.getOpenMessage().clientId(), 1, 2));
         fixture.waitForOpenMessage().deliverMessages(fixture.createOpened(2, false));
 
-        assertThat(second.getMessages(ClientMessage.Submit.class)).isEmpty();
+        assertThat(second.getMessages(ClientMessage.Submit.class))
+                .map(ClientMessage.Submit::clientSeq)
+                .contains(2L);
         assertThat(fixture.rejections).map(Rejection::edits).containsExactly(List.of(Delta.insertAt(1, "B")));
         assertThat(fixture.getText()).isEqualTo("A\n");
         assertThat(fixture.client.getStatus()).isEqualTo(ClientStatus.SAVED);

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lattice.gateway.auth.Role;
 import dev.lattice.gateway.auth.UserLimits;
+import dev.lattice.protocol.ErrorCode;
 import dev.lattice.protocol.Participant;
 import dev.lattice.protocol.client.ClientMessage;
 import dev.lattice.protocol.client.ServerMessage;
@@ -14,6 +15,7 @@ import dev.lattice.protocol.codec.ByteReader;
 import dev.lattice.protocol.codec.ByteWriter;
 import dev.lattice.protocol.codec.MalformedDataException;
 import dev.lattice.protocol.link.GatewayMessage;
+import dev.lattice.protocol.link.OwnerMessage;
 import java.time.Duration;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -85,6 +87,29 @@ class SessionRulesTest {
 
         assertThat(viewer.received.getErrorCode()).isEqualTo("forbidden");
         assertThat(fixture.getStoredText()).isEqualTo("hello\n");
+    }
+
+    @Test
+    void resentEditOfAViewerOnlyMakesTheOwnerCloseItsClient() {
+        FakeConnection viewer = fixture.startResume(
+                fixture.createToken("alice", DOCUMENT, Role.VIEWER, false, HOUR), fixture.openEditor("alice"));
+        fixture.first.editDelayNanos = HOUR.toNanos();
+        fixture.runMillis(50);
+
+        viewer.submitInsert(1, 0, "x");
+        fixture.runMillis(50);
+
+        GatewayMessage.Submit forwarded = selectByType(fixture.first.messages, GatewayMessage.Submit.class)
+                .get(0);
+        assertThat(forwarded.baseSeq()).isZero();
+        assertThat(forwarded.delta()).isEmpty();
+        fixture.first.publish(
+                DOCUMENT,
+                id -> new OwnerMessage.Rejected(
+                        id, forwarded.connectionId(), ErrorCode.MALFORMED_REQUEST, "", forwarded.clientId(), 0, 0));
+        fixture.runMillis(50);
+        assertThat(viewer.received.getLast(ServerMessage.Rejected.class).code()).isEqualTo("forbidden");
+        assertThat(viewer.closed).isFalse();
     }
 
     @Test

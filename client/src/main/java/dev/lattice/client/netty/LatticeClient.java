@@ -83,7 +83,7 @@ public final class LatticeClient implements AutoCloseable {
         try {
             String token = tokenSupplier.get();
             loop.execute(() -> callback.accept(token));
-        } catch (RuntimeException exception) {
+        } catch (Exception exception) {
             LOGGER.warn("The token supplier failed", exception);
             loop.execute(() -> callback.accept(null));
         }

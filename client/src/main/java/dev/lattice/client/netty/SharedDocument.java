@@ -168,7 +168,7 @@ public final class SharedDocument implements AutoCloseable {
                     throw error;
                 }
                 task.accept(future);
-            } catch (RuntimeException exception) {
+            } catch (Exception exception) {
                 future.completeExceptionally(exception);
             }
         });
@@ -269,7 +269,7 @@ public final class SharedDocument implements AutoCloseable {
         private void callListener(Runnable event) {
             try {
                 event.run();
-            } catch (RuntimeException exception) {
+            } catch (Exception exception) {
                 LOGGER.error("A document listener threw an exception", exception);
             }
         }

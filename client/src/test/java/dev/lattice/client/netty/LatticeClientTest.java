@@ -5,15 +5,18 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.lattice.client.ClientSettings;
 import dev.lattice.client.DocumentListener;
+import dev.lattice.client.ReceivedEntry;
 import dev.lattice.ot.Delta;
 import dev.lattice.ot.InvalidDeltaException;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
+import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.security.KeyStore;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import javax.net.ssl.KeyManagerFactory;
@@ -23,6 +26,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.platform.commons.util.ExceptionUtils;
 
 @Timeout(60)
 class LatticeClientTest {
@@ -92,6 +96,23 @@ class LatticeClientTest {
         gateway.handshakeRefusals.add("<h1>400 Bad Request</h1>");
 
         assertThat(appendText(document, EchoGateway.DISCONNECT_TEXT).get()).isEqualTo(2);
+    }
+
+    @Test
+    void checkedExceptionOfACallbackLeavesNoFutureIncomplete() throws Exception {
+        var listener = new DocumentListener() {
+            @Override
+            public void onEntry(ReceivedEntry entry) {
+                ExceptionUtils.throwAsUncheckedException(new IOException("Listener failure"));
+            }
+        };
+        SharedDocument document = client.openDocument("deal-42", listener).get();
+
+        assertThat(appendText(document, "x").get(30, TimeUnit.SECONDS)).isEqualTo(2);
+        CompletableFuture<Long> failed = document.edit(content -> {
+            throw ExceptionUtils.throwAsUncheckedException(new IOException("Edit failure"));
+        });
+        assertThatThrownBy(() -> failed.get(30, TimeUnit.SECONDS)).hasCauseInstanceOf(IOException.class);
     }
 
     @Test

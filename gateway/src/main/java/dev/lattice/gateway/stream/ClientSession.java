@@ -91,6 +91,8 @@ final class ClientSession extends TimerWheel.Task implements ConnectionListener,
     /** Null until the client sends its selection. */
     private @Nullable Participant participant;
 
+    private boolean resumed;
+    private boolean hasStoredName;
     private boolean moving;
     private int routeKey;
     private boolean lacksRoute;
@@ -275,6 +277,12 @@ final class ClientSession extends TimerWheel.Task implements ConnectionListener,
         }
     }
 
+    void handleRejected(OwnerMessage.Rejected rejected) {
+        if (editForwarder != null) {
+            editForwarder.handleRejected(rejected);
+        }
+    }
+
     void handleResend(OwnerMessage.Resend resend) {
         if (editForwarder != null) {
             editForwarder.handleResend(resend);
@@ -350,6 +358,7 @@ final class ClientSession extends TimerWheel.Task implements ConnectionListener,
         featureLevel =
                 Math.min(request.maxFeatureLevel(), context.clusterLevel().getLevel());
         openRequest = null;
+        resumed = request.generation() != 0;
         this.resumeToken = resumeToken;
         lastProgressNanos = context.loop().getNanoTime();
         var opened = new ServerMessage.Opened(
@@ -508,13 +517,17 @@ final class ClientSession extends TimerWheel.Task implements ConnectionListener,
     }
 
     private EditForwarder prepareForwarder(ClientMessage.Submit submit) {
-        getGrant().requireRole(documentId, Role.EDITOR);
+        // A viewer that resumes may have sent edits as an editor, and needs the owner's answer for them.
+        getGrant().requireRole(documentId, resumed ? Role.VIEWER : Role.EDITOR);
         if (submit.continuation() && !isEnabled(Feature.CONTINUATIONS)) {
             // An older owner would ignore the flag, and the copies would diverge.
             throw new MalformedDataException("a continuation is not permitted at featureLevel=" + featureLevel);
         }
-        if (editForwarder == null) {
+        if (!hasStoredName && getGrant().role() != Role.VIEWER) {
+            hasStoredName = true;
             AuthorNames.storeName(context.requests(), context.clusterLevel(), documentId, getGrant());
+        }
+        if (editForwarder == null) {
             editForwarder = new EditForwarder(
                     context,
                     this,

@@ -316,14 +316,10 @@ final class DocumentStream extends TimerWheel.Task implements SubscriptionListen
     @Override
     public void onRejected(OwnerMessage.Rejected rejected) {
         context.metrics().countRefusal(rejected.code());
-        sendToSession(
-                rejected.connectionId(),
-                new ServerMessage.Rejected(
-                        rejected.code().getWireName(),
-                        rejected.message(),
-                        rejected.clientId(),
-                        rejected.lastClientSeq(),
-                        rejected.lastSeq()));
+        ClientSession session = sessions.get(rejected.connectionId());
+        if (session != null) {
+            session.handleRejected(rejected);
+        }
     }
 
     @Override
@@ -386,13 +382,6 @@ final class DocumentStream extends TimerWheel.Task implements SubscriptionListen
         List<ClientSession> readySessions = List.copyOf(waitingSessions.keySet());
         waitingSessions.clear();
         readySessions.forEach(session -> hub.admit(() -> session.handleStreamLive(this)));
-    }
-
-    private void sendToSession(long connectionId, ServerMessage message) {
-        ClientSession session = sessions.get(connectionId);
-        if (session != null) {
-            session.sendControl(message.toBytes());
-        }
     }
 
     private void close() {

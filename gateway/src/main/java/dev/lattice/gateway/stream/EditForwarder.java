@@ -1,5 +1,6 @@
 package dev.lattice.gateway.stream;
 
+import dev.lattice.gateway.auth.Role;
 import dev.lattice.gateway.auth.UserQuotas;
 import dev.lattice.gateway.common.RefusalException;
 import dev.lattice.gateway.routing.AuthorNames;
@@ -54,6 +55,10 @@ final class EditForwarder {
 
     /** Stores {@code part}, reports the progress, and forwards the edit if {@code part} ends it. */
     void addPart(String documentId, ClientMessage.SubmitPart part, long nowNanos) {
+        if (isViewer()) {
+            forwardClosure(part.submit(), nowNanos);
+            return;
+        }
         requireValidSize(part.totalBytes(), part.submit().originalsBytes());
         UploadStore.Progress progress =
                 context.uploads().addPart(new UploadStore.Key(documentId, user, clientId), part, nowNanos);
@@ -73,7 +78,7 @@ final class EditForwarder {
             // The link loses an edit only before a RESET, so another copy would only delay other documents.
             forwardedUpload = new ForwardedUpload(
                     part.uploadId(), submit.clientSeq(), forwardedUpload.forwardedAttempt(), submit.attempt());
-        } else if (forwardEdit(submit.withDelta(delta), nowNanos)) {
+        } else if (tryForwardEdit(submit.withDelta(delta), nowNanos)) {
             forwardedUpload =
                     new ForwardedUpload(part.uploadId(), submit.clientSeq(), submit.attempt(), submit.attempt());
         }
@@ -90,13 +95,41 @@ final class EditForwarder {
                 new ServerMessage.Resend(attempt, resend.minBaseSeq(), resend.retryAfterMillis()).toBytes());
     }
 
+    void handleRejected(OwnerMessage.Rejected rejected) {
+        session.sendControl(new ServerMessage.Rejected(
+                        (isViewer() ? ErrorCode.FORBIDDEN : rejected.code()).getWireName(),
+                        isViewer() ? "The token's role has changed to viewer" : rejected.message(),
+                        rejected.clientId(),
+                        rejected.lastClientSeq(),
+                        rejected.lastSeq())
+                .toBytes());
+    }
+
     /** The owner or the link to it has changed, so forwarded edits may be lost. */
     void handleReset() {
         forwardedUpload = null;
     }
 
-    /** Returns false if the client must resend. Throws a {@link RefusalException} if {@code submit} is too large. */
-    boolean forwardEdit(ClientMessage.Submit submit, long nowNanos) {
+    /** Throws a {@link RefusalException} if {@code submit} is too large. */
+    void forwardEdit(ClientMessage.Submit submit, long nowNanos) {
+        if (isViewer()) {
+            forwardClosure(submit, nowNanos);
+        } else {
+            tryForwardEdit(submit, nowNanos);
+        }
+    }
+
+    /** For {@code baseSeq} 0 the owner closes the client, unless the log has that edit. No delayed copy applies afterwards. */
+    private void forwardClosure(ClientMessage.Submit submit, long nowNanos) {
+        tryForwardEdit(new ClientMessage.Submit(submit.clientSeq(), 0, submit.attempt(), new byte[0]), nowNanos);
+    }
+
+    private boolean isViewer() {
+        return session.getGrant().role() == Role.VIEWER;
+    }
+
+    /** Returns false if the client must resend. */
+    private boolean tryForwardEdit(ClientMessage.Submit submit, long nowNanos) {
         requireValidSize(submit.delta().length, submit.originalsBytes());
         if (submit.attempt() == refusedAttempt && nowNanos < refusedUntilNanos) {
             // These edits follow a refused one, so the owner could not accept them either.
