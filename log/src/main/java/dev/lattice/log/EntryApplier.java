@@ -44,7 +44,7 @@ public interface EntryApplier {
         return Arrays.copyOf(key, createKeyPrefix(0).length);
     }
 
-    /** Returns the prefixes of the partitions that {@code entry} may change. */
+    /** Returns the prefixes of the partitions that {@code entry} may change. Applying it reads only the first. */
     default List<byte[]> listChangedPartitions(int shard, LogEntry entry) {
         return List.of(createKeyPrefix(shard));
     }

@@ -16,6 +16,7 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Bad blocks that a copy meets, or that a store knows of at its start. */
 class DamagedReplicasTest {
@@ -74,6 +75,22 @@ class DamagedReplicasTest {
         nodes.get(0).getLog().reportCorruption(0);
 
         assertShardStaysServed();
+        assertThat(nodes.get(0).getLog().getHealth().unverifiedShards()).containsExactly(0);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A shard with a key that no replica can read is not copied",
+            withExceptions = AssertionError.class)
+    void emptyReplicaCopiesShardWhoseOtherReplicasStayDamaged() {
+        restartWithBadBlock(nodes.get(0), false);
+        restartWithBadBlock(nodes.get(1), false);
+        nodes.get(2).eraseDisk();
+        nodes.get(2).start();
+
+        cluster.runFor(Duration.ofSeconds(60));
+
+        assertThat(nodes.get(2).getLog().getCommitIndex(0)).isPositive();
     }
 
     private void assertShardStaysServed() {

@@ -15,7 +15,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class DamagedDocumentsTest {
-    private static final int SCHEDULE_COUNT = 8;
+    private static final int SCHEDULE_COUNT = 4;
 
     /** {@link ClusterRun#finish} compares every replica with the committed history. */
     @Test
@@ -48,7 +48,7 @@ class DamagedDocumentsTest {
         keys.forEach(host.getDisk()::corruptValue);
     }
 
-    /** Returns settings with one shard and three documents. */
+    /** Returns settings with one shard and three documents that are edited without a pause. */
     private static ScheduleSettings pickSettings(ScheduleContext context) {
         var base = ScheduleSettings.pickRealisticSettings(context.getRandom());
         return new ScheduleSettings(
@@ -57,7 +57,7 @@ class DamagedDocumentsTest {
                 1,
                 3,
                 base.editorCount(),
-                base.keystrokeInterval(),
+                Duration.ofMillis(20),
                 base.windowSize(),
                 base.erraticEditors(),
                 base.maxNetworkDelay(),

@@ -2,7 +2,7 @@ package dev.lattice.cli.backup;
 
 import dev.lattice.protocol.cluster.ClusterConfig;
 import dev.lattice.protocol.cluster.MetadataTable;
-import dev.lattice.protocol.cluster.Revocation;
+import dev.lattice.protocol.cluster.StoredRevocation;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -45,12 +45,18 @@ public final class BackupCommand implements Callable<Integer> {
                     readers.stream()
                             .flatMap(reader -> reader.describeLostSections().stream())
                             .toList());
-            List<Revocation> revocations = cluster.getAdmin().readTable(MetadataTable.REVOCATIONS).values().stream()
-                    .flatMap(bucket -> bucket.value().listRevocations().stream())
-                    .toList();
+            // The level may have risen during the backup.
+            int formatVersion =
+                    BackupManifest.getFormatVersion(cluster.readConfig().featureLevel());
+            List<StoredRevocation> revocations =
+                    cluster.getAdmin().readTable(MetadataTable.REVOCATIONS).values().stream()
+                            .flatMap(bucket -> bucket.value().revocations().stream())
+                            .map(stored -> formatVersion >= 3
+                                    ? stored
+                                    : StoredRevocation.fromRevocation(stored.toRevocation(), StoredRevocation.OPERATOR))
+                            .toList();
             var manifest = new BackupManifest(
-                    // The level may have risen during the backup.
-                    BackupManifest.getFormatVersion(cluster.readConfig().featureLevel()),
+                    formatVersion,
                     UUID.randomUUID().toString(),
                     config.clusterId(),
                     startedAt.toString(),

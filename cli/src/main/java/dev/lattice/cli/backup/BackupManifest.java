@@ -1,9 +1,10 @@
 package dev.lattice.cli.backup;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.lattice.protocol.FeatureLevel;
-import dev.lattice.protocol.cluster.Revocation;
+import dev.lattice.protocol.cluster.StoredRevocation;
 import dev.lattice.runtime.disk.FileOperations;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -20,6 +21,7 @@ import java.util.stream.Stream;
  *
  * @param formatVersion also gives the feature level that the stored values need; see {@link #getFormatVersion}
  * @param startedAt the backup holds every edit that was acknowledged before this time
+ * @param revocations with their requesters from format 3 on
  * @param shards the file of each shard, in order
  */
 record BackupManifest(
@@ -27,7 +29,7 @@ record BackupManifest(
         String backupId,
         long clusterId,
         String startedAt,
-        List<Revocation> revocations,
+        List<StoredRevocation> revocations,
         List<ShardFile.Summary> shards) {
     private static final int FORMAT_VERSION = getFormatVersion(FeatureLevel.HIGHEST);
 
@@ -35,7 +37,14 @@ record BackupManifest(
     private static final String TEMPORARY_FILE_NAME = FILE_NAME + ".tmp";
     private static final String CHECKSUM_FILE_NAME = "manifest.sha256";
     private static final String OMISSIONS_FILE_NAME = "omitted.txt";
-    private static final ObjectMapper JSON = new ObjectMapper();
+    private static final ObjectMapper JSON =
+            new ObjectMapper().addMixIn(StoredRevocation.class, RevocationFormat.class);
+
+    /** Release 0.3.0 refuses a manifest with an unknown property. */
+    interface RevocationFormat {
+        @JsonInclude(JsonInclude.Include.NON_EMPTY)
+        String requester();
+    }
 
     /** Format 1 holds values up to feature level 2, format 2 up to level 3, and each later level has its own format. */
     static int getFormatVersion(int featureLevel) {

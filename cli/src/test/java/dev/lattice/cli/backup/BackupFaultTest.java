@@ -10,6 +10,7 @@ import dev.lattice.log.EntryApplier;
 import dev.lattice.log.rocksdb.RocksDbStore;
 import dev.lattice.protocol.cluster.MetadataTable;
 import dev.lattice.protocol.cluster.RestoreRecord;
+import dev.lattice.protocol.cluster.StoredRevocation;
 import dev.lattice.protocol.codec.ByteWriter;
 import dev.lattice.runtime.storage.WriteBatch;
 import java.nio.ByteBuffer;
@@ -101,6 +102,25 @@ class BackupFaultTest {
     }
 
     @Test
+    void restoredRevocationStaysInQuotaOfItsRequester() throws Exception {
+        var revocation = new StoredRevocation("alice", "contract", 1, "bob");
+        String backup = directory.resolve("backup").toString();
+        try (var source = new TestCluster(directory.resolve("source"), 1, 1);
+                var admin = connectAdmin(source)) {
+            admin.storeRevocation(revocation);
+            source.runAdmin("backup", backup).assertSuccess("Backed up 0 documents");
+        }
+        try (var target = new TestCluster(directory.resolve("target"), 1, 1);
+                var admin = connectAdmin(target)) {
+            target.runAdmin("restore", backup).assertSuccess("Restored 0 documents");
+
+            assertThat(admin.readTable(MetadataTable.REVOCATIONS).values())
+                    .flatMap(bucket -> bucket.value().revocations())
+                    .containsExactly(revocation);
+        }
+    }
+
+    @Test
     void restoreWritesOtherDocumentsAndFailsForIdThatWasTaken() throws Exception {
         String backup = directory.resolve("backup").toString();
         try (var source = new TestCluster(directory.resolve("source"), 1, 1)) {
@@ -109,8 +129,7 @@ class BackupFaultTest {
             source.runAdmin("backup", backup).assertSuccess("Backed up 2 documents");
         }
         try (var target = new TestCluster(directory.resolve("target"), 1, 1);
-                var admin = new ClusterAdmin(Ensemble.parse(
-                        "127.0.0.1:" + (target.getCluster().getSpec().basePort() + 80), null))) {
+                var admin = connectAdmin(target)) {
             // What a restore leaves if it is interrupted before its first document.
             admin.putRecord(
                     MetadataTable.RESTORES,
@@ -180,5 +199,10 @@ class BackupFaultTest {
             Thread.sleep(100);
         }
         throw new AssertionError("No table file in " + storeDirectory + " holds the text");
+    }
+
+    private static ClusterAdmin connectAdmin(TestCluster cluster) {
+        return new ClusterAdmin(
+                Ensemble.parse("127.0.0.1:" + (cluster.getCluster().getSpec().basePort() + 80), null));
     }
 }

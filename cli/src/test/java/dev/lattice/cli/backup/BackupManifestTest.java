@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.lattice.protocol.FeatureLevel;
 import dev.lattice.protocol.cluster.Revocation;
+import dev.lattice.protocol.cluster.StoredRevocation;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -18,7 +19,7 @@ class BackupManifestTest {
             "backup",
             1,
             "2027-01-07T00:00:00Z",
-            List.of(new Revocation("former", Revocation.ALL_DOCUMENTS, 1)),
+            List.of(new StoredRevocation("former", Revocation.ALL_DOCUMENTS, 1, StoredRevocation.OPERATOR)),
             List.of());
 
     @TempDir
@@ -42,5 +43,15 @@ class BackupManifestTest {
         Files.writeString(file, Files.readString(file).replace("former", "farmer"));
 
         assertThatThrownBy(() -> BackupManifest.readManifest(directory)).hasMessageContaining("is damaged");
+    }
+
+    @Test
+    void omitsRequesterOfOperatorsRevocation() throws IOException {
+        MANIFEST.writeManifest(directory);
+
+        assertThat(directory.resolve("manifest.json"))
+                .content()
+                .contains("issuedBeforeMillis")
+                .doesNotContain("requester");
     }
 }

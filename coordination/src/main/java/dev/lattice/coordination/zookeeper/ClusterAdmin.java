@@ -172,8 +172,13 @@ public final class ClusterAdmin implements AutoCloseable {
 
     /** Stores {@code revocation}, from where the sequencers relay it to every gateway. */
     public void storeRevocation(Revocation revocation) {
-        Optional<Failure> failure = blockingStore.awaitCallback(callback -> new RevocationWriter(loop, store)
-                .storeRevocation(StoredRevocation.fromRevocation(revocation, StoredRevocation.OPERATOR), callback));
+        storeRevocation(StoredRevocation.fromRevocation(revocation, StoredRevocation.OPERATOR));
+    }
+
+    /** Stores {@code revocation} within the quota of its requester. */
+    public void storeRevocation(StoredRevocation revocation) {
+        Optional<Failure> failure = blockingStore.awaitCallback(
+                callback -> new RevocationWriter(loop, store).storeRevocation(revocation, callback));
         failure.ifPresent(cause -> {
             throw new AdminException(cause.message());
         });

@@ -56,7 +56,8 @@ final class Shard {
     }
 
     boolean isUnverifiedMember() {
-        return Quorum.isMember(getRecord(), services.context().getNodeId()) && !replica.isIntact();
+        return Quorum.isMember(getRecord(), services.context().getNodeId())
+                && (!replica.isIntact() || replica.isDamageTolerated());
     }
 
     /** Returns whether this node is a member that is behind the owner, or cut off from it or from every quorum. */

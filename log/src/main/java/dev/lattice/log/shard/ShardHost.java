@@ -192,6 +192,7 @@ public final class ShardHost {
     public void reportCorruption(int shard) {
         Replica replica = storage.getReplica(shard);
         long resetCount = replica.getResetCount();
+        repairs.expediteRepair(shard);
         context.getLoop().execute(() -> {
             ShardRecord record = services.directory().getRecord(shard);
             if (closed || replica.getResetCount() != resetCount || replica.isDamageTolerated()) {

@@ -1,6 +1,7 @@
 package dev.lattice.log.transfer;
 
 import dev.lattice.log.EntryApplier;
+import dev.lattice.log.LogEntry;
 import dev.lattice.log.NodeContext;
 import dev.lattice.log.storage.EntryBatch;
 import dev.lattice.log.storage.LogPosition;
@@ -9,19 +10,22 @@ import dev.lattice.log.storage.PartitionReader;
 import dev.lattice.log.storage.PartitionReader.KeyRange;
 import dev.lattice.log.storage.Replica;
 import dev.lattice.log.storage.StoreFormat;
+import dev.lattice.runtime.storage.KeyValueReader;
 import dev.lattice.runtime.storage.KeyValueReader.KeyValue;
 import dev.lattice.runtime.storage.KeyValueStore;
 import dev.lattice.runtime.storage.WriteBatch;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.NavigableMap;
-import java.util.NavigableSet;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Replaces the partitions in a key range with those that one peer can read, each in one atomic write. The peer's snapshot
- * must be at a position that this replica has applied, and a partition that a later entry has changed is skipped.
+ * must be at a position that this replica has applied, and the retained entries after it are applied to each partition again.
  */
 final class RangeRepair {
     /** A partition is buffered until it is complete. */
@@ -39,11 +43,11 @@ final class RangeRepair {
 
     // The event loop and the apply thread use the following fields in turns.
     private final NavigableMap<byte[], byte[]> bufferedValues = new TreeMap<>(Arrays::compareUnsigned);
-    private final NavigableSet<byte[]> changedPartitions = new TreeSet<>(Arrays::compareUnsigned);
+    private final NavigableMap<byte[], List<LogEntry>> laterEntries = new TreeMap<>(Arrays::compareUnsigned);
     private byte[] bufferStartKey;
     private long snapshotId;
 
-    /** {@link #changedPartitions} covers the entries after the snapshot through this position. */
+    /** {@link #laterEntries} has, by partition, the entries after the snapshot through this position. */
     private LogPosition checkedPosition = LogPosition.START;
 
     RangeRepair(
@@ -119,21 +123,53 @@ final class RangeRepair {
 
     /** Writes the partitions that {@code page} completes. Runs on the apply thread. */
     private boolean writePartitions(KeyValueStore store, TransferResponse.RangePage page) {
-        if (!collectChangedPartitions(store)) {
+        if (!collectLaterEntries(store)) {
             return false;
         }
         byte[] completeEndKey = PartitionReader.getPartitionStart(applier, page.readEndKey());
         var batch = new WriteBatch();
         byte[] startKey = bufferStartKey;
-        for (byte[] prefix : changedPartitions.subSet(bufferStartKey, completeEndKey)) {
-            replaceRange(batch, startKey, prefix);
-            startKey = PartitionReader.getPartitionEnd(applier, prefix);
+        var replay = new WriteBatch();
+        for (var partition : laterEntries.subMap(bufferStartKey, completeEndKey).entrySet()) {
+            if (!tryReplayEntries(partition.getKey(), partition.getValue(), replay)) {
+                replaceRange(batch, startKey, partition.getKey());
+                startKey = PartitionReader.getPartitionEnd(applier, partition.getKey());
+            }
         }
         replaceRange(batch, startKey, completeEndKey);
+        batch.getMutations().addAll(replay.getMutations());
         store.write(batch, page.chunk().last());
         bufferStartKey = Arrays.equals(page.readEndKey(), page.nextKey()) ? completeEndKey : page.nextKey();
         bufferedValues.headMap(bufferStartKey).clear();
+        laterEntries.headMap(bufferStartKey).clear();
         return true;
+    }
+
+    /** Adds the effects of {@code entries} on one buffered partition. Returns false if they depend on another partition. */
+    private boolean tryReplayEntries(byte[] prefix, List<LogEntry> entries, WriteBatch batch) {
+        int shard = replica.getShard();
+        if (!entries.stream()
+                .allMatch(entry -> Arrays.equals(
+                        prefix, applier.listChangedPartitions(shard, entry).get(0)))) {
+            return false;
+        }
+        var effects = new WriteBatch();
+        var values = new MapReader(
+                new TreeMap<>(bufferedValues.subMap(prefix, PartitionReader.getPartitionEnd(applier, prefix))));
+        applier.applyEntries(shard, entries, values, effects);
+        effects.getMutations().stream()
+                .filter(mutation -> Arrays.equals(prefix, applier.getPartitionPrefix(getFirstKey(mutation))))
+                .forEach(batch.getMutations()::add);
+        return true;
+    }
+
+    private static byte[] getFirstKey(WriteBatch.Mutation mutation) {
+        if (mutation instanceof WriteBatch.Put put) {
+            return put.key();
+        }
+        return mutation instanceof WriteBatch.Delete delete
+                ? delete.key()
+                : ((WriteBatch.DeleteRange) mutation).startKey();
     }
 
     private void replaceRange(WriteBatch batch, byte[] startKey, byte[] rangeEndKey) {
@@ -144,7 +180,7 @@ final class RangeRepair {
     }
 
     /** Returns false unless retained entries lead from the snapshot's position to this store's. */
-    private boolean collectChangedPartitions(KeyValueStore store) {
+    private boolean collectLaterEntries(KeyValueStore store) {
         int shard = replica.getShard();
         LogPosition appliedPosition = StoreFormat.readAppliedPosition(store, shard);
         while (checkedPosition.index() < appliedPosition.index()) {
@@ -153,10 +189,40 @@ final class RangeRepair {
             if (entries == null || !entries.previous().equals(checkedPosition)) {
                 return false;
             }
-            entries.getUserEntries()
-                    .forEach(entry -> changedPartitions.addAll(applier.listChangedPartitions(shard, entry)));
+            for (LogEntry entry : entries.getUserEntries()) {
+                for (byte[] prefix : applier.listChangedPartitions(shard, entry)) {
+                    if (Arrays.compareUnsigned(bufferStartKey, prefix) <= 0
+                            && Arrays.compareUnsigned(prefix, endKey) < 0) {
+                        laterEntries
+                                .computeIfAbsent(prefix, key -> new ArrayList<>())
+                                .add(entry);
+                    }
+                }
+            }
             checkedPosition = entries.getLastPosition();
         }
         return checkedPosition.equals(appliedPosition);
+    }
+
+    private record MapReader(NavigableMap<byte[], byte[]> values) implements KeyValueReader {
+        @Override
+        public byte @Nullable [] get(byte[] key) {
+            return values.get(key);
+        }
+
+        @Override
+        public void scanRange(byte[] startKey, byte[] endKey, Predicate<KeyValue> visitor) {
+            for (var value : values.subMap(startKey, endKey).entrySet()) {
+                if (!visitor.test(new KeyValue(value.getKey(), value.getValue()))) {
+                    return;
+                }
+            }
+        }
+
+        @Override
+        public @Nullable KeyValue findLast(byte[] startKey, byte[] endKey) {
+            var last = values.subMap(startKey, true, endKey, false).lastEntry();
+            return last == null ? null : new KeyValue(last.getKey(), last.getValue());
+        }
     }
 }

@@ -83,6 +83,11 @@ public final class ReplicaRepairs {
         }
     }
 
+    /** Shortens the delay before the next pass, because a reader has met the damage. */
+    public void expediteRepair(int shard) {
+        passCounts[shard] = Math.min(passCounts[shard], 2);
+    }
+
     public void close() {
         isClosed = true;
     }
