@@ -39,7 +39,7 @@ export class GatewaySelector {
   #returnFailureCount = 0;
   #redirectCount = 0;
   #lostComparisonCount = 0;
-  #lastLossMillis = 0;
+  #hasReturnedSinceLoss = false;
 
   constructor(gatewayUrls: readonly string[], documentId: string) {
     this.#getStreamUrl = (url) => `${url.replace(/^http/, "ws").replace(/\/$/, "")}/v1/documents/${documentId}/stream`;
@@ -64,7 +64,10 @@ export class GatewaySelector {
    * order. Each gateway is tried once before any is repeated.
    */
   selectUrl(reason: Reason, pendingUrls: readonly string[], isConnected: boolean): string | undefined {
-    if (reason === "return") return pendingUrls.length === 0 ? this.#preferredUrl : undefined;
+    if (reason === "return") {
+      this.#hasReturnedSinceLoss = true;
+      return pendingUrls.length === 0 ? this.#preferredUrl : undefined;
+    }
     let avoidedUrls = [...new Set([...this.#triedUrls, this.#currentUrl])];
     let url = reason === "reconnect" ? this.#currentUrl : this.#findBestUrl(avoidedUrls);
     if (url === undefined) {
@@ -111,12 +114,11 @@ export class GatewaySelector {
     return followsRoute && this.#redirectUrl !== undefined && ++this.#redirectCount <= MAX_REDIRECT_COUNT;
   }
 
-  /** Losses within one return delay count once: a fault of both gateways sent the client back, not its timer. */
-  handleLostComparison(nowMillis: number): void {
-    if (!this.isAtPreferredUrl) return;
-    if (this.#lostComparisonCount === 0 || nowMillis - this.#lastLossMillis >= MIN_RETURN_DELAY_MILLIS) {
+  /** A further loss counts only after an attempt to return. Otherwise a fault of the other gateway sent the client back. */
+  handleLostComparison(): void {
+    if (this.isAtPreferredUrl && (this.#lostComparisonCount === 0 || this.#hasReturnedSinceLoss)) {
       this.#lostComparisonCount++;
-      this.#lastLossMillis = nowMillis;
+      this.#hasReturnedSinceLoss = false;
     }
   }
 

@@ -109,7 +109,7 @@ export class Stream implements ConnectionListener, ProbeHandler, RaceHandler {
   }
 
   handleFasterGateway(): void {
-    this.#selector.handleLostComparison(performance.now());
+    this.#selector.handleLostComparison();
     this.#requireConnection("leave", 0);
   }
 

@@ -62,8 +62,9 @@ describe("routes", () => {
   it("returns later each time that the preferred gateway loses a comparison again", () => {
     const selector = createSelector();
     for (const minDelayMillis of [30_000, 60_000, 120_000]) {
-      selector.handleLostComparison(minDelayMillis);
-      selector.handleLostComparison(minDelayMillis + 5000);
+      selector.selectUrl("return", [], true);
+      selector.handleLostComparison();
+      selector.handleLostComparison();
       expect(Math.floor(selector.drawReturnDelayMillis() / minDelayMillis)).toBe(1);
     }
   });

@@ -234,7 +234,7 @@ final class GatewayConnector implements ConnectionRace.Handler, GatewayProbe.Han
 
     @Override
     public void onFasterGateway() {
-        selector.handleLostComparison(loop.getNanoTime());
+        selector.handleLostComparison();
         requireConnection(Reason.LEAVE, 0);
     }
 

@@ -65,7 +65,7 @@ final class GatewaySelector {
     private int returnFailureCount;
     private int redirectCount;
     private int lostComparisonCount;
-    private long lastLossNanos;
+    private boolean hasReturnedSinceLoss;
 
     /** The attempts since the last stable connection. */
     private int attemptCount;
@@ -108,6 +108,7 @@ final class GatewaySelector {
     @Nullable
     URI selectUrl(Reason reason, List<URI> pendingUrls, boolean isConnected, RandomGenerator random) {
         if (reason == Reason.RETURN) {
+            hasReturnedSinceLoss = true;
             return pendingUrls.isEmpty() ? preferredUrl : null;
         }
         var avoidedUrls = new HashSet<>(triedUrls);
@@ -176,11 +177,11 @@ final class GatewaySelector {
         return followsRoute && routeRedirects && ++redirectCount <= MAX_REDIRECT_COUNT;
     }
 
-    /** Losses within one return delay count once: a fault of both gateways sent the client back, not its timer. */
-    void handleLostComparison(long nowNanos) {
-        if (isAtPreferredUrl() && (lostComparisonCount == 0 || nowNanos - lastLossNanos >= MIN_RETURN_DELAY_NANOS)) {
+    /** A further loss counts only after an attempt to return. Otherwise a fault of the other gateway sent the client back. */
+    void handleLostComparison() {
+        if (isAtPreferredUrl() && (lostComparisonCount == 0 || hasReturnedSinceLoss)) {
             lostComparisonCount++;
-            lastLossNanos = nowNanos;
+            hasReturnedSinceLoss = false;
         }
     }
 

@@ -67,8 +67,9 @@ class GatewaySelectorTest {
     @Test
     void returnsLaterEachTimeThatPreferredGatewayLosesComparisonAgain() {
         for (long minSeconds : List.of(30, 60, 120)) {
-            selector.handleLostComparison(Duration.ofSeconds(minSeconds).toNanos());
-            selector.handleLostComparison(Duration.ofSeconds(minSeconds + 5).toNanos());
+            selectUrl(Reason.RETURN);
+            selector.handleLostComparison();
+            selector.handleLostComparison();
             assertThat(Duration.ofNanos(selector.drawReturnDelayNanos(new SplittableRandom(1))))
                     .isBetween(Duration.ofSeconds(minSeconds), Duration.ofSeconds(2 * minSeconds));
         }
