@@ -57,11 +57,20 @@ final class SequencerDisk {
             salvageStore(replicaDirectory);
             Files.createDirectory(damagedDirectory);
             // A manual repair of the store needs the journal's entries, which the next checkpoints discard.
-            FileOperations.copyTree(
-                    replicaDirectory.resolve(JOURNAL_DIRECTORY), damagedDirectory.resolve(JOURNAL_DIRECTORY));
+            linkSegments(replicaDirectory.resolve(JOURNAL_DIRECTORY), damagedDirectory.resolve(JOURNAL_DIRECTORY));
             Files.move(replicaDirectory.resolve(STORE_DIRECTORY), damagedDirectory.resolve(STORE_DIRECTORY));
             installSalvagedStore(replicaDirectory);
             return new SequencerDisk(replicaDirectory);
+        }
+    }
+
+    /** A hard link needs no space, and the journal overwrites none of its records. */
+    private static void linkSegments(Path journalDirectory, Path targetDirectory) throws IOException {
+        Files.createDirectory(targetDirectory);
+        try (var segments = Files.newDirectoryStream(Files.createDirectories(journalDirectory))) {
+            for (Path segment : segments) {
+                Files.createLink(targetDirectory.resolve(segment.getFileName()), segment);
+            }
         }
     }
 

@@ -7,9 +7,14 @@ import dev.lattice.log.disk.SegmentJournal;
 import dev.lattice.runtime.disk.FileOperations;
 import dev.lattice.runtime.storage.WriteBatch;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.SplittableRandom;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
@@ -79,6 +84,41 @@ class SequencerDiskTest {
         closeDisk(disk);
 
         assertThat(value).containsExactly(2);
+    }
+
+    @Test
+    void salvageNeedsNoMoreSpaceThanTheStoreTakes() throws IOException {
+        SequencerDisk disk = SequencerDisk.open(directory);
+        var random = new SplittableRandom(1);
+        for (int shard = 0; shard < 100; shard++) {
+            byte[] text = random.ints(10_000, 0, 2000)
+                    .mapToObj(word -> "word" + word)
+                    .collect(Collectors.joining(" "))
+                    .getBytes(StandardCharsets.UTF_8);
+            disk.journal.appendRecord(shard + 1, text);
+            disk.store.write(new WriteBatch().put(EntryApplier.createKeyPrefix(shard), text), false);
+        }
+        disk.store.compactRange(EntryApplier.createKeyPrefix(0), EntryApplier.createKeyPrefix(100));
+        closeDisk(disk);
+        Files.writeString(directory.resolve("replicas/store/DAMAGED"), "");
+        long storeBytes = measureBytes(directory.resolve("replicas/store"));
+        long initialBytes = measureBytes(directory);
+
+        closeDisk(SequencerDisk.open(directory));
+
+        assertThat(measureBytes(directory) - initialBytes).isBetween(storeBytes / 2, storeBytes * 11 / 10);
+    }
+
+    /** Counts a file with several hard links once. */
+    private static long measureBytes(Path root) throws IOException {
+        var sizesByFile = new HashMap<Object, Long>();
+        try (var paths = Files.walk(root)) {
+            for (Path path : paths.toList()) {
+                var attributes = Files.readAttributes(path, BasicFileAttributes.class);
+                sizesByFile.put(attributes.fileKey(), attributes.size());
+            }
+        }
+        return sizesByFile.values().stream().mapToLong(Long::longValue).sum();
     }
 
     private static void closeDisk(SequencerDisk disk) {

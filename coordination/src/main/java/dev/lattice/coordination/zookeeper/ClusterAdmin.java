@@ -2,13 +2,8 @@ package dev.lattice.coordination.zookeeper;
 
 import dev.lattice.coordination.ClusterCreator;
 import dev.lattice.coordination.ClusterView;
-import dev.lattice.coordination.NodeView;
 import dev.lattice.protocol.cluster.ClusterConfig;
 import dev.lattice.protocol.cluster.MetadataTable;
-import dev.lattice.protocol.cluster.NodeIntent;
-import dev.lattice.protocol.cluster.NodeIntent.Action;
-import dev.lattice.protocol.cluster.NodeRecord;
-import dev.lattice.protocol.cluster.NodeStatus;
 import dev.lattice.protocol.cluster.Revocation;
 import dev.lattice.protocol.cluster.ShardRecord;
 import dev.lattice.protocol.cluster.StoredRevocation;
@@ -103,28 +98,7 @@ public final class ClusterAdmin implements AutoCloseable {
     /** Returns the cluster's state. It waits for each sequencer's next status, which shows that the node is alive. */
     public ClusterView observeCluster() {
         readConfig();
-        Map<String, Versioned<NodeIntent>> intents = readTable(MetadataTable.INTENTS);
-        Map<String, Versioned<NodeStatus>> initialStatuses = readTable(MetadataTable.STATUSES);
-        Map<String, Versioned<NodeRecord>> nodes = readTable(MetadataTable.NODES);
-        var deadline = new Deadline(NodeView.SILENCE_TIMEOUT);
-        while (true) {
-            deadline.pauseBriefly();
-            Map<String, Versioned<NodeStatus>> statuses = readTable(MetadataTable.STATUSES);
-            List<NodeView> views = nodes.values().stream()
-                    .map(Versioned::value)
-                    .map(node -> NodeView.fromRecords(
-                            node,
-                            statuses.get(node.nodeId()),
-                            intents.get(node.nodeId()),
-                            Objects.equals(statuses.get(node.nodeId()), initialStatuses.get(node.nodeId()))
-                                    ? NodeView.Liveness.SILENT
-                                    : NodeView.Liveness.STABLE))
-                    .toList();
-            if (deadline.hasPassed()
-                    || views.stream().allMatch(node -> node.isLive() || node.action() == Action.REMOVE)) {
-                return ClusterView.fromRecords(views, readTable(MetadataTable.SHARDS), readTable(MetadataTable.PLANS));
-            }
-        }
+        return ClusterObserver.observeCluster(this::readTable);
     }
 
     /** Writes a record whatever its current value. */

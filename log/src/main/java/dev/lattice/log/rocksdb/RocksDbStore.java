@@ -10,6 +10,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Objects;
+import java.util.function.UnaryOperator;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
 import org.rocksdb.CompactRangeOptions;
@@ -63,6 +64,18 @@ public final class RocksDbStore extends RocksDbReader implements KeyValueStore, 
 
     /** Opens the store in {@code directory}, creating it if there is none. */
     public static RocksDbStore open(Path directory) {
+        return open(directory, options -> options);
+    }
+
+    /** Like {@link #open}, and compresses every new table file as much as those of the last level. */
+    static RocksDbStore openCompact(Path directory) {
+        return open(
+                directory,
+                options -> options.setCompressionType(options.bottommostCompressionType())
+                        .setCompressionOptions(options.bottommostCompressionOptions()));
+    }
+
+    private static RocksDbStore open(Path directory, UnaryOperator<Options> adjustOptions) {
         if (Files.exists(directory.resolve(DAMAGE_MARKER_FILE))) {
             throw new StorageException("A compaction found a damaged file in directory=" + directory, true, null);
         }
@@ -74,7 +87,7 @@ public final class RocksDbStore extends RocksDbReader implements KeyValueStore, 
                             Objects.requireNonNull(directory.toAbsolutePath().getParent())
                                     .toString());
             ManifestRepair.repairCurrentFile(directory);
-            Options options = createOptions();
+            Options options = adjustOptions.apply(createOptions());
             return new RocksDbStore(directory, openDatabase(options, directory), options);
         } catch (RocksDBException exception) {
             throw translateException("open of " + directory, exception);

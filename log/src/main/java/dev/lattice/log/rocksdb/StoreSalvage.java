@@ -12,7 +12,9 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Collectors;
 
 /**
  * Copies every readable value of a damaged store into a new one, and records the rest as {@link LostRanges}. A bad block
@@ -35,18 +37,24 @@ public final class StoreSalvage {
 
     /** Leaves {@code sourceDirectory} unchanged. Reports corruption if the store there cannot be opened at all. */
     public static void copyReadableValues(Path sourceDirectory, Path targetDirectory) {
-        try (var target = RocksDbStore.open(targetDirectory);
+        try (var target = RocksDbStore.openCompact(targetDirectory);
                 var source = RocksDbStore.openDamaged(sourceDirectory)) {
             new StoreSalvage(source, target).copyStore();
         }
     }
 
     private void copyStore() {
-        // A point read skips the files whose Bloom filters lack the key, so it fails less often than a scan.
-        StoreFormat.listPositionAndCursorKeys().forEach(this::copyKey);
-        lostRanges.addAll(copyKeys(EntryApplier.STATE_KEY_TAG));
-        for (int tag : StoreFormat.OPTIONAL_KEY_TAGS) {
-            copyKeys(tag);
+        // In key order, the table files do not overlap, so no compaction needs space to rewrite them.
+        Map<Integer, List<byte[]>> pointKeysByTag =
+                StoreFormat.listPositionAndCursorKeys().stream().collect(Collectors.groupingBy(key -> (int) key[0]));
+        for (int tag = 0; tag <= Byte.MAX_VALUE; tag++) {
+            // A point read skips the files whose Bloom filters lack the key, so it fails less often than a scan.
+            pointKeysByTag.getOrDefault(tag, List.of()).forEach(this::copyKey);
+            if (tag == EntryApplier.STATE_KEY_TAG) {
+                lostRanges.addAll(copyKeys(tag));
+            } else if (StoreFormat.OPTIONAL_KEY_TAGS.contains(tag)) {
+                copyKeys(tag);
+            }
         }
         lostRanges.sort(Comparator.comparing(Range::startKey, Arrays::compareUnsigned));
         target.write(batch.put(LostRanges.KEY, new LostRanges(lostRanges).encode()), true);
