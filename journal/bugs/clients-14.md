@@ -4,8 +4,8 @@ A model tester found it in release 0.3.0. It needed 180 s, and the gateway ends 
 
 **Cause.** The SDK started again, and added the time of each discarded attempt to its deadline.
 
-**Fix.** An attempt that reaches that limit ends the call with an error that names it, and failed attempts extend the deadline by at most 120 s together.
+**Fix.** Each 3 kB of a body or a response extend the gateway's deadline by 1 s, to at most 120 s ahead. An expired token's body extends nothing, so it cannot write much later. In the SDK, failed attempts extend the timeout by at most 120 s together.
 
-**Test.** `web/client/test/unit/slow-transfers.test.ts`.
+**First attempt.** The SDK only failed at the gateway's limit, so the export still could not finish.
 
-**Limit.** Such an export still cannot finish on that link.
+**Tests.** `SlowTransferTest` and `web/client/test/unit/slow-transfers.test.ts`.

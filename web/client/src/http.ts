@@ -14,8 +14,8 @@ const ATTEMPT_TIMEOUT_MILLIS = 12_000;
 const PROBE_INTERVAL_MILLIS = 2000;
 /** The slowest supported link. */
 const MIN_BYTES_PER_MILLISECOND = 3;
-/** A gateway ends a request whose transfer takes longer. */
-const MAX_TRANSFER_MILLIS = 120_000;
+/** The transfers of failed attempts extend the client's timeout by at most this. */
+const MAX_TIMEOUT_EXTENSION_MILLIS = 120_000;
 const UNKNOWN_OUTCOME_MESSAGE = "An earlier attempt may have taken effect, and the last one was refused";
 
 /** `fetch` reports no progress of an upload. For `maxMillis`, an answer from `probeUrl` counts as progress instead. */
@@ -46,8 +46,8 @@ export async function sendRequest(
   let deadlineMillis = performance.now() + settings.timeoutMillis;
   const isIdempotent = idempotent ?? IDEMPOTENT_METHODS.includes(method.toUpperCase());
   const json = body === undefined ? undefined : new TextEncoder().encode(JSON.stringify(body));
-  const uploadMillis = Math.min((json?.length ?? 0) / MIN_BYTES_PER_MILLISECOND, MAX_TRANSFER_MILLIS);
-  const maxDeadlineMillis = deadlineMillis + MAX_TRANSFER_MILLIS;
+  const uploadMillis = (json?.length ?? 0) / MIN_BYTES_PER_MILLISECOND;
+  const maxDeadlineMillis = deadlineMillis + MAX_TIMEOUT_EXTENSION_MILLIS;
   const idempotencyKey = /^(GET|HEAD)$/i.test(method) ? null : crypto.getRandomValues(new Uint32Array(4)).join("-");
   let isOutcomeUnknown = false;
   // Behind a load balancer a probe may reach another gateway, so the first timeout is taken for a frozen one.
@@ -66,7 +66,6 @@ export async function sendRequest(
       deadlineMillis - performance.now(),
       isIdempotent ? ATTEMPT_TIMEOUT_MILLIS : Infinity,
     );
-    const startMillis = performance.now();
     const { result, transferMillis, isFromApi, hasTimedOut } = await fetchResponse(
       url,
       { method, headers, body: json },
@@ -83,13 +82,6 @@ export async function sendRequest(
       );
     }
 
-    if (!(result instanceof Response) && performance.now() - startMillis >= MAX_TRANSFER_MILLIS) {
-      throw wrapError(
-        result,
-        "unavailable",
-        `The transfer takes longer than the gateway's limit of ${MAX_TRANSFER_MILLIS} ms`,
-      );
-    }
     deadlineMillis = Math.min(deadlineMillis + transferMillis, maxDeadlineMillis);
     const error = result instanceof Response ? await readProblem(url, result) : result;
     const isRetryable = !(result instanceof Response) || RETRYABLE_STATUSES.includes(result.status);

@@ -26,17 +26,20 @@ async function readOutcome(call: Promise<unknown>, millis: number): Promise<unkn
   return outcome;
 }
 
-it("finishes an upload that takes longer than an attempt's timeout and the client's", async () => {
-  vi.stubGlobal("fetch", async (url: string, { signal }: RequestInit) => {
-    await waitForDelay(url.endsWith("/healthz") ? 3000 : 50_000, signal);
-    return new Response(null, { status: 201, headers: { "content-type": "application/json" } });
-  });
-  const request = new LatticeClient(OPTIONS).request("/v1/documents/deal", {
-    method: "PUT",
-    body: { text: "a".repeat(200_000) },
-  });
-  expect(await readOutcome(request, 70_000)).toMatchObject({ status: 201 });
-});
+it.for([50_000, 500_000])(
+  "finishes an upload of %i ms, past an attempt's timeout and the client's",
+  async (uploadMillis) => {
+    vi.stubGlobal("fetch", async (url: string, { signal }: RequestInit) => {
+      await waitForDelay(url.endsWith("/healthz") ? 3000 : uploadMillis, signal);
+      return new Response(null, { status: 201, headers: { "content-type": "application/json" } });
+    });
+    const request = new LatticeClient(OPTIONS).request("/v1/documents/deal", {
+      method: "PUT",
+      body: { text: "a".repeat(4 * uploadMillis) },
+    });
+    expect(await readOutcome(request, uploadMillis + 20_000)).toMatchObject({ status: 201 });
+  },
+);
 
 it("leaves two silent gateways in time for a third, whatever the size of the body", async () => {
   const origins = new Set<string>();
@@ -49,7 +52,20 @@ it("leaves two silent gateways in time for a third, whatever the size of the bod
   expect(await readOutcome(request, 30_000)).toMatchObject({ status: 201 });
 });
 
-it("does not repeat a download that the gateway has ended at its time limit", async () => {
+it.fails("retries a large write that a load balancer has sent to a frozen gateway twice", async () => {
+  let attemptCount = 0;
+  vi.stubGlobal("fetch", async (url: string, { signal }: RequestInit) => {
+    await waitForDelay(!url.endsWith("/healthz") && ++attemptCount < 3 ? 1_000_000 : 10, signal);
+    return new Response(null, { status: 201, headers: { "content-type": "application/json" } });
+  });
+  const request = new LatticeClient(OPTIONS).request("/v1/documents/deal", {
+    method: "PUT",
+    body: { text: "a".repeat(400_000) },
+  });
+  expect(await readOutcome(request, 30_000)).toMatchObject({ status: 201 });
+});
+
+it("ends a call after two long downloads have failed", async () => {
   vi.stubGlobal("fetch", () => {
     const endMillis = performance.now() + 120_000;
     const pull = async (controller: ReadableStreamDefaultController<Uint8Array>) => {
@@ -60,7 +76,7 @@ it("does not repeat a download that the gateway has ended at its time limit", as
     return Promise.resolve(new Response(new ReadableStream({ pull })));
   });
   const download = new LatticeClient(OPTIONS).getHistory("deal").exportDocument("text");
-  expect(await readOutcome(download, 130_000)).toMatchObject({ code: "unavailable" });
+  expect(await readOutcome(download, 250_000)).toMatchObject({ code: "unavailable" });
 });
 
 it.for(["token_unavailable", "aborted", "closed"])(

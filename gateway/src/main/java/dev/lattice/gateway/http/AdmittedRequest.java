@@ -14,6 +14,11 @@ public interface AdmittedRequest {
 
     int getMaxBodyBytes();
 
+    /** Returns whether the request has a JWT that has not expired. */
+    default boolean hasValidToken() {
+        return false;
+    }
+
     /**
      * Calls {@code onResponse} or {@code onRefused}, possibly before returning.
      *

@@ -61,6 +61,11 @@ public final class HttpApi {
         }
 
         @Override
+        public boolean hasValidToken() {
+            return core.getWallClockMillis() < grant.expiresAtMillis();
+        }
+
+        @Override
         public void execute(
                 ByteChunks body,
                 Supplier<Job> getJob,

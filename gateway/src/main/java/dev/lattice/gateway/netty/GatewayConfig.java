@@ -23,7 +23,8 @@ public record GatewayConfig(
         List<URI> gatewayUrls,
         List<String> allowedOrigins,
         @Nullable Supplier<String> metricsSupplier,
-        Duration drainDuration) {
+        Duration drainDuration,
+        Duration exchangeTimeout) {
 
     /** PEM files; the key is in PKCS #8 form. */
     public record TlsFiles(Path certificateChain, Path privateKey) {}
@@ -62,6 +63,7 @@ public record GatewayConfig(
         private List<String> allowedOrigins = List.of();
         private @Nullable Supplier<String> metricsSupplier;
         private Duration drainDuration = Duration.ofSeconds(3);
+        private Duration exchangeTimeout = Duration.ofMinutes(2);
 
         private Builder(GatewaySettings settings, InetSocketAddress bindAddress) {
             this.settings = settings;
@@ -131,6 +133,12 @@ public record GatewayConfig(
             return this;
         }
 
+        /** How far a request's body and response may fall behind the slowest supported link. */
+        Builder exchangeTimeout(Duration value) {
+            exchangeTimeout = value;
+            return this;
+        }
+
         public GatewayConfig build() {
             return new GatewayConfig(
                     settings,
@@ -141,7 +149,8 @@ public record GatewayConfig(
                     gatewayUrls,
                     allowedOrigins,
                     metricsSupplier,
-                    drainDuration);
+                    drainDuration,
+                    exchangeTimeout);
         }
     }
 }

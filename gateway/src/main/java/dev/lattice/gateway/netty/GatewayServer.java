@@ -154,7 +154,8 @@ public final class GatewayServer implements AutoCloseable {
                     httpStreams,
                     origins,
                     resources,
-                    metrics);
+                    metrics,
+                    config.exchangeTimeout());
             workers.add(worker);
             if (index == 0) {
                 checkTokenKeys(loop, tokenExecutor);

@@ -37,7 +37,8 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     /** Longer than the 60 s for which common load balancers keep an idle connection. */
     private static final long IDLE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(75);
 
-    private static final long EXCHANGE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(120);
+    /** The slowest supported link carries 3 kB/s. */
+    private static final long MAX_NANOS_PER_BYTE = TimeUnit.SECONDS.toNanos(1) / 3_000;
     /** Closing with unread input resets the connection, which could discard the response before the client reads it. */
     private static final long CLOSE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
 
@@ -101,6 +102,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         channel.writeAndFlush(isLast ? new DefaultLastHttpContent(slice) : new DefaultHttpContent(slice))
                 .addListener(write -> {
                     if (write.isSuccess() && !isLast) {
+                        timeout.extendForTransfer(BODY_SLICE_BYTES);
                         worker.loop().schedule(EventLoop.YIELD_NANOS, () -> writeBody(body, endOffset, keepAlive));
                     } else {
                         finishResponse(keepAlive && write.isSuccess());
@@ -188,7 +190,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
     private void handleInput(HttpObject input) {
         if (input instanceof HttpRequest head) {
-            timeout.restart(EXCHANGE_TIMEOUT_NANOS);
+            timeout.restart(worker.exchangeTimeout().toNanos());
             exchange = new HttpExchange(worker, this, head);
             exchange.start();
         } else if (exchange != null && input.decoderResult().isFailure()) {
@@ -198,7 +200,11 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         } else if (upgrade != null && input instanceof LastHttpContent) {
             upgrade.run();
         } else if (exchange != null) {
-            exchange.handleContent(((HttpContent) input).content(), input instanceof LastHttpContent);
+            ByteBuf content = ((HttpContent) input).content();
+            if (exchange.hasValidToken()) {
+                timeout.extendForTransfer(content.readableBytes());
+            }
+            exchange.handleContent(content, input instanceof LastHttpContent);
         }
     }
 
@@ -224,6 +230,14 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         void restart(long delayNanos) {
             deadlineNanos = worker.loop().getNanoTime() + delayNanos;
             worker.core().getWheel().schedule(this, deadlineNanos);
+        }
+
+        void extendForTransfer(int byteCount) {
+            if (deadlineNanos != CANCELLED) {
+                deadlineNanos = Math.min(
+                        deadlineNanos + byteCount * MAX_NANOS_PER_BYTE,
+                        worker.loop().getNanoTime() + worker.exchangeTimeout().toNanos());
+            }
         }
 
         void cancel() {

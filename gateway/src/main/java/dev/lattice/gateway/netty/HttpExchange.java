@@ -67,6 +67,10 @@ final class HttpExchange {
         }
     }
 
+    boolean hasValidToken() {
+        return admission != null && admission.hasValidToken();
+    }
+
     /** Collects the body, or discards it if the response has already been sent. */
     void handleContent(ByteBuf content, boolean isLast) {
         if (admission == null || body == null) {

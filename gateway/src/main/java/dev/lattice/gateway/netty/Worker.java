@@ -6,6 +6,7 @@ import dev.lattice.gateway.http.ConversionQueues;
 import dev.lattice.gateway.http.HttpApi;
 import dev.lattice.runtime.budget.MemoryBudget;
 import dev.lattice.runtime.netty.NettyEventLoop;
+import java.time.Duration;
 
 /** One event loop of a {@link GatewayServer}, with everything that its connections use. */
 record Worker(
@@ -18,4 +19,5 @@ record Worker(
         HttpStreams httpStreams,
         OriginPolicy origins,
         PublicResources resources,
-        GatewayMetrics metrics) {}
+        GatewayMetrics metrics,
+        Duration exchangeTimeout) {}
