@@ -4,6 +4,8 @@
 
 **Cause.** `DegradedNodes` needs most observers, so neither end is degraded. A client's comparison pings only the gateway, and not the path to the owner.
 
-**Test.** `GatewayLinkTest.typistAvoidsSlowLinkFromOwnerToItsGateway`, which is expected to fail.
+**Fix.** While no gateway of a cell is an outlier to most sequencers, one sequencer's report of a mean delay of 100 ms degrades the gateway, with the lowest priority under the usual cap. Every gateway receives that report, so routes avoid it too. A verdict for each pair was rejected: it needs its own routes, admission and probation.
 
-**Open.** No fix was tried. It needs a verdict for each pair of nodes, and routes that do not send the clients back.
+**Cost.** The gateway also loses its clients of other owners. Links between cells that carry no probes are still not measured.
+
+**Test.** `GatewayLinkTest.typistAvoidsSlowLinkFromOwnerToItsGateway` (594 ms without the fix), and `DegradedNodesTest`.

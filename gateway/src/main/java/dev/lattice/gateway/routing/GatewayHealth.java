@@ -176,6 +176,12 @@ public final class GatewayHealth {
             return router.listSilentNodes(OutlierDetector.SILENCE_NANOS);
         }
 
+        /** Clients move without a pause, and shards do not. */
+        @Override
+        public boolean yieldsOnSlowLink() {
+            return true;
+        }
+
         @Override
         public void onVerdictsChanged() {
             updateHealthyGateways();

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -52,14 +53,21 @@ final class DegradedNodes {
      * @param memberIds the cell's live nodes, which take each other's work
      * @param hasForeignPeer whether another cell has a healthy node, which can take the work of a cell's only node
      * @param reports the outliers and their delays, according to each observer that has a vote
+     * @param slowLinkEnds the nodes behind a slow link, which count as the least of outliers while there is no other
      */
     void updateNodes(
             long nowNanos,
             Collection<String> memberIds,
             boolean hasForeignPeer,
-            Collection<Map<String, Long>> reports) {
+            Collection<Map<String, Long>> reports,
+            Collection<String> slowLinkEnds) {
         evictions.values().removeIf(eviction -> nowNanos - eviction.getEndNanos() > HISTORY_NANOS);
         delayMillisByOutlier = findMajorityOutliers(memberIds, reports);
+        if (delayMillisByOutlier.isEmpty()) {
+            delayMillisByOutlier = memberIds.stream()
+                    .filter(slowLinkEnds::contains)
+                    .collect(Collectors.toMap(nodeId -> nodeId, nodeId -> 1L));
+        }
         boolean hasHealthyPeer =
                 memberIds.size() == 1 ? hasForeignPeer : delayMillisByOutlier.size() < memberIds.size();
         List<String> degradedIds = Stream.concat(

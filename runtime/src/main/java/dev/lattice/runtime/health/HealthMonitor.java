@@ -12,6 +12,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 
 /**
  * A gateway's or sequencer's part in finding degraded nodes. It <em>observes</em> some nodes of the other role, and tells
@@ -30,6 +31,9 @@ public final class HealthMonitor {
 
         /** Returns the nodes of the other role that are outliers because they are silent. They may have no link. */
         Collection<String> listSilentNodes();
+
+        /** Returns whether this role's end of a single slow link gives up its work. */
+        boolean yieldsOnSlowLink();
 
         /** Called when any of the monitor's lists has changed. */
         void onVerdictsChanged();
@@ -207,9 +211,20 @@ public final class HealthMonitor {
                 .map(link -> link.report.outliers())
                 .toList();
         boolean hasForeignPeer = cellsByNode.size() > memberIds.size() + degradedIds.size();
-        degradedInCell.updateNodes(loop.getNanoTime(), memberIds, hasForeignPeer, votes);
+        degradedInCell.updateNodes(loop.getNanoTime(), memberIds, hasForeignPeer, votes, listSlowLinkEnds());
         degradedIds.addAll(degradedInCell.listNodeIds());
         return List.copyOf(degradedIds);
+    }
+
+    /** Returns the nodes of this role that are slow all the time for some observer that has work. */
+    private Set<String> listSlowLinkEnds() {
+        return selectReporters(
+                        link -> role.yieldsOnSlowLink() && link.isVoter() && !degradedObserved.contains(link.nodeId))
+                .stream()
+                .flatMap(link -> link.report.outliers().entrySet().stream())
+                .filter(outlier -> TimeUnit.MILLISECONDS.toNanos(outlier.getValue()) >= OutlierDetector.SLOW_NANOS)
+                .map(Map.Entry::getKey)
+                .collect(Collectors.toSet());
     }
 
     /** Returns one link to each node that satisfies {@code condition} and whose report is current. */

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -11,6 +12,7 @@ import org.junit.jupiter.api.Test;
 /** Each letter is a node. How often a report repeats it is its delay. */
 class DegradedNodesTest {
     private final DegradedNodes nodes = new DegradedNodes();
+    private Set<String> slowLinkEnds = Set.of();
     private boolean hasForeignPeer;
     private long nowSeconds;
 
@@ -123,13 +125,21 @@ class DegradedNodesTest {
         assertThat(judge("a", "a")).isEqualTo("a");
     }
 
+    @Test
+    void endOfSlowLinkIsDegradedUntilMajorityReportsAnotherNode() {
+        slowLinkEnds = Set.of("a");
+        assertThat(judge("abc", "a", "", "")).isEqualTo("a");
+        assertThat(judge("abc", "ab", "b", "b")).isEqualTo("b");
+    }
+
     /** Advances by one second, and returns the degraded nodes. */
     private String judge(String cell, String... reports) {
         nodes.updateNodes(
                 SECONDS.toNanos(++nowSeconds),
                 countLetters(cell).keySet(),
                 hasForeignPeer,
-                Stream.of(reports).map(DegradedNodesTest::countLetters).toList());
+                Stream.of(reports).map(DegradedNodesTest::countLetters).toList(),
+                slowLinkEnds);
         return String.join("", nodes.listNodeIds());
     }
 

@@ -217,6 +217,11 @@ public final class SequencerHealth {
         }
 
         @Override
+        public boolean yieldsOnSlowLink() {
+            return false;
+        }
+
+        @Override
         public void onVerdictsChanged() {
             log.setDegradedNodes(monitor.listDegradedPeers());
             sequencerEvictions.recordDegradedNodes(listDegradedSequencers());
