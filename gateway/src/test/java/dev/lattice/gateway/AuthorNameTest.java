@@ -13,7 +13,6 @@ import java.util.Collections;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class AuthorNameTest {
     private static final Author ALICE = new Author("alice", "Name of alice");
@@ -48,7 +47,6 @@ class AuthorNameTest {
     }
 
     @Test
-    @ExpectedToFail(value = "The gateway sends only the first token's name", withExceptions = AssertionError.class)
     void sendsNameOfRenewedTokenWithNextEdit() {
         var fixture = new GatewayFixture(1, UserLimits.DEFAULT);
         FakeConnection alice = fixture.openEditor("alice");

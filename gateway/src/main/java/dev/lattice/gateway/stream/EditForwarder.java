@@ -34,6 +34,9 @@ final class EditForwarder {
     /** The last attempt whose first edit carried the user's name. The owner logs no later edit without that one. */
     private long namedAttempt = -1;
 
+    /** The name that was sent in {@link #namedAttempt}. A renewed token may have another. */
+    private String sentName = "";
+
     private long refusedAttempt = -1;
     private long refusedUntilNanos;
     private @Nullable ForwardedUpload forwardedUpload;
@@ -140,6 +143,7 @@ final class EditForwarder {
             requestResend(submit, ErrorCode.RATE_LIMITED, retryAfterMillis, nowNanos);
         } else if (submitEdit(submit)) {
             namedAttempt = submit.attempt();
+            sentName = session.getGrant().name();
             context.metrics().submits.increment();
             session.prepareLatency().recordSubmit(submit.clientSeq(), nowNanos);
             return true;
@@ -156,6 +160,7 @@ final class EditForwarder {
 
     private boolean submitEdit(ClientMessage.Submit submit) {
         String authorName = submit.attempt() == namedAttempt
+                        && sentName.equals(session.getGrant().name())
                 ? ""
                 : AuthorNames.selectName(context.clusterLevel(), session.getGrant());
         if (submit.originalsBytes() == 0) {
