@@ -4,6 +4,6 @@
 
 **Cause.** `LiveSession.onOpen` encodes and sends the whole table on every new link, also to a gateway that has it.
 
-**Test.** `GatewayLinkTest.sequencerRestartWithManyRevocationsDelaysNoTypist`, which is expected to fail. The simulator shows the transfer, but not the time of the encoding.
+**Fix.** A gateway's `Hello` has a hash of each bucket that it has received, and the sequencer sends only the others. Versions would not do: they repeat after the coordinators' recovery. A gateway that starts still gets the table from each seed.
 
-**Open.** No fix was tried. A gateway could name the bucket versions that it holds, and receive only the others.
+**Test.** `GatewayLinkTest.sequencerRestartWithManyRevocationsDelaysNoTypist`, which fails without the fix. Its first version stopped all sequencers at once by mistake, and so measured a failover.

@@ -4,6 +4,7 @@ import dev.lattice.protocol.ErrorCode;
 import dev.lattice.protocol.cluster.MetadataTable;
 import dev.lattice.protocol.cluster.RevocationBucket;
 import dev.lattice.protocol.cluster.StoredRevocation;
+import dev.lattice.protocol.link.DocumentResponse;
 import dev.lattice.protocol.link.DocumentResponse.Failure;
 import dev.lattice.runtime.MetadataStore.Versioned;
 import java.util.ArrayDeque;
@@ -18,7 +19,7 @@ public final class RevocationWriter {
     private static final int MAX_ATTEMPT_COUNT = 8;
     private static final int RETRY_MILLIS = 500;
 
-    private record Request(StoredRevocation revocation, Consumer<Optional<Failure>> callback) {}
+    private record Request(StoredRevocation revocation, Consumer<DocumentResponse> callback) {}
 
     private final EventLoop loop;
     private final MetadataStore metadata;
@@ -29,8 +30,8 @@ public final class RevocationWriter {
         this.metadata = metadata;
     }
 
-    /** Passes {@code callback} nothing once {@code revocation} is durable, or else the failure. */
-    public void storeRevocation(StoredRevocation revocation, Consumer<Optional<Failure>> callback) {
+    /** Passes {@code callback} a failure, or {@code Committed} with the {@code issuedBeforeMillis} that is durable. */
+    public void storeRevocation(StoredRevocation revocation, Consumer<DocumentResponse> callback) {
         if (requests.size() >= MAX_QUEUED_COUNT) {
             callback.accept(createFailure(ErrorCode.OVERLOADED, MAX_QUEUED_COUNT + " others are waiting"));
             return;
@@ -82,7 +83,10 @@ public final class RevocationWriter {
         }
         metadata.compareAndSet(MetadataTable.REVOCATIONS, key, stored.version(), bucket.get(), outcome -> {
             if (outcome == MetadataStore.Outcome.APPLIED) {
-                finishRequest(Optional.empty());
+                StoredRevocation effective = bucket.get()
+                        .findFulfilling(requests.element().revocation())
+                        .orElseThrow();
+                finishRequest(new DocumentResponse.Committed(effective.issuedBeforeMillis()));
             } else if (attempt < MAX_ATTEMPT_COUNT) {
                 startAttempt(attempt + 1);
             } else {
@@ -99,15 +103,15 @@ public final class RevocationWriter {
                 request.callback().accept(createFailure(ErrorCode.OVERLOADED, "the coordinators did not answer")));
     }
 
-    private static Optional<Failure> createFailure(ErrorCode code, String cause) {
-        return Optional.of(new Failure(code, "Cannot store the revocation: " + cause, RETRY_MILLIS));
+    private static Failure createFailure(ErrorCode code, String cause) {
+        return new Failure(code, "Cannot store the revocation: " + cause, RETRY_MILLIS);
     }
 
-    private void finishRequest(Optional<Failure> failure) {
+    private void finishRequest(DocumentResponse response) {
         Request request = requests.remove();
         if (!requests.isEmpty()) {
             startAttempt(1);
         }
-        request.callback().accept(failure);
+        request.callback().accept(response);
     }
 }

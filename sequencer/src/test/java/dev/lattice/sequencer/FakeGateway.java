@@ -85,7 +85,7 @@ final class FakeGateway {
             @Override
             public void onClose(Link link) {}
         });
-        sendMessage(new GatewayMessage.Hello(new GatewayIdentity(host)));
+        sendMessage(new GatewayMessage.Hello(new GatewayIdentity(host), List.of()));
         sendHeartbeats();
     }
 

@@ -8,6 +8,7 @@ import dev.lattice.protocol.cluster.Revocation;
 import dev.lattice.protocol.link.DocumentRequest;
 import dev.lattice.protocol.link.DocumentResponse;
 import dev.lattice.protocol.link.OwnerMessage;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class RevocationRelayTest {
@@ -20,7 +21,7 @@ class RevocationRelayTest {
         otherGateway.takeMessage(OwnerMessage.Revocations.class);
         var revocation = new Revocation("ann", "deal", 5);
 
-        gateway.call("deal", new DocumentRequest.Revoke(revocation, "dan"));
+        gateway.call("deal", new DocumentRequest.Revoke(revocation, "dan", List.of()));
         fixture.runForMillis(500);
 
         assertThat(otherGateway.listMessages(OwnerMessage.Revocations.class))
@@ -28,14 +29,45 @@ class RevocationRelayTest {
     }
 
     @Test
+    void lateAttemptKeepsTimeOfFirstAttempt() {
+        assertThat(revokeTokens(1, 5)).isEqualTo(new DocumentResponse.Committed(5));
+
+        assertThat(revokeTokens(1, 9)).isEqualTo(new DocumentResponse.Committed(5));
+
+        fixture.runForMillis(500);
+        assertThat(gateway.listMessages(OwnerMessage.Revocations.class))
+                .flatMap(OwnerMessage.Revocations::revocations)
+                .containsOnly(new Revocation("ann", "deal", 5));
+    }
+
+    @Test
+    void lateAttemptChangesNothingAfterOtherRequests() {
+        revokeTokens(1, 5);
+        revokeTokens(2, 7);
+        revokeTokens(3, 6);
+
+        assertThat(revokeTokens(1, 9)).isEqualTo(new DocumentResponse.Committed(7));
+        assertThat(revokeTokens(3, 9)).isEqualTo(new DocumentResponse.Committed(7));
+        assertThat(revokeTokens(4, 9)).isEqualTo(new DocumentResponse.Committed(9));
+    }
+
+    private DocumentResponse revokeTokens(long requestId, long issuedBeforeMillis) {
+        return gateway.call(
+                "deal",
+                new DocumentRequest.Revoke(
+                        new Revocation("ann", "deal", issuedBeforeMillis), "dan", List.of(requestId)));
+    }
+
+    @Test
     void burstOfOneAdminLeavesQueueCapacityForOthers() {
         long lastBurstRequestId = 0;
         for (int index = 0; index < 2_000; index++) {
             lastBurstRequestId = gateway.sendRequest(
-                    "deal", new DocumentRequest.Revoke(new Revocation("user-" + index, "deal", 5), "mallory"));
+                    "deal",
+                    new DocumentRequest.Revoke(new Revocation("user-" + index, "deal", 5), "mallory", List.of()));
         }
 
-        assertThat(gateway.call("memo", new DocumentRequest.Revoke(new Revocation("ann", "memo", 5), "dan")))
+        assertThat(gateway.call("memo", new DocumentRequest.Revoke(new Revocation("ann", "memo", 5), "dan", List.of())))
                 .isInstanceOf(DocumentResponse.Committed.class);
         assertThat(getErrorCode(gateway.awaitResponse(lastBurstRequestId))).isEqualTo(ErrorCode.RATE_LIMITED);
     }

@@ -11,12 +11,10 @@ import dev.lattice.simulation.workload.Editor;
 import dev.lattice.simulation.workload.Workload;
 import java.time.Duration;
 import java.util.List;
-import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** How the links between sequencers and gateways delay typists. */
 class GatewayLinkTest {
@@ -36,9 +34,6 @@ class GatewayLinkTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "Neither end of one slow link is degraded, so its typists stay",
-            withExceptions = AssertionError.class)
     void typistAvoidsSlowLinkFromOwnerToItsGateway() {
         Editor editor = run.workload.getEditors().get(0);
         String owner = run.cluster.getRecord(Workload.getDocumentId(0)).owner();
@@ -46,14 +41,11 @@ class GatewayLinkTest {
         run.cluster.getNetwork().delayRoute(owner, editor.getGatewayName(), Duration.ofMillis(400));
         run.runFor(Duration.ofSeconds(10));
 
-        assertThat(measureLongestWait(List.of(editor), () -> false)).isLessThan(MAX_WAIT);
+        assertThat(measureLongestWait(List.of(editor))).isLessThan(MAX_WAIT);
     }
 
-    /** Four links at 100 Mbit/s take as long as 40 at 1 Gbit/s. */
+    /** Four links at 10 Mbit/s take as long as 400 at 1 Gbit/s. */
     @Test
-    @ExpectedToFail(
-            value = "Each new link carries the whole table, which delays the other links",
-            withExceptions = AssertionError.class)
     void sequencerRestartWithManyRevocationsDelaysNoTypist() {
         IntStream.range(0, 25_000)
                 .mapToObj(index -> new StoredRevocation("u".repeat(250) + index, "deal", 1, StoredRevocation.OPERATOR))
@@ -64,19 +56,18 @@ class GatewayLinkTest {
         run.runFor(Duration.ofSeconds(5));
 
         for (SequencerHost host : run.cluster.getSequencers()) {
-            run.cluster.getNetwork().limitBandwidth(host.getName(), 12_500_000, 12_500_000);
+            run.cluster.getNetwork().limitBandwidth(host.getName(), 1_250_000, 1_250_000);
             host.stop();
             host.start();
-            assertThat(measureLongestWait(run.workload.getEditors(), host::isReady))
-                    .isLessThan(MAX_WAIT);
+            assertThat(measureLongestWait(run.workload.getEditors())).isLessThan(MAX_WAIT);
+            assertThat(host.isReady()).isTrue();
         }
-        assertThat(measureLongestWait(run.workload.getEditors(), () -> false)).isLessThan(MAX_WAIT);
     }
 
-    /** Runs the cluster for 15 s, or until {@code isDone}. */
-    private Duration measureLongestWait(List<Editor> editors, BooleanSupplier isDone) {
+    /** Runs the cluster for 15 s. */
+    private Duration measureLongestWait(List<Editor> editors) {
         long maxWaitNanos = 0;
-        for (int step = 0; step < 1_500 && !isDone.getAsBoolean(); step++) {
+        for (int step = 0; step < 1_500; step++) {
             run.runFor(Duration.ofMillis(10));
             for (Editor editor : editors) {
                 long nowNanos = context.getNanoTime();

@@ -7,6 +7,7 @@ import dev.lattice.protocol.cluster.MetadataTable;
 import dev.lattice.protocol.cluster.Revocation;
 import dev.lattice.protocol.cluster.ShardRecord;
 import dev.lattice.protocol.cluster.StoredRevocation;
+import dev.lattice.protocol.link.DocumentResponse;
 import dev.lattice.protocol.link.DocumentResponse.Failure;
 import dev.lattice.runtime.MetadataStore;
 import dev.lattice.runtime.MetadataStore.Outcome;
@@ -151,11 +152,11 @@ public final class ClusterAdmin implements AutoCloseable {
 
     /** Stores {@code revocation} within the quota of its requester. */
     public void storeRevocation(StoredRevocation revocation) {
-        Optional<Failure> failure = blockingStore.awaitCallback(
+        DocumentResponse response = blockingStore.awaitCallback(
                 callback -> new RevocationWriter(loop, store).storeRevocation(revocation, callback));
-        failure.ifPresent(cause -> {
-            throw new AdminException(cause.message());
-        });
+        if (response instanceof Failure failure) {
+            throw new AdminException(failure.message());
+        }
     }
 
     @Override

@@ -8,6 +8,7 @@ import dev.lattice.protocol.cluster.StoredRevocation;
 import dev.lattice.protocol.codec.ByteChunks;
 import dev.lattice.protocol.link.DocumentRequest;
 import dev.lattice.protocol.link.DocumentResponse;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -32,10 +33,15 @@ final class RevocationRoutes {
         return call.parseBody(RevocationRoutes::parseUser)
                 .thenCompose(user -> call.requestOwner(
                         new DocumentRequest.Revoke(
-                                new Revocation(user, call.getDocumentId(), call.getStartMillis()), requester),
+                                new Revocation(user, call.getDocumentId(), call.getStartMillis()),
+                                requester,
+                                List.of(call.createRequestKey(user.getBytes(StandardCharsets.UTF_8))
+                                        .highBits())),
                         DocumentResponse.Committed.class))
-                .thenApply(committed -> ApiResponse.createJson(
-                        200, json -> json.writeNumberField("issuedBefore", call.getStartMillis())));
+                // A sequencer of release 0.3.0 answers 0.
+                .thenApply(committed -> committed.seq() == 0 ? call.getStartMillis() : committed.seq())
+                .thenApply(issuedBeforeMillis ->
+                        ApiResponse.createJson(200, json -> json.writeNumberField("issuedBefore", issuedBeforeMillis)));
     }
 
     private static String parseUser(ByteChunks body) {

@@ -48,6 +48,8 @@ final class SequencerLink implements LinkListener {
 
         void onUnresponsive(SequencerLink link);
 
+        List<Long> listRevocationFingerprints();
+
         void onDisconnected(SequencerLink link);
     }
 
@@ -192,7 +194,7 @@ final class SequencerLink implements LinkListener {
         if (link == null) {
             ticksInState = 0;
             link = network.connect(address, Network.Service.LIVE, this);
-            link.send(new GatewayMessage.Hello(identity));
+            link.send(new GatewayMessage.Hello(identity, listener.listRevocationFingerprints()));
         }
     }
 

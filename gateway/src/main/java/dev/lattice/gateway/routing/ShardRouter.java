@@ -2,6 +2,7 @@ package dev.lattice.gateway.routing;
 
 import dev.lattice.protocol.cluster.ClusterConfig;
 import dev.lattice.protocol.cluster.Revocation;
+import dev.lattice.protocol.cluster.RevocationBucket;
 import dev.lattice.protocol.link.GatewayIdentity;
 import dev.lattice.protocol.link.GatewayMessage;
 import dev.lattice.protocol.link.NodeAddress;
@@ -63,6 +64,7 @@ public final class ShardRouter {
     private final Map<String, SequencerLink> linksByAddress = new LinkedHashMap<>();
     private final Map<String, String> addressesByNodeId = new LinkedHashMap<>();
     private final Map<String, Long> clusterIdsBySeed = new LinkedHashMap<>();
+    private final Map<String, Long> fingerprintsByBucket = new LinkedHashMap<>();
     private final LinkEvents linkEvents = new LinkEvents();
     private Consumer<List<Revocation>> revocationListener = revocations -> {};
     private @Nullable RouteTable routes;
@@ -282,12 +284,21 @@ public final class ShardRouter {
             if (message instanceof OwnerMessage.ShardMap map) {
                 applyShardMap(link, map);
             } else if (message instanceof OwnerMessage.Revocations update) {
+                update.revocations().stream()
+                        .collect(Collectors.groupingBy(RevocationBucket::createKey))
+                        .forEach((key, bucket) ->
+                                fingerprintsByBucket.put(key, RevocationBucket.computeFingerprint(bucket)));
                 revocationListener.accept(update.revocations());
             } else {
                 for (Listener listener : listeners) {
                     listener.onMessage(link, message);
                 }
             }
+        }
+
+        @Override
+        public List<Long> listRevocationFingerprints() {
+            return List.copyOf(fingerprintsByBucket.values());
         }
 
         @Override

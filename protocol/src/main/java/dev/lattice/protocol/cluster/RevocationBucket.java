@@ -1,5 +1,8 @@
 package dev.lattice.protocol.cluster;
 
+import dev.lattice.protocol.codec.Sha256;
+import java.nio.ByteBuffer;
+import java.security.MessageDigest;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.IntSummaryStatistics;
@@ -34,14 +37,34 @@ public record RevocationBucket(List<StoredRevocation> revocations) {
         return revocations.stream().map(StoredRevocation::toRevocation).toList();
     }
 
+    /** Returns a hash of one bucket's {@code revocations}, by which a gateway tells a sequencer that it has them. */
+    public static long computeFingerprint(List<Revocation> revocations) {
+        MessageDigest digest = Sha256.createDigest();
+        revocations.forEach(revocation -> digest.update(revocation.toBytes()));
+        return ByteBuffer.wrap(digest.digest()).getLong();
+    }
+
+    /** Returns the stored revocation that makes {@code requested} unnecessary. */
+    public Optional<StoredRevocation> findFulfilling(StoredRevocation requested) {
+        return revocations.stream().filter(stored -> stored.fulfils(requested)).findFirst();
+    }
+
     /** Returns this bucket with {@code added}, or nothing if it is full or {@code added} exceeds a quota. */
     public Optional<RevocationBucket> addRevocation(StoredRevocation added, long nowMillis) {
         Revocation revocation = added.toRevocation();
-        if (listRevocations().stream().anyMatch(stored -> stored.covers(revocation))) {
-            return Optional.of(this);
-        }
         var retained = new ArrayList<>(revocations);
-        retained.removeIf(stored -> revocation.covers(stored.toRevocation()));
+        Optional<StoredRevocation> existing = findFulfilling(added);
+        if (existing.isPresent()) {
+            retained.set(retained.indexOf(existing.get()), existing.get().addRequestIds(added.requestIds()));
+            return Optional.of(new RevocationBucket(retained));
+        }
+        StoredRevocation replacement = StoredRevocation.fromRevocation(revocation, added.requester());
+        for (StoredRevocation stored : revocations) {
+            if (revocation.covers(stored.toRevocation())) {
+                retained.remove(stored);
+                replacement = replacement.addRequestIds(stored.requestIds());
+            }
+        }
         for (Quota quota : listQuotas(added)) {
             if (!quota.hasRoom(retained, added)) {
                 retained.removeIf(quota.appliesTo()
@@ -51,7 +74,7 @@ public record RevocationBucket(List<StoredRevocation> revocations) {
                 return Optional.empty();
             }
         }
-        retained.add(added);
+        retained.add(replacement.addRequestIds(added.requestIds()));
         return Optional.of(new RevocationBucket(retained));
     }
 

@@ -11,6 +11,7 @@ import dev.lattice.protocol.codec.ByteWriter;
 import dev.lattice.protocol.codec.MalformedDataException;
 import dev.lattice.protocol.codec.TypedMessage;
 import dev.lattice.protocol.history.Author;
+import java.util.List;
 
 /** A request to a document's owner, in a {@link RequestFrame}. Any request may be answered by {@link DocumentResponse.Failure}. */
 public sealed interface DocumentRequest extends TypedMessage {
@@ -68,7 +69,8 @@ public sealed interface DocumentRequest extends TypedMessage {
             case Revoke.TYPE ->
                 new Revoke(
                         Revocation.readFrom(fields),
-                        fields.hasRemaining() ? fields.readString() : StoredRevocation.OPERATOR);
+                        fields.hasRemaining() ? fields.readString() : StoredRevocation.OPERATOR,
+                        fields.hasRemaining() ? fields.readList(ByteReader::readInt64) : List.of());
             case IfGeneration.TYPE -> new IfGeneration(fields.readVarint(), fields.readBytes());
             case Keyed.TYPE -> new Keyed(RequestKey.readFrom(fields), fields.readBytes());
             case Cancel.TYPE -> new Cancel();
@@ -401,11 +403,13 @@ public sealed interface DocumentRequest extends TypedMessage {
     }
 
     /**
-     * Stores a revocation in the coordinators. The frame's document only selects a sequencer. Answered by {@code Committed}.
+     * Stores a revocation in the coordinators. The frame's document only selects a sequencer. Answered by {@code Committed},
+     * whose {@code seq} is the {@code issuedBeforeMillis} in force.
      *
      * @param requester as in {@link StoredRevocation}; release 0.1.0 omits it
+     * @param requestIds likewise; release 0.3.0 omits them
      */
-    record Revoke(Revocation revocation, String requester) implements DocumentRequest {
+    record Revoke(Revocation revocation, String requester, List<Long> requestIds) implements DocumentRequest {
         public static final int TYPE = 6;
 
         @Override
@@ -416,7 +420,7 @@ public sealed interface DocumentRequest extends TypedMessage {
         @Override
         public void writeFields(ByteWriter writer) {
             revocation.writeTo(writer);
-            writer.writeString(requester);
+            writer.writeString(requester).writeList(requestIds, ByteWriter::writeInt64);
         }
     }
 

@@ -26,7 +26,7 @@ public record GatewayIdentity(String gatewayId, String cell, String url, NodeRel
         this(gatewayId, "", "");
     }
 
-    /** Reads all that remains of {@code reader}. A gateway of feature level 1 sends only its ID, and one of level 2 no zone. */
+    /** A gateway of feature level 1 sends only its ID, and one of level 2 no zone. */
     public static GatewayIdentity readFrom(ByteReader reader) {
         String gatewayId = reader.readString();
         if (!reader.hasRemaining()) {

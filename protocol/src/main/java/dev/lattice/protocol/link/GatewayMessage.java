@@ -15,7 +15,10 @@ public sealed interface GatewayMessage extends TypedMessage {
         int type = reader.readByte();
         ByteReader fields = reader.readDelimited();
         return switch (type) {
-            case Hello.TYPE -> new Hello(GatewayIdentity.readFrom(fields));
+            case Hello.TYPE ->
+                new Hello(
+                        GatewayIdentity.readFrom(fields),
+                        fields.hasRemaining() ? fields.readList(ByteReader::readInt64) : List.of());
             case Subscribe.TYPE -> Subscribe.readFields(fields);
             case Unsubscribe.TYPE -> new Unsubscribe(fields.readVarint32());
             case Submit.TYPE ->
@@ -47,8 +50,12 @@ public sealed interface GatewayMessage extends TypedMessage {
         };
     }
 
-    /** The first message. The event loops of one gateway share its ID. */
-    record Hello(GatewayIdentity identity) implements GatewayMessage {
+    /**
+     * The first message. The event loops of one gateway share its ID.
+     *
+     * @param revocationFingerprints those of the buckets of revocations that the sequencer need not send
+     */
+    record Hello(GatewayIdentity identity, List<Long> revocationFingerprints) implements GatewayMessage {
         public static final int TYPE = 1;
 
         @Override
@@ -59,6 +66,7 @@ public sealed interface GatewayMessage extends TypedMessage {
         @Override
         public void writeFields(ByteWriter writer) {
             identity.writeTo(writer);
+            writer.writeList(revocationFingerprints, ByteWriter::writeInt64);
         }
     }
 

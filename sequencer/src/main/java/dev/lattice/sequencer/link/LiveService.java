@@ -28,7 +28,8 @@ public final class LiveService {
 
     public void start(Network network) {
         context.directory().startWatching(this::broadcastMessage);
-        context.revocations().startWatching(this::broadcastMessage);
+        context.revocations()
+                .startWatching(() -> sessions.forEach(LiveSession::sendMissingRevocations), this::broadcastMessage);
         context.shards()
                 .setRecentCommitListener(documentId -> broadcastMessage(new OwnerMessage.DocumentChanged(documentId)));
         network.listen(Network.Service.LIVE, link -> new LiveSession(this, link));
@@ -55,7 +56,7 @@ public final class LiveService {
     }
 
     private void broadcastMessage(OwnerMessage message) {
-        sessions.forEach(session -> session.sendMessage(message));
+        sessions.stream().filter(LiveSession::hasReceivedHello).forEach(session -> session.sendMessage(message));
     }
 
     private void scheduleTick() {

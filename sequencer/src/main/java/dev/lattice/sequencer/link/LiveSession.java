@@ -20,6 +20,7 @@ import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.agrona.collections.Int2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
 
 /** One live link of a gateway, and its subscriptions. */
 final class LiveSession implements LinkListener {
@@ -33,6 +34,7 @@ final class LiveSession implements LinkListener {
     private final GatewayLink link;
     private final Int2ObjectHashMap<Subscription> subscriptions = new Int2ObjectHashMap<>();
     private final Set<Subscription> laggingSubscriptions = new LinkedHashSet<>();
+    private @Nullable Set<Long> revocationFingerprints;
     private int ticksSinceReceive;
 
     LiveSession(LiveService service, Link link) {
@@ -44,8 +46,6 @@ final class LiveSession implements LinkListener {
     @Override
     public void onOpen(Link openedLink) {
         service.addSession(this);
-        context.revocations().createFullList().ifPresent(this::sendMessage);
-        sendMessage(context.directory().createFullMap());
     }
 
     @Override
@@ -71,6 +71,11 @@ final class LiveSession implements LinkListener {
         } else if (message instanceof GatewayMessage.Disconnected disconnected) {
             handleDisconnect(disconnected);
         } else if (message != null) {
+            if (message instanceof GatewayMessage.Hello hello) {
+                revocationFingerprints = Set.copyOf(hello.revocationFingerprints());
+                sendMissingRevocations();
+                sendMessage(context.directory().createFullMap());
+            }
             service.health.handleMessage(this, message);
             service.gateways.handleMessage(this, message);
         }
@@ -88,6 +93,16 @@ final class LiveSession implements LinkListener {
     @Override
     public void onClose(Link closedLink) {
         releaseState();
+    }
+
+    boolean hasReceivedHello() {
+        return revocationFingerprints != null;
+    }
+
+    void sendMissingRevocations() {
+        if (revocationFingerprints != null) {
+            context.revocations().listMissingRevocations(revocationFingerprints).ifPresent(this::sendMessage);
+        }
     }
 
     boolean isSilent() {

@@ -143,7 +143,10 @@ public final class RequestSession implements LinkListener {
             LifecycleRequest.handleDeletion(context, documentId, respond);
         } else if (request instanceof DocumentRequest.Revoke revoke) {
             context.revocations()
-                    .storeRevocation(StoredRevocation.fromRevocation(revoke.revocation(), revoke.requester()), respond);
+                    .storeRevocation(
+                            StoredRevocation.fromRevocation(revoke.revocation(), revoke.requester())
+                                    .addRequestIds(revoke.requestIds()),
+                            respond);
         } else {
             throw new IllegalStateException("No handler for request type=" + request.getType());
         }

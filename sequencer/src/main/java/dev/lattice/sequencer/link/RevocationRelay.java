@@ -1,6 +1,7 @@
 package dev.lattice.sequencer.link;
 
 import dev.lattice.protocol.cluster.MetadataTable;
+import dev.lattice.protocol.cluster.Revocation;
 import dev.lattice.protocol.cluster.RevocationBucket;
 import dev.lattice.protocol.cluster.StoredRevocation;
 import dev.lattice.protocol.link.DocumentResponse;
@@ -9,8 +10,10 @@ import dev.lattice.runtime.EventLoop;
 import dev.lattice.runtime.MetadataStore;
 import dev.lattice.runtime.MetadataStore.Versioned;
 import dev.lattice.runtime.RevocationWriter;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -19,10 +22,12 @@ import java.util.function.Consumer;
 public final class RevocationRelay {
     private static final int RETRY_MILLIS = 500;
 
+    private record Bucket(long version, List<Revocation> revocations, long fingerprint) {}
+
     private final EventLoop loop;
     private final MetadataStore metadata;
     private final RevocationWriter writer;
-    private final Map<String, Versioned<RevocationBucket>> buckets = new TreeMap<>();
+    private final Map<String, Bucket> buckets = new TreeMap<>();
     private boolean loaded;
 
     public RevocationRelay(EventLoop loop, MetadataStore metadata) {
@@ -32,37 +37,42 @@ public final class RevocationRelay {
     }
 
     /** Reads the table before it watches, because a watch does not say when it has reported every record. */
-    void startWatching(Consumer<OwnerMessage> listener) {
+    void startWatching(Runnable loadListener, Consumer<OwnerMessage> changeListener) {
         metadata.readTable(MetadataTable.REVOCATIONS, table -> {
             if (table.isEmpty()) {
-                loop.schedule(TimeUnit.MILLISECONDS.toNanos(RETRY_MILLIS), () -> startWatching(listener));
+                loop.schedule(
+                        TimeUnit.MILLISECONDS.toNanos(RETRY_MILLIS), () -> startWatching(loadListener, changeListener));
                 return;
             }
-            buckets.putAll(table.get());
+            table.get().forEach(this::putBucket);
             loaded = true;
-            createFullList().ifPresent(listener);
+            loadListener.run();
             metadata.watchTable(MetadataTable.REVOCATIONS, (key, bucket) -> {
-                Versioned<RevocationBucket> known = buckets.get(key);
+                Bucket known = buckets.get(key);
                 if (known == null || known.version() != bucket.version()) {
-                    buckets.put(key, bucket);
-                    listener.accept(new OwnerMessage.Revocations(bucket.value().listRevocations()));
+                    changeListener.accept(new OwnerMessage.Revocations(putBucket(key, bucket)));
                 }
             });
         });
     }
 
-    /** Returns every revocation, or nothing until they have been read. */
-    Optional<OwnerMessage> createFullList() {
+    /** Returns the revocations of every bucket that is not among {@code knownFingerprints}, or nothing until they have been read. */
+    Optional<OwnerMessage> listMissingRevocations(Set<Long> knownFingerprints) {
         return loaded
                 ? Optional.of(new OwnerMessage.Revocations(buckets.values().stream()
-                        .flatMap(bucket -> bucket.value().listRevocations().stream())
+                        .filter(bucket -> !knownFingerprints.contains(bucket.fingerprint()))
+                        .flatMap(bucket -> bucket.revocations().stream())
                         .toList()))
                 : Optional.empty();
     }
 
     void storeRevocation(StoredRevocation revocation, Consumer<DocumentResponse> respond) {
-        writer.storeRevocation(
-                revocation,
-                failure -> respond.accept(failure.isEmpty() ? new DocumentResponse.Committed(0) : failure.get()));
+        writer.storeRevocation(revocation, respond);
+    }
+
+    private List<Revocation> putBucket(String key, Versioned<RevocationBucket> stored) {
+        List<Revocation> revocations = stored.value().listRevocations();
+        buckets.put(key, new Bucket(stored.version(), revocations, RevocationBucket.computeFingerprint(revocations)));
+        return revocations;
     }
 }
