@@ -67,3 +67,16 @@ lookups per token check.
 - The first test of an interrupted restore looked only at the first document of a shard, and never saw the half-written one. It now polls `admin verify`.
 - The revocation table was sized against ZooKeeper's 1 MB limit per record. The limit also applies to a batched read of 64 records, which a review found.
 - `nginx.conf` retried on 503 with the default `max_fails=1`. One unserved document would have marked every gateway as down. This was found by reading, not by a test.
+
+## A restored cluster under faults
+
+One run on one machine with a load average of about 55, with three coordinators, three sequencers and two gateways:
+
+| Step | Result |
+|---|---|
+| Back up 16 shards while 60 documents receive 4,362 HTTP edits, and restore into 8 shards | Each document equals an acknowledged version, no older than the backup's start |
+| Freeze 20 documents, and edit the other 40 until the end | 13,125 edits, each with the next number |
+| Replace a sequencer by an empty one | It became ready |
+| `bench hot-room` for 30 s; kill its owner, and restart it after 6 s | Every promise held; 52,346 entries, p99 156 ms, maximum 448 ms |
+| Read every document | Equal to what was acknowledged; the frozen ones refuse edits |
+| `admin verify`, which compares the replicas | 61 documents, 0 problems |

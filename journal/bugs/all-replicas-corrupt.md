@@ -3,19 +3,37 @@
 **Found by** two model testers, on real processes of 0.3.0. Each replica had one flipped bit, in three different documents. After `force-recover`, even
 intact documents answered 503 again within seconds.
 
-**Cause.** A damaged replica discarded its state at the first chunk of a copy. The source then met its own bad block and did the same. After the forced
-recovery, the empty replicas copied from the last one, which took it out of service again.
+**Cause.** The only repair was a copy of the whole shard, which needs a whole source. A damaged replica discarded its state at the first chunk. The source
+then met its own bad block and did the same.
 
-**Fix.**
+**First attempt.** A damaged replica reads the source's whole snapshot before it discards anything, and stays in service after a forced recovery.
+That kept the data, but needed an operator, a backup and a restore. An unapplied edit of a damaged document stopped the shard again.
 
-- A damaged replica reads the source's whole snapshot once before it discards anything.
-- A replica stays in service despite a bad block if it is the only one, or if a forced recovery has left its shard with two. A read for a peer now follows
-  that rule too. The rule depends only on the shard's record, so it survives restarts, and it ends once a third replica exists.
-- Such a source refuses further copies for a while, and `admin backup` takes each document from a replica that can read it.
+**Fix.** A damaged replica that has no copy in progress after 3 s is repaired in place, by `ReplicaRepairs`.
 
-**Not done.** Replicas are not merged. The shard stays under-replicated, and a document that its owner cannot read answers 500, until a backup is restored.
-A replica that cannot *apply* an entry because of a bad block still leaves service.
+- It locates its unreadable keys, rounds them to whole documents, and returns to service. Until it is whole, it is reported as unverified.
+- If it cannot read the head of an edited document, it replaces that head by a marker that every reader reports as corruption, and stores the records
+  beside it. Without the marker, a read error that passes would expose a stale document.
+- It takes each document from a peer's snapshot, applies its own retained entries after that snapshot's position again, and writes the result atomically.
+  Single keys cannot be merged, because replicas cut histories into chunks at different entries.
+- A backup asks each replica for the bounds of its damage, omits only what none can read, lists that in `omitted.txt`, and exits with 1.
 
-**Tests.** `DamagedReplicasTest`, and `BackupFaultTest.backupAndVerificationSurviveBadBlock`.
+The marker needs no feature level: it exists only on a replica that 0.3.0 could not use either, and 0.3.0 refuses it as malformed.
 
-**Cost.** The repair of a damaged replica transfers a shard of more than one chunk twice. Moves and empty replicas transfer it once.
+**Wrong guesses.** The first version skipped a document that had an entry after the peer's position, so a busy one was repaired only by chance.
+A bad block usually damages two documents, because it starts with the head of the previous one.
+
+**Tests.** `DamagedDocumentsTest`, `DamagedReplicasTest` and `BackupFaultTest.backupOmitsOnlyDocumentsThatNoneCanRead`.
+On real processes, one shard had 26 documents of 200 kB, each with an edit just before all sequencers were killed:
+
+| Damage | Runs | From the restart until each readable document had saved an edit | Result |
+|---|---|---|---|
+| Two other blocks on each replica | 2 | 7 and 12 s | 26 correct, `VERIFIED` |
+| The same, with all stores salvaged at their start | 1 | 10 s | 26 correct, `VERIFIED` |
+| Also one block on all three | 2 | 11 and 13 s | 24 correct, and backed up |
+
+**Open.** A shard with a document that no replica can read is not copied, so a lost replica of it is not rebuilt until a restore. A copy with gaps was not built:
+a move would then delete a replica that may hold the only readable version of another document.
+A document over a quarter of the heap is not repaired in place. A sequencer still exits once when a compaction meets the bad block.
+
+**Cost.** A copy into a damaged replica transfers a shard of more than one chunk twice. Each pass of a repair in place reads the local shard, at intervals that grow from 3 s to 5 minutes.

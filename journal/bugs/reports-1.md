@@ -8,14 +8,19 @@ needed that: it starts the gateways after the restore.
 
 **Fix.** A process has one `ClusterIdentity`, which is bound once.
 
-- A gateway binds to the cluster that a majority of its answering seeds names. It serves nothing if they are evenly divided.
+- A gateway binds to the cluster of a majority of all its seeds. A seed that does not answer counts for a cluster whose shard map lists its address.
+  The first fix counted only the seeds that answered, so one foreign sequencer decided alone while production's were unreachable. A plain majority
+  of answers was not chosen: with the runbook's two seeds, no gateway could start while one is down.
 - A link's messages are held until its shard map has named that cluster. Revocations precede the map, so a foreign list used to be believed too.
 - The first frame of every link carries the sender's cluster ID, and a sequencer of another cluster closes the link. That covers request and admin links,
   which resolve a host name again, and the health reports of a foreign gateway. Earlier releases ignore the field.
 
-**Limit.** A gateway stores nothing. If only sequencers of another cluster answer at the addresses in `--sequencers` when it starts, it joins them.
+**Limit.** A gateway stores nothing, so `--sequencers` defines its cluster. If most of those addresses are another cluster's, such as the only one, it joins that.
 
 **Tests.** `ClusterIdentityTest`, and `NettyNetworkTest.acceptsPeerUnlessItIsBoundToAnotherCluster`. The former replaces
 `FailoverTest.followsRestoredClusterWhoseEpochsAreLower`, which demanded the defect.
 
 **Cost.** A gateway that outlives its cluster needs a restart. One that starts while half of its seeds are silent waits for their connection timeout of 3 s.
+If those seeds are spelled differently from their `--advertise`, it waits until most answer, and logs why.
+
+On real processes, with one foreign seed and two paused ones, a creation got 503 after 15 s. Once one of the two resumed, the gateway served production.

@@ -10,4 +10,4 @@ The fix of [future-stamp-hides-versions](future-stamp-hides-versions.md) caused 
 
 **Tests.** `HistoryTest.findsVersionByTimeWhileClockIsBehindByUtcOffset` and `findsVersionByRecentTimeWhileClockIsMonthsBehind`, which fail without the fix.
 
-**Open.** The bug remains while a clock is over 15 hours behind, for times up to 15 hours after that clock. `findsVersionByTimeNearClockThatIsDaysBehind` is expected to fail. Stamps and clock are then the same as after a clock that ran ahead. Counting every stamp was judged worse: that error persists after the clock is corrected, and this one ends with it.
+That left a clock that is over 15 hours behind. Stamps and queries now [use the median of the sequencers' clocks](future-stamp-hides-versions.md).
