@@ -10,4 +10,4 @@ A model's review found that the end of a conflict also confirmed a guess at a hi
 
 **Tests.** `MarkTableTest.showsNoDeletedTextToAUserWhoArrivedAfterItsDeletion`, `MarkPersistenceTest.confirmsNoGuessAtAnUnreadableWording`.
 
-**Not fixed.** Anyone's paste reopens a deleted conflict, which confirms a guess at its merged text and the words around it. Limiting that to the user who deleted it would let another user's paste or restore bring the merge back unmarked.
+A [paste of a complete guess](guess-confirms-deleted-conflict.md) was the same kind of leak.

@@ -1,9 +1,9 @@
 # revision-by-other-user: a revised clause that another user pasted lost its mark
 
-A model tester found this regression after release 0.3.0. **It is open.** One user deletes a clause with a conflict, and another pastes it with one word changed. A freeze then succeeds.
+A model tester found this regression after release 0.3.0. One user deletes a clause with a conflict, and another pastes it with one word changed. A freeze then succeeds.
 
-**Cause.** `PassageSearch` and `RestoredText.mayRevise` accept a partial match only from the user who cut the passage.
+**Cause.** A partial match counted only for the user who cut the passage, because the marks could not tell who else may read it.
 
-**Why it is open.** No fix was attempted. That condition keeps a user without the history permission from guessing deleted text one character at a time. A fix has to know whether the pasting user may read that text.
+**Fix.** It counts for every user whose [logged access](guess-confirms-deleted-conflict.md) includes the version that was cut. The context is compared in overlapping parts: with disjoint ones, one revised word broke two of three in a short clause (3 of 1,000 seeds).
 
-**Test.** `MarkPersistenceTest.followsARevisionThatAnotherUserPastes` is expected to fail.
+**Tests.** `MarkReturnPropertyTest.followsARevisionThatAnotherReaderPastes` failed in 917 of 1,000 seeds before the fix. `MarkPersistenceTest.followsARevisionThatAnotherUserPastes` is the tester's case.

@@ -129,11 +129,16 @@ class ConflictTest {
         fixture.log.commitsEntries = false;
         gateway.sendRequest(
                 DOCUMENT_ID,
-                FakeGateway.createEdit(
-                        "c",
+                new DocumentRequest.SubmitEdit(
+                        "carol",
+                        "undo",
                         1,
                         4,
-                        Delta.builder().retain(4).insert("300500").delete(3).build()));
+                        DeltaCodec.encode(Delta.builder()
+                                .retain(4)
+                                .insert("300500")
+                                .delete(3)
+                                .build())));
         fixture.runForMillis(50);
         long freezeId = gateway.sendRequest(DOCUMENT_ID, new DocumentRequest.Freeze("admin", 0));
         fixture.runForMillis(50);

@@ -6,6 +6,8 @@ import dev.lattice.protocol.RestoreClientId;
 import dev.lattice.protocol.codec.DeltaCodec;
 import dev.lattice.runtime.budget.CostMeter;
 import dev.lattice.runtime.budget.Job;
+import dev.lattice.sequencer.store.ConflictReader;
+import dev.lattice.sequencer.store.CutPassage;
 import dev.lattice.sequencer.store.DocumentReader;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -20,6 +22,12 @@ final class EntryChanges {
     /** Allows a table's marks to compare their contexts with each other's passages, if all are equal. */
     private static final int MIN_COST_LIMIT = 4_000_000;
 
+    private static final int DECODED_BYTES_PER_COST = 8;
+
+    /** A client has the changed marks this long after its edit is logged. */
+    private static final int ANNOUNCEMENT_DELAY_MILLIS = 2000;
+
+    final long seq;
     final String user;
 
     /** The version that the entry restores, or {@link Long#MAX_VALUE}. */
@@ -31,6 +39,10 @@ final class EntryChanges {
     /** Bounds the searches of all marks in this entry. */
     final CostMeter meter;
 
+    /** Bounds those of {@link OpenPeriods}. */
+    final CostMeter periodMeter;
+
+    private final Entry entry;
     private final List<TextChange> changes;
     private final List<TextChange> formats;
 
@@ -38,15 +50,22 @@ final class EntryChanges {
     private final int[] offsets;
 
     private final DocumentReader reader;
+    private final ConflictReader conflicts;
     private final VersionCursor versions;
-    private final long seq;
     private final IdentityHashMap<TextChange, String> deletedTexts = new IdentityHashMap<>(1);
     private @Nullable RecentPastes recentPastes;
+    private @Nullable DocumentText base;
+    private @Nullable DocumentText result;
 
-    EntryChanges(DocumentReader reader, VersionCursor versions, long seq, Entry entry) {
+    /** See {@link ConflictReader#findFirstReadableSeq}. Negative until it is read. */
+    private long firstReadableSeq = -1;
+
+    EntryChanges(DocumentReader reader, ConflictReader conflicts, VersionCursor versions, long seq, Entry entry) {
         this.reader = reader;
+        this.conflicts = conflicts;
         this.versions = versions;
         this.seq = seq;
+        this.entry = entry;
         user = entry.user();
         restoredSeq = RestoreClientId.parseClientId(entry.clientId())
                 .map(RestoreClientId::seq)
@@ -63,6 +82,12 @@ final class EntryChanges {
         meter = new CostMeter(
                 Job.createUnmetered(user),
                 Math.min(CostMeter.MAX_COST, MIN_COST_LIMIT + MAX_COST_PER_CHARACTER * changedLength));
+        periodMeter = new CostMeter(Job.createUnmetered(user), MIN_COST_LIMIT);
+    }
+
+    /** Returns the work that the marks have spent on this entry. */
+    long getCost() {
+        return entry.delta().length / DECODED_BYTES_PER_COST + meter.getCost() + periodMeter.getCost();
     }
 
     /** Returns the changes in or next to {@code [start, end)}. */
@@ -95,7 +120,50 @@ final class EntryChanges {
 
     /** Returns the version before the entry. Blocks. */
     DocumentText readBase() {
-        return versions.readVersion(reader, seq - 1);
+        if (base == null) {
+            base = versions.readVersion(reader, seq - 1);
+        }
+        return base;
+    }
+
+    /** Returns the version after the entry. Blocks. */
+    DocumentText readResult() {
+        if (result == null) {
+            // The cursor is cheap only in ascending order.
+            readBase();
+            result = versions.readVersion(reader, seq);
+        }
+        return result;
+    }
+
+    /** Blocks. */
+    String readEarlierText(long versionSeq) {
+        return new DocumentText(reader.readContent(versionSeq)).toString();
+    }
+
+    /** Returns whether the entry's user has shown that it may read the text that was deleted with {@code cut}. Blocks. */
+    boolean knowsContext(CutPassage cut) {
+        return user.equals(cut.user()) || (readFirstReadableSeq() != 0 && !isHidden(cut.baseSeq()));
+    }
+
+    /** Returns whether that user's access is logged, and begins after version {@code versionSeq}. Blocks. */
+    boolean isHidden(long versionSeq) {
+        return versionSeq < seq - 1 && versionSeq < readFirstReadableSeq();
+    }
+
+    /** Returns whether the entry's client may not have had the marks of entry {@code earlierSeq}. Blocks. */
+    boolean mayPrecedeMarksOf(long earlierSeq) {
+        if (earlierSeq == 0 || readFirstReadableSeq() == 0 || conflicts.findBaseSeq(seq) < earlierSeq) {
+            return true;
+        }
+        boolean[] isSameBatch = {false};
+        reader.visitEntries(earlierSeq - 1, earlierSeq, (entrySeq, earlier) -> {
+            isSameBatch[0] = earlier.user().equals(user)
+                    && earlier.clientId().equals(entry.clientId())
+                    && entry.timeMillis() - earlier.timeMillis() < ANNOUNCEMENT_DELAY_MILLIS;
+            return false;
+        });
+        return isSameBatch[0];
     }
 
     /** Returns the earlier pastes of this entry's user, in the version after it. Blocks. */
@@ -110,6 +178,13 @@ final class EntryChanges {
     /** Blocks. */
     String readDeletedText(TextChange change) {
         return deletedTexts.computeIfAbsent(change, key -> readBase().subSequence(change.start(), change.end()));
+    }
+
+    private long readFirstReadableSeq() {
+        if (firstReadableSeq < 0) {
+            firstReadableSeq = conflicts.findFirstReadableSeq(user, seq);
+        }
+        return firstReadableSeq;
     }
 
     /** Returns the length of the prefix of {@code sorted} for which {@code condition} holds. */

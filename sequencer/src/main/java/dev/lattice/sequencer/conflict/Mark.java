@@ -8,6 +8,7 @@ import dev.lattice.runtime.budget.TextSearch;
 import dev.lattice.sequencer.conflict.PassageSearch.Match;
 import dev.lattice.sequencer.history.WordBoundaries;
 import dev.lattice.sequencer.store.CutPassage;
+import dev.lattice.sequencer.store.MarkHistory;
 import dev.lattice.sequencer.store.StoredMark;
 import java.util.Collection;
 import java.util.HashSet;
@@ -52,6 +53,12 @@ final class Mark {
     /** Whether it has changed since then, other than by following the text. */
     boolean isChanged;
 
+    /** Whether another mark has since kept it from opening. A replay may lack that mark, and so have another result. */
+    boolean needsCheckpoint;
+
+    /** The work of all marks on the entries since then. */
+    long replayCost;
+
     /** False if the mark follows only positions. */
     boolean readsContent = true;
 
@@ -66,6 +73,12 @@ final class Mark {
     private List<String> wordingTexts = List.of();
     private long wordingBytes;
     private @Nullable String markedText;
+
+    // See MarkHistory.
+    private final OpenPeriods periods;
+    private long openedSeq;
+    private long markedSeq;
+    private long twinRemovalSeq;
 
     /** The last entry in which a search found the passage. */
     private long foundSeq;
@@ -89,19 +102,26 @@ final class Mark {
         isProvisional = details.isProvisional();
         isExtended = details.isExtended();
         endedSeq = details.endedSeq();
+        periods = new OpenPeriods(details.history().periods());
+        openedSeq = details.history().openedSeq();
+        markedSeq = details.history().markedSeq();
+        twinRemovalSeq = details.history().twinRemovalSeq();
         cut = details.cut() == null && isDeleted() && markedText != null
-                ? PassageSearch.describeText(markedText)
+                ? PassageSearch.describeText(markedText, markedSeq)
                 : details.cut();
     }
 
     /** Returns whether no conflict that ended at another time is open on {@code match}. */
     boolean isUnmarked(Match match, Collection<Mark> marks) {
-        return marks.stream()
-                .noneMatch(other -> other.isOpen
-                        && other.seq == seq
-                        && other.endedSeq != endedSeq
-                        && other.start == match.start()
-                        && other.end == match.end());
+        return !yieldToMark(
+                marks, other -> other.endedSeq != endedSeq && other.start == match.start() && other.end == match.end());
+    }
+
+    /** Returns whether an open one of {@code marks} {@code hasPassage}, and then sets {@link #needsCheckpoint}. */
+    private boolean yieldToMark(Collection<Mark> marks, Predicate<Mark> hasPassage) {
+        boolean isTaken = marks.stream().anyMatch(other -> other.isOpen && other.seq == seq && hasPassage.test(other));
+        needsCheckpoint |= isTaken;
+        return isTaken;
     }
 
     /** Returns the conflict with the wordings that it offers. */
@@ -116,7 +136,13 @@ final class Mark {
                 isOpen,
                 text,
                 markedText,
-                new StoredMark.Details(readerCount, isProvisional, isExtended, endedSeq, cut));
+                new StoredMark.Details(
+                        readerCount,
+                        isProvisional,
+                        isExtended,
+                        endedSeq,
+                        cut,
+                        new MarkHistory(openedSeq, markedSeq, twinRemovalSeq, periods.listPeriods())));
     }
 
     long getWordingBytes() {
@@ -153,7 +179,10 @@ final class Mark {
 
     /** Returns whether both mark one passage for the same users, as two originals of one edit do. */
     boolean repeats(Mark other) {
-        return contains(other) && other.contains(this) && users.equals(other.users) && Objects.equals(cut, other.cut);
+        return contains(other)
+                && other.contains(this)
+                && users.equals(other.users)
+                && ((cut == null || other.cut == null) ? Objects.equals(cut, other.cut) : cut.isSamePassage(other.cut));
     }
 
     void removeWordings() {
@@ -227,17 +256,30 @@ final class Mark {
         wordingTexts = wordings.stream()
                 .map(wording -> DeltaCodec.decode(wording.content()).getInsertedText())
                 .toList();
-        wordingBytes = toStoredMark().conflict().countWordingBytes();
+        wordingBytes = new Conflict(id, seq, start, end, users, wordings).countWordingBytes();
         text = limitText(text);
         markedText = limitText(markedText);
     }
 
     /** Returns whether {@code change} may replace exactly this passage by a wording, or undoes a resolution. */
-    boolean isChoice(String user, TextChange change) {
+    boolean isChoice(EntryChanges entry, TextChange change) {
         return isReplacedBy(change)
                 && (isOpen
-                        ? hasWordings() && (!isReader(user) || wordingTexts.contains(change.text()))
-                        : change.text().equals(markedText));
+                        ? hasWordings() && (!isReader(entry.user) || wordingTexts.contains(change.text()))
+                        : change.text().equals(getKnownText(entry)));
+    }
+
+    /**
+     * Returns the marked text, or null if it was gone before the user of {@code entry} had access. Any reaction to it would
+     * then confirm a guess. Blocks.
+     */
+    private @Nullable String getKnownText(EntryChanges entry) {
+        return isIntact() || isReader(entry.user) || !entry.isHidden(markedSeq) ? markedText : null;
+    }
+
+    /** Returns whether the conflict is open on all of its marked text. */
+    private boolean isIntact() {
+        return isOpen && text != null && text.equals(markedText);
     }
 
     private boolean isReplacedBy(TextChange change) {
@@ -246,15 +288,15 @@ final class Mark {
 
     /**
      * Returns whether {@code newText} is a wording that {@code user} can know. Any reaction to another would confirm a guess
-     * at deleted text.
+     * at deleted text. {@code seenText} is a version of the passage that this user may read.
      */
-    private boolean isKnownWording(String user, String newText) {
+    private boolean isKnownWording(String user, String newText, @Nullable String seenText) {
         int index = wordingTexts.indexOf(newText);
         if (index < 0 || isReader(user)) {
             return index >= 0;
         }
         boolean hasUnprovenBase = isRestricted && wordings.get(index).user().equals(users.get(0));
-        return !hasUnprovenBase && markedText != null && isSubsequence(newText, markedText);
+        return !hasUnprovenBase && seenText != null && isSubsequence(newText, seenText);
     }
 
     private static List<String> listWords(String passage) {
@@ -277,7 +319,7 @@ final class Mark {
     /** Follows the choice of another conflict's wording, whose user has not decided this conflict. */
     private void applyOtherChoice(int changeStart, int changeEnd, String wordingText) {
         boolean keepsWordings = offersWordings() && start <= changeStart && changeEnd <= end;
-        if (applyChange(changeStart, changeEnd, wordingText)) {
+        if (applyChange(changeStart, changeEnd, wordingText, null)) {
             isOpen = true;
             isChanged = true;
             needsText = true;
@@ -299,6 +341,10 @@ final class Mark {
                 ? describeCut(entry, changes.get(0))
                 : null;
         String openText = isOpen ? text : null;
+        String knownText = changes.isEmpty() ? null : getKnownText(entry);
+        String intactText = !changes.isEmpty() && isIntact() ? text : null;
+        int earlierStart = start;
+        markedSeq = intactText == null ? markedSeq : seq - 1;
         boolean wasOpen = isOpen;
         if (text != null && (long) changes.size() * text.length() > MAX_COPIED_LENGTH) {
             text = null;
@@ -316,22 +362,33 @@ final class Mark {
                 shiftRange(changeStart - start);
             } else if (otherChoices.contains(change)) {
                 applyOtherChoice(changeStart, changeEnd, change.text());
-            } else if (change.isInsert() && restoreMarkedText(changeStart, change.text())) {
+            } else if (change.isInsert() && knownText != null && restoreMarkedText(changeStart, change.text())) {
                 isTouched = true;
             } else {
                 boolean isAdjacent = changeStart == end || changeEnd == start;
                 hasNewText |= isAdjacent && continuesWording(entry.user, changeStart == end, change.text());
-                boolean isInPassage = applyChange(changeStart, changeEnd, change.text());
+                boolean isInPassage = applyChange(changeStart, changeEnd, change.text(), knownText);
                 hasInsert |= isInPassage && !change.text().isEmpty();
                 isTouched |= isInPassage;
             }
             offset += change.getLengthChange();
         }
-        boolean isRestored = isTouched && text != null && text.equals(markedText);
+        boolean isRestored = isTouched && text != null && text.equals(knownText);
         if (isTouched) {
-            updateState(entry.user, openText, hasInsert);
+            updateState(entry.user, knownText, openText, hasInsert);
         }
-        if (wasOpen && isTouched && start == end && text != null && isLastCopy()) {
+        if (intactText != null && !isIntact() && readsContent) {
+            periods.addPeriod(entry, openedSeq, earlierStart, intactText);
+        }
+        if (isTouched && (intactText == null || !isIntact())) {
+            openedSeq = seq;
+        }
+        if (wasOpen
+                && isTouched
+                && start == end
+                && text != null
+                && isLastCopy()
+                && entry.mayPrecedeMarksOf(twinRemovalSeq)) {
             // The choice of its absence was in flight. The empty passage offers the text.
             markedText = text;
             setOpen(true);
@@ -369,7 +426,7 @@ final class Mark {
                         || isCut
                         || (isReplacedBy(change) && wordingTexts.contains(change.text()))
                 ? null
-                : PassageSearch.describePassage(entry, change, this, text, markedText);
+                : PassageSearch.describePassage(entry, change, this, text, getKnownText(entry));
     }
 
     /** What {@code user} typed in moved text stays behind, so it continues {@code typedText} in another mark than this. */
@@ -405,7 +462,40 @@ final class Mark {
         if (words.size() > 1
                 && 2 * words.stream().filter(deletedWords::contains).count() > words.size()) {
             setWordings(List.of(wordings.get(wordingTexts.indexOf(markedText))));
+            twinRemovalSeq = deleted.endedSeq;
             isChanged = true;
+        }
+    }
+
+    /** Makes this the last copy if it has just returned and the other one is deleted. */
+    void replaceLastCopy(Collection<Mark> marks) {
+        if (isOpen && openedSeq == seq && isMovedCopy()) {
+            marks.stream()
+                    .filter(other -> !other.isOpen && other.start == other.end && other.isLastCopy())
+                    .forEach(this::keepLastCopy);
+        }
+    }
+
+    /** Ends the empty conflict that offers a last copy if {@code entry} pastes that copy. Blocks. */
+    void endOnPastedCopy(EntryChanges entry) {
+        if (!isOpen
+                || start < end
+                || twinRemovalSeq == 0
+                || wordings.size() != 1
+                || (!isReader(entry.user) && entry.isHidden(openedSeq - 1))) {
+            return;
+        }
+        String copy = wordingTexts.get(0);
+        try {
+            String words = copy.strip();
+            if (entry.inserts.stream().anyMatch(insert -> TextSearch.containsText(insert.text(), words, entry.meter))) {
+                markedText = copy;
+                markedSeq = seq;
+                foundSeq = seq;
+                setOpen(false);
+            }
+        } catch (CostMeter.TooCostlyException exception) {
+            withdrawWordings();
         }
     }
 
@@ -454,13 +544,18 @@ final class Mark {
      */
     void followPassage(PassageSearch search, @Nullable TextChange deletion, Predicate<Match> isUnmarked) {
         CutPassage passage = search.cut();
-        String marked = markedText;
+        String marked = getKnownText(search.entry());
+        if (search.entry().isHidden(passage.baseSeq()) && !isReader(search.entry().user)) {
+            return;
+        }
         Match match;
         try {
             match = search.findText(passage.text(), start, deletion != null);
-            Match markedMatch = marked == null || marked.equals(passage.text())
-                    ? null
-                    : search.findText(marked, start, deletion != null);
+            // Nothing relates a resolved passage that was deleted alone to an insert of the marked text elsewhere.
+            Match markedMatch =
+                    marked == null || marked.equals(passage.text()) || !(passage.wasOpen() || passage.hasContext())
+                            ? null
+                            : search.findText(marked, start, deletion != null);
             if (marked != null
                     && markedMatch != null
                     && isUnmarked.test(markedMatch)
@@ -502,8 +597,16 @@ final class Mark {
 
     /** Opens the conflict again if its text is back where it was, whatever has become of the text around it. */
     void reopenInPlace(RestoredText restored, Collection<Mark> marks) {
-        String marked = markedText;
-        if (isOpen || foundSeq == seq || marked == null || marked.isBlank()) {
+        EntryChanges entry = restored.entry();
+        if (isOpen
+                || foundSeq == seq
+                || (restored.isRestore()
+                        ? !periods.mayContainSeq(entry.restoredSeq)
+                        : restored.inserts().isEmpty())) {
+            return;
+        }
+        String marked = getKnownText(entry);
+        if (marked == null || marked.isBlank()) {
             return;
         }
         CutPassage passage = cut;
@@ -521,11 +624,23 @@ final class Mark {
                 return;
             }
         } catch (CostMeter.TooCostlyException exception) {
-            match = new PassageSearch(PassageSearch.describeText(marked), restored.entry()).coverInserts();
+            match = new PassageSearch(PassageSearch.describeText(marked, markedSeq), entry).coverInserts();
         }
         if (isUnmarked(match, marks)) {
             boolean hadEqualText = passage != null && passage.otherContextLength() >= 0;
             moveMark(match, marked, true, !hadEqualText && !restoresWords(marked));
+        }
+    }
+
+    /** Opens the conflict again if {@code entry} brings back its passage between the text that once surrounded it. Blocks. */
+    void reopenInContext(EntryChanges entry, Collection<Mark> marks) {
+        Match match = isOpen || markedText == null || (endedSeq == seq && entry.restoredSeq > seq)
+                ? null
+                : periods.findPassage(entry, markedText);
+        if (match != null && !yieldToMark(marks, other -> other.start <= match.start() && match.end() <= other.end)) {
+            String foundText = entry.readResult().subSequence(match.start(), match.end());
+            moveMark(match, foundText, true, foundText.equals(markedText));
+            markedText = foundText;
         }
     }
 
@@ -535,6 +650,7 @@ final class Mark {
 
     private void moveMark(Match match, String newText, boolean open, boolean mayKeepWordings) {
         foundSeq = seq;
+        openedSeq = seq;
         start = match.start();
         end = match.end();
         text = newText;
@@ -575,7 +691,7 @@ final class Mark {
     }
 
     /** Applies a change that is in or next to the passage. Returns whether it belongs to the passage. */
-    private boolean applyChange(int changeStart, int changeEnd, String insertedText) {
+    private boolean applyChange(int changeStart, int changeEnd, String insertedText, @Nullable String knownText) {
         String newText = text == null
                 ? (changeStart <= start && changeEnd >= end ? insertedText : null)
                 : text.substring(0, Math.max(0, changeStart - start))
@@ -583,7 +699,7 @@ final class Mark {
                         + text.substring(Math.min(text.length(), changeEnd - start));
         int lengthChange = insertedText.length() - (changeEnd - changeStart);
         boolean isInside = changeStart < end && changeEnd > start;
-        if (!isInside && !(changeStart == changeEnd && (start == end || restoresText(newText)))) {
+        if (!isInside && !(changeStart == changeEnd && (start == end || restoresText(newText, knownText)))) {
             shiftRange(changeStart < end ? lengthChange : 0);
             return false;
         }
@@ -602,21 +718,23 @@ final class Mark {
     }
 
     /** An undo of a deletion at an end of the passage is an insert next to it. */
-    private boolean restoresText(@Nullable String newText) {
-        return !isOpen && newText != null && markedText != null && containsText(markedText, newText);
+    private boolean restoresText(@Nullable String newText, @Nullable String knownText) {
+        return !isOpen && newText != null && knownText != null && containsText(knownText, newText);
     }
 
     /** {@code openText} is the passage before the entry, if the conflict was open then. */
-    private void updateState(String user, @Nullable String openText, boolean hasInsert) {
-        if (text != null && text.equals(markedText)) {
+    private void updateState(String user, @Nullable String knownText, @Nullable String openText, boolean hasInsert) {
+        if (text != null && text.equals(knownText)) {
             setOpen(true);
-        } else if (start == end || (text != null && isKnownWording(user, text))) {
+        } else if (start == end
+                || (text != null && isKnownWording(user, text, knownText == null ? openText : knownText))) {
             setOpen(false);
         }
         // After a deletion the marked text stays, or retyping the first character that backspaces removed would reopen
         // it.
         if (hasInsert && openText != null) {
             markedText = isOpen ? text : openText;
+            markedSeq = seq - 1;
         }
     }
 

@@ -1,5 +1,6 @@
 package dev.lattice.sequencer.conflict;
 
+import dev.lattice.sequencer.store.ConflictReader;
 import dev.lattice.sequencer.store.CutPassage;
 import dev.lattice.sequencer.store.DocumentReader;
 import java.util.ArrayList;
@@ -14,14 +15,24 @@ import java.util.Set;
 
 /** Applies the log to the marks of a document, with the rules that relate one mark to another. */
 final class MarkReplay {
+    /** The number of entries between two checkpoints bounds the work on cheaper ones. */
+    private static final int MIN_COUNTED_COST = 2000;
+
     private MarkReplay() {}
 
     /** Applies the entries through {@code lastSeq} that each of {@code marks} lacks. Blocks. */
     static void advanceMarks(DocumentReader reader, VersionCursor versions, Collection<Mark> marks, long lastSeq) {
         long firstSeq = marks.stream().mapToLong(mark -> mark.seq).min().orElse(lastSeq);
         readTexts(reader, versions, marks, firstSeq);
+        ConflictReader conflicts = reader.getConflicts();
         reader.visitEntries(firstSeq, lastSeq, (seq, entry) -> {
-            applyEntry(marks, seq, new EntryChanges(reader, versions, seq, entry));
+            var changes = new EntryChanges(reader, conflicts, versions, seq, entry);
+            applyEntry(marks, seq, changes);
+            if (changes.getCost() >= MIN_COUNTED_COST) {
+                marks.stream()
+                        .filter(mark -> mark.storedSeq < seq)
+                        .forEach(mark -> mark.replayCost += changes.getCost());
+            }
             readTexts(reader, versions, marks, seq);
             return true;
         });
@@ -41,13 +52,15 @@ final class MarkReplay {
         Set<Mark> decided = new HashSet<>();
         for (Mark mark : marks) {
             List<TextChange> changes = entry.listChangesAt(mark.start, mark.end);
-            if (mark.seq < seq && changes.size() == 1 && mark.isChoice(entry.user, changes.get(0))) {
+            if (mark.seq < seq && changes.size() == 1 && mark.isChoice(entry, changes.get(0))) {
                 choices.add(changes.get(0));
                 decided.add(mark);
                 marks.stream().filter(mark::subsumes).forEach(decided::add);
             }
         }
         Map<Mark, RestoredText> restorations = new LinkedHashMap<>();
+        List<Mark> pastedMarks =
+                entry.hasPaste() ? marks.stream().filter(mark -> mark.seq < seq).toList() : List.of();
         List<Mark> cutMarks = new ArrayList<>();
         for (Mark mark : marks) {
             if (mark.seq < seq) {
@@ -80,5 +93,10 @@ final class MarkReplay {
                     match -> mark.isUnmarked(match, marks));
         }
         restorations.forEach((mark, restored) -> mark.reopenInPlace(restored, marks));
+        for (Mark mark : pastedMarks) {
+            mark.reopenInContext(entry, marks);
+            mark.endOnPastedCopy(entry);
+        }
+        pastedMarks.forEach(mark -> mark.replaceLastCopy(marks));
     }
 }

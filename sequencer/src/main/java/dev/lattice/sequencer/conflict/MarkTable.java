@@ -41,6 +41,9 @@ public final class MarkTable {
     /** A mark is stored again after this many entries, which bounds what a load replays. */
     private static final int CHECKPOINT_ENTRY_COUNT = 10_000;
 
+    /** So it is after this much work on large entries, which is that of scanning 8 million characters. */
+    private static final int CHECKPOINT_COST = 1_000_000;
+
     /**
      * What one update changed.
      *
@@ -306,8 +309,15 @@ public final class MarkTable {
             if (mark.isChanged) {
                 (mark.isOpen ? update.opened() : update.closed()).add(mark.toConflict());
             }
-            if (mark.isChanged || seq - mark.storedSeq >= CHECKPOINT_ENTRY_COUNT) {
-                update.storedMarks().add(mark.toStoredMark());
+            if (mark.isChanged
+                    || mark.needsCheckpoint
+                    || mark.replayCost >= CHECKPOINT_COST
+                    || seq - mark.storedSeq >= CHECKPOINT_ENTRY_COUNT) {
+                // A failover may keep only a prefix, so a mark precedes the one to which it has yielded.
+                update.storedMarks()
+                        .add(mark.needsCheckpoint ? 0 : update.storedMarks().size(), mark.toStoredMark());
+                mark.needsCheckpoint = false;
+                mark.replayCost = 0;
                 mark.storedSeq = seq;
                 mark.isChanged = false;
             }

@@ -59,7 +59,7 @@ record PassageSearch(CutPassage cut, EntryChanges entry) {
             EntryChanges entry, TextChange change, Mark mark, @Nullable String text, @Nullable String markedText) {
         int length = mark.end - mark.start;
         if (text != null && change.end() - change.start() == length) {
-            return new CutPassage(entry.user, mark.isOpen, text, length, "", "", 0, 1, -1);
+            return new CutPassage(entry.user, entry.seq - 1, mark.isOpen, text, length, "", "", 0, 1, -1);
         }
         DocumentText base = entry.readBase();
         String key = text == null ? readRange(base, mark.start, mark.start + Math.min(length, PREFIX_LENGTH)) : text;
@@ -69,7 +69,7 @@ record PassageSearch(CutPassage cut, EntryChanges entry) {
                 .stripLeading();
         String after = readRange(base, keyEnd, Math.min(change.end(), keyEnd + MAX_CONTEXT_LENGTH))
                 .stripTrailing();
-        var uncounted = new CutPassage(entry.user, mark.isOpen, key, length, before, after, 0, 0, -1);
+        var uncounted = new CutPassage(entry.user, entry.seq - 1, mark.isOpen, key, length, before, after, 0, 0, -1);
         try {
             return change.end() - change.start() > Schema.MAX_EDIT_INSERTED_LENGTH
                     ? uncounted
@@ -81,8 +81,8 @@ record PassageSearch(CutPassage cut, EntryChanges entry) {
     }
 
     /** Describes a passage whose context is not known. Any paste with {@code text} as whole words has it. */
-    static CutPassage describeText(String text) {
-        return new CutPassage("", true, text, text.length(), "", "", 0, 0, -1);
+    static CutPassage describeText(String text, long baseSeq) {
+        return new CutPassage("", baseSeq, true, text, text.length(), "", "", 0, 0, -1);
     }
 
     /**
@@ -98,7 +98,7 @@ record PassageSearch(CutPassage cut, EntryChanges entry) {
         for (TextChange insert : entry.inserts) {
             Match match = findInInsert(insert, text, isRevision);
             // A partial match would let a user who never saw the context guess it character by character.
-            if (match == null || (match.contextLength() < cut.getContextLength() && !entry.user.equals(cut.user()))) {
+            if (match == null || (match.contextLength() < cut.getContextLength() && !entry.knowsContext(cut))) {
                 continue;
             }
             int order = best == null ? 1 : Match.BY_CONTEXT.compare(match, best);
@@ -124,7 +124,7 @@ record PassageSearch(CutPassage cut, EntryChanges entry) {
     }
 
     /** Omits half a surrogate pair at either end. */
-    private static String readRange(DocumentText base, int start, int end) {
+    static String readRange(DocumentText base, int start, int end) {
         int from = start < end && Character.isLowSurrogate(base.charAt(start)) ? start + 1 : start;
         return base.subSequence(from, from < end && Character.isHighSurrogate(base.charAt(end - 1)) ? end - 1 : end);
     }
@@ -149,6 +149,7 @@ record PassageSearch(CutPassage cut, EntryChanges entry) {
         }
         return new CutPassage(
                 cut.user(),
+                cut.baseSeq(),
                 cut.wasOpen(),
                 cut.text(),
                 cut.length(),

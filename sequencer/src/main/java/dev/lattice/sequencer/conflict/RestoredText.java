@@ -18,6 +18,9 @@ record RestoredText(EntryChanges entry, List<TextChange> inserts, boolean isRest
     /** A context is compared with a revision in parts of this length. */
     private static final int PART_LENGTH = 12;
 
+    /** The parts overlap, so that the share which one revised word changes does not depend on its offset. */
+    private static final int PART_STRIDE = 4;
+
     /** {@code mark} is in the version before {@code entry}. */
     static RestoredText fromMark(EntryChanges entry, Mark mark) {
         return new RestoredText(
@@ -60,21 +63,25 @@ record RestoredText(EntryChanges entry, List<TextChange> inserts, boolean isRest
 
     /** Returns whether the inserts may be a version of the text that was deleted with {@code cut}. Throws like the meter. */
     boolean mayRevise(CutPassage cut) {
-        int partCount = cut.before().length() / PART_LENGTH + cut.after().length() / PART_LENGTH;
         if (isRestore || cut.getContextLength() < 2 * PART_LENGTH) {
             return true;
         }
+        if (!entry.knowsContext(cut)) {
+            // This user could guess the context part by part.
+            return false;
+        }
+        String deleted = cut.before()
+                + cut.text().substring(0, Math.min(PART_LENGTH, cut.text().length()))
+                + cut.after();
+        int partCount = 0;
         int foundCount = 0;
-        // Another user could guess the context part by part.
-        for (String context : entry.user.equals(cut.user()) ? List.of(cut.before(), cut.after()) : List.<String>of()) {
-            for (int end = PART_LENGTH; end <= context.length(); end += PART_LENGTH) {
-                String part = context.substring(end - PART_LENGTH, end);
-                if (inserts.stream().anyMatch(insert -> TextSearch.containsText(insert.text(), part, entry.meter))) {
-                    foundCount++;
-                }
+        for (int end = PART_LENGTH; end <= deleted.length(); end += PART_STRIDE, partCount++) {
+            String part = deleted.substring(end - PART_LENGTH, end);
+            if (inserts.stream().anyMatch(insert -> TextSearch.containsText(insert.text(), part, entry.meter))) {
+                foundCount++;
             }
         }
-        return foundCount >= Math.min(2, partCount) && 2 * foundCount >= partCount;
+        return foundCount >= 3 && 5 * foundCount >= 2 * partCount;
     }
 
     private void visitWords(String searchedText, String words, IntConsumer visitor) {

@@ -24,6 +24,9 @@ final class ClientState {
     /** The client's edits get provisional originals until it has seen this entry. */
     long overlapSeq;
 
+    /** The earliest readable version that {@link EditProvenance} has logged for this client. */
+    long loggedReadableSeq = Long.MAX_VALUE;
+
     long lastUsedAtNanos;
     boolean isRebasing;
 

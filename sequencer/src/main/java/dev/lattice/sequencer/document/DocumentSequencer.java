@@ -3,6 +3,7 @@ package dev.lattice.sequencer.document;
 import dev.lattice.ot.Document;
 import dev.lattice.protocol.ErrorCode;
 import dev.lattice.protocol.Limits;
+import dev.lattice.protocol.Originals;
 import dev.lattice.protocol.RestoreClientId;
 import dev.lattice.protocol.link.DocumentResponse.Failure;
 import dev.lattice.runtime.ClusterLevel;
@@ -51,6 +52,7 @@ final class DocumentSequencer {
     private final ClientTable clients = new ClientTable();
     private final RecentEntries recentEntries;
     private final ProvisionalOriginals provisionalOriginals;
+    private final EditProvenance provenance;
     private final List<Object> holds = new ArrayList<>(0);
     private @Nullable BufferedDocument content;
     private boolean paused = true;
@@ -76,6 +78,7 @@ final class DocumentSequencer {
         this.rebaser = new LateEditRebaser(log, loop, queue, settings);
         this.loopShares = loopShares;
         this.onGrowth = onGrowth;
+        this.provenance = new EditProvenance(log, clusterLevel);
         this.recentEntries = new RecentEntries(log.getAssignedSeq(), settings.maxTransformEntries());
         this.provisionalOriginals = new ProvisionalOriginals(recentEntries, clusterLevel, loop.getNanoTime());
     }
@@ -332,13 +335,15 @@ final class DocumentSequencer {
             long seq = log.getAssignedSeq() + 1;
             log.appendAuthorName(
                     submission.client().user(), submission.listener().getAuthorName());
+            provenance.appendRecords(submission, client, accepted.delta());
+            Originals originals = provisionalOriginals.selectOriginals(
+                    submission, client, accepted.bridge(), accepted.delta(), loop.getNanoTime());
             log.appendRecord(new LogRecord.Edit(
                     log.getDocumentId(),
                     seq,
                     accepted.entry(),
                     accepted.delta().getSchemaVersion(),
-                    provisionalOriginals.selectOriginals(
-                            submission, client, accepted.bridge(), accepted.delta(), loop.getNanoTime())));
+                    provenance.addFormatOriginal(originals, submission, accepted.bridge(), accepted.delta())));
             content = accepted.content();
             if (RestoreClientId.isRestore(submission.client().clientId())) {
                 lastRestoreSeq = seq;

@@ -2,9 +2,11 @@ package dev.lattice.sequencer.store;
 
 import dev.lattice.runtime.storage.KeyValueReader;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -16,6 +18,8 @@ public final class ConflictReader {
     private final DocumentKeys keys;
     private final List<LogRecord> overlay;
     private final Set<Long> removedIds = new HashSet<>();
+    private final Map<String, List<LogRecord.ReadAccess>> accesses = new HashMap<>();
+    private final Map<Long, Long> baseSeqs = new HashMap<>();
 
     ConflictReader(KeyValueReader store, DocumentKeys keys, List<LogRecord> overlay) {
         this.store = store;
@@ -24,12 +28,43 @@ public final class ConflictReader {
         for (LogRecord record : overlay) {
             if (record instanceof LogRecord.ConflictResolution resolution) {
                 removedIds.add(resolution.conflictId());
+            } else if (record instanceof LogRecord.ReadAccess access) {
+                accesses.computeIfAbsent(access.user(), user -> new ArrayList<>())
+                        .add(access);
+            } else if (record instanceof LogRecord.EditBase base) {
+                baseSeqs.put(base.seq(), base.baseSeq());
             }
         }
     }
 
     public boolean isRemoved(long conflictId) {
         return removedIds.contains(conflictId) || store.get(keys.createResolutionKey(conflictId)) != null;
+    }
+
+    /** Returns the earliest version that {@code user} has shown by entry {@code seq} that it may read, or 0 if none is logged. */
+    public long findFirstReadableSeq(String user, long seq) {
+        var seqs = new LongSummaryStatistics();
+        for (LogRecord.ReadAccess access : accesses.getOrDefault(user, List.of())) {
+            if (access.seq() <= seq) {
+                seqs.accept(access.firstReadableSeq());
+            }
+        }
+        store.scanRange(keys.createAccessKey(user, 0, 0), keys.createAccessKey(user, Long.MAX_VALUE, 0), stored -> {
+            boolean isLater = DocumentKeys.parseSeq(stored.key()) > seq;
+            if (!isLater) {
+                seqs.accept(StoredFormat.openValue(stored.value()).readVarint());
+            }
+            return isLater;
+        });
+        return seqs.getCount() == 0 ? 0 : seqs.getMin();
+    }
+
+    /** Returns the logged base of entry {@code seq}, or else the version before it. */
+    public long findBaseSeq(long seq) {
+        byte[] value = store.get(keys.createBaseKey(seq));
+        return value == null
+                ? baseSeqs.getOrDefault(seq, seq - 1)
+                : StoredFormat.openValue(value).readVarint();
     }
 
     /** Visits the marks that were not removed, until {@code visitor} returns false. */

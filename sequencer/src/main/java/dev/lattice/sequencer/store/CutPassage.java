@@ -8,6 +8,7 @@ import dev.lattice.protocol.codec.Encodable;
  * Identifies the passage of a mark within deleted text, so that a later insert of that text can be searched for it.
  *
  * @param user who deleted it, or empty if that is not known
+ * @param baseSeq the version from which it was deleted
  * @param wasOpen whether the deletion ended the conflict
  * @param text the passage, or only its start if {@code length} is greater
  * @param before the deleted characters that precede {@code text}, up to a limit
@@ -18,6 +19,7 @@ import dev.lattice.protocol.codec.Encodable;
  */
 public record CutPassage(
         String user,
+        long baseSeq,
         boolean wasOpen,
         String text,
         int length,
@@ -30,6 +32,7 @@ public record CutPassage(
     static CutPassage readFrom(ByteReader reader) {
         return new CutPassage(
                 reader.readString(),
+                reader.readVarint(),
                 reader.readBoolean(),
                 reader.readString(),
                 reader.readVarint32(),
@@ -38,6 +41,14 @@ public record CutPassage(
                 reader.readVarint32(),
                 reader.readVarint32(),
                 reader.readVarint32() - 1);
+    }
+
+    public boolean isSamePassage(CutPassage other) {
+        return text.equals(other.text)
+                && length == other.length
+                && before.equals(other.before)
+                && after.equals(other.after)
+                && occurrenceIndex == other.occurrenceIndex;
     }
 
     public boolean hasContext() {
@@ -50,7 +61,11 @@ public record CutPassage(
 
     @Override
     public void writeTo(ByteWriter writer) {
-        writer.writeString(user).writeBoolean(wasOpen).writeString(text).writeVarint(length);
+        writer.writeString(user)
+                .writeVarint(baseSeq)
+                .writeBoolean(wasOpen)
+                .writeString(text)
+                .writeVarint(length);
         writer.writeString(before).writeString(after);
         writer.writeVarint(occurrenceIndex).writeVarint(occurrenceCount).writeVarint(otherContextLength + 1L);
     }

@@ -273,6 +273,14 @@ public final class DocumentApplier implements EntryApplier {
                 head = head.applyRecord(record);
                 batch.put(
                         keys.createConflictKey(report.mark().conflict().id()), StoredFormat.encodeValue(report.mark()));
+            } else if (record instanceof LogRecord.ReadAccess access) {
+                batch.put(
+                        keys.createAccessKey(access.user(), access.firstReadableSeq(), access.seq()),
+                        StoredFormat.encodeValue(writer -> writer.writeVarint(access.firstReadableSeq())));
+            } else if (record instanceof LogRecord.EditBase base) {
+                batch.put(
+                        keys.createBaseKey(base.seq()),
+                        StoredFormat.encodeValue(writer -> writer.writeVarint(base.baseSeq())));
             } else if (record instanceof LogRecord.CheckCompletion completion) {
                 head = head.applyRecord(record);
                 batch.delete(keys.createCheckKey(completion.seq()));

@@ -12,6 +12,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The store keys of one document: the shard's prefix, the document ID, a zero byte, a kind, then fields of that kind. */
 final class DocumentKeys {
+    private static final int ACCESS = 'a';
+    private static final int BASE = 'b';
     private static final int CLIENT = 'c';
     private static final int HISTORY = 'h';
     private static final int CONFLICT = 'k';
@@ -136,6 +138,19 @@ final class DocumentKeys {
 
     byte[] createResolutionKey(long conflictId) {
         return startKey(RESOLUTION).writeInt64(conflictId).toByteArray();
+    }
+
+    /** The first key of {@code user} has the earliest version. */
+    byte[] createAccessKey(String user, long firstReadableSeq, long seq) {
+        return startKey(ACCESS)
+                .writeString(user)
+                .writeInt64(firstReadableSeq)
+                .writeInt64(seq)
+                .toByteArray();
+    }
+
+    byte[] createBaseKey(long seq) {
+        return startKey(BASE).writeInt64(seq).toByteArray();
     }
 
     byte[] createCheckKey(long seq) {

@@ -70,6 +70,9 @@ public sealed interface LogRecord {
             case RequestRefusal.KIND ->
                 new RequestRefusal(documentId, RequestKey.readFrom(reader), DocumentResponse.readFrom(reader));
             case ConflictReport.KIND -> new ConflictReport(documentId, StoredMark.readFrom(reader));
+            case ReadAccess.KIND ->
+                new ReadAccess(documentId, reader.readVarint(), reader.readString(), reader.readVarint());
+            case EditBase.KIND -> new EditBase(documentId, reader.readVarint(), reader.readVarint());
             case CheckCompletion.KIND -> new CheckCompletion(documentId, reader.readVarint());
             case ConflictResolution.KIND -> new ConflictResolution(documentId, reader.readVarint());
             case Freeze.KIND -> new Freeze(documentId, FreezeStamp.readFrom(reader));
@@ -202,6 +205,33 @@ public sealed interface LogRecord {
         @Override
         public byte[] encode() {
             return startRecord(KIND, documentId, 0).writeVarint(seq).toByteArray();
+        }
+    }
+
+    /** With the next entry, {@code seq}, {@code user} shows that it may read the versions from {@code firstReadableSeq}. */
+    record ReadAccess(String documentId, long seq, String user, long firstReadableSeq) implements LogRecord {
+        private static final int KIND = 19;
+
+        @Override
+        public byte[] encode() {
+            return startRecord(KIND, documentId, user.length())
+                    .writeVarint(seq)
+                    .writeString(user)
+                    .writeVarint(firstReadableSeq)
+                    .toByteArray();
+        }
+    }
+
+    /** The author of the next entry, {@code seq}, had seen no other client's entry after {@code baseSeq}. */
+    record EditBase(String documentId, long seq, long baseSeq) implements LogRecord {
+        private static final int KIND = 20;
+
+        @Override
+        public byte[] encode() {
+            return startRecord(KIND, documentId, 0)
+                    .writeVarint(seq)
+                    .writeVarint(baseSeq)
+                    .toByteArray();
         }
     }
 

@@ -4,6 +4,7 @@ import dev.lattice.protocol.Conflict;
 import dev.lattice.protocol.codec.ByteReader;
 import dev.lattice.protocol.codec.ByteWriter;
 import dev.lattice.protocol.codec.Encodable;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,14 +38,22 @@ public record StoredMark(
             boolean isProvisional,
             boolean isExtended,
             long endedSeq,
-            @Nullable CutPassage cut) implements Encodable {
+            @Nullable CutPassage cut,
+            MarkHistory history)
+            implements Encodable {
+        /** For a mark of which nothing is known before version {@code seq}. */
+        public Details(int readerCount, boolean isProvisional, boolean isExtended, long seq, @Nullable CutPassage cut) {
+            this(readerCount, isProvisional, isExtended, seq, cut, new MarkHistory(seq, seq - 1, 0, List.of()));
+        }
+
         static Details readFrom(ByteReader reader) {
             return new Details(
                     reader.readVarint32(),
                     reader.readBoolean(),
                     reader.readBoolean(),
                     reader.readVarint(),
-                    reader.readBoolean() ? CutPassage.readFrom(reader) : null);
+                    reader.readBoolean() ? CutPassage.readFrom(reader) : null,
+                    MarkHistory.readFrom(reader));
         }
 
         @Override
@@ -57,6 +66,7 @@ public record StoredMark(
             if (cut != null) {
                 cut.writeTo(writer);
             }
+            history.writeTo(writer);
         }
     }
 
@@ -75,7 +85,14 @@ public record StoredMark(
 
     /** Returns {@link #details}, or the defaults. */
     public Details getDetails() {
-        return details == null ? new Details(DEFAULT_READER_COUNT, false, false, conflict.seq(), null) : details;
+        return details == null ? createDefaultDetails() : details;
+    }
+
+    private Details createDefaultDetails() {
+        long seq = conflict.seq();
+        // A mark that has a text was stored before, so it may have been open in any earlier version.
+        var history = new MarkHistory(markedText == null ? seq : 1, seq - 1, 0, List.of());
+        return new Details(DEFAULT_READER_COUNT, false, false, seq, null, history);
     }
 
     public StoredMark withDetails(Details newDetails) {

@@ -18,6 +18,7 @@ final class MarkFixture {
     private final List<LogRecord> records = new ArrayList<>();
     private MarkTable table = new MarkTable();
     private long seq = 1;
+    private long timeMillis;
 
     MarkFixture(String text) {
         records.add(new LogRecord.Creation(DOCUMENT_ID, 1, encodeEntry("creator", "c", Delta.insertAt(0, text))));
@@ -29,6 +30,24 @@ final class MarkFixture {
 
     void logEdit(String user, Delta edit) {
         records.add(new LogRecord.Edit(DOCUMENT_ID, ++seq, encodeEntry(user, "c", edit)));
+    }
+
+    /** Logs an edit that its user made in version {@code baseSeq}. */
+    void logOvertakenEdit(String user, long baseSeq, Delta transformed) {
+        logEncoded(new LogRecord.EditBase(DOCUMENT_ID, seq + 1, baseSeq));
+        logEdit(user, transformed);
+    }
+
+    void logReadAccess(String user, long firstReadableSeq) {
+        logEncoded(new LogRecord.ReadAccess(DOCUMENT_ID, seq + 1, user, firstReadableSeq));
+    }
+
+    void advanceClock(long millis) {
+        timeMillis += millis;
+    }
+
+    long getSeq() {
+        return seq;
     }
 
     void logRestore(long restoredSeq, Delta edit) {
@@ -63,7 +82,7 @@ final class MarkFixture {
         records.add(LogRecord.decode(record.encode()));
     }
 
-    private static byte[] encodeEntry(String user, String clientId, Delta edit) {
-        return new Entry(user, clientId, 1, 0, DeltaCodec.encode(edit)).toBytes();
+    private byte[] encodeEntry(String user, String clientId, Delta edit) {
+        return new Entry(user, clientId, 1, timeMillis, DeltaCodec.encode(edit)).toBytes();
     }
 }

@@ -14,7 +14,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a table still knows of a mark after a reload. */
 class MarkPersistenceTest {
@@ -294,24 +293,17 @@ class MarkPersistenceTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "Any user's insert of the merged text at its former index reopens the conflict",
-            withExceptions = AssertionError.class)
     void confirmsNoGuessAtTheDeletedMergedText() {
         assertThat(listRangesAfterGuess(4, 6, 4, "300500")).isEqualTo(listRangesAfterGuess(4, 6, 4, "300600"));
     }
 
     @Test
-    @ExpectedToFail(
-            value = "Any user's paste of the merged text with its whole context reopens the conflict",
-            withExceptions = AssertionError.class)
     void confirmsNoGuessAtTheWholeDeletedContext() {
         assertThat(listRangesAfterGuess(0, 15, 27, "Pay 300500 now\n"))
                 .isEqualTo(listRangesAfterGuess(0, 15, 27, "Pay 300600 now\n"));
     }
 
     @Test
-    @ExpectedToFail(value = "The merged text returns without its mark", withExceptions = AssertionError.class)
     void reopensOnARestoreAfterTheChoiceIsMovedAndDeleted() {
         logEditsAfterChoice(replaceText(30, 12, ""), Delta.insertAt(113, "price of 300"), replaceText(121, 4, ""));
         fixture.logRestore(
@@ -327,7 +319,6 @@ class MarkPersistenceTest {
     }
 
     @Test
-    @ExpectedToFail(value = "The merged text returns without its mark", withExceptions = AssertionError.class)
     void reopensOnUndosAfterTheChoiceIsMovedTwice() {
         String clause = "The Buyer shall pay a price of 300 ";
         logEditsAfterChoice(
@@ -346,9 +337,6 @@ class MarkPersistenceTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "Every deletion of the last copy counts as a concurrent choice",
-            withExceptions = AssertionError.class)
     void offersNoDuplicateAfterTheLastCopyIsCutAndPasted() {
         String clause = "The fee is due.\n";
         fixture = new MarkFixture(clause + "A\n" + clause + "B\n");
@@ -368,14 +356,12 @@ class MarkPersistenceTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "Only the user who cut a clause reopens its conflict with a revision",
-            withExceptions = AssertionError.class)
     void followsARevisionThatAnotherUserPastes() {
         String clause = "The Buyer shall pay a price of 300500 USD within thirty days of delivery.\n";
         fixture = new MarkFixture(clause + "\n");
         addMarks(List.of(createMark(7, 31, 37)));
         fixture.logEdit("carol", replaceText(0, clause.length(), ""));
+        fixture.logReadAccess("dave", 1);
         fixture.logEdit("dave", Delta.insertAt(0, clause.replace("delivery", "invoice")));
 
         assertThat(listRanges()).containsExactly("31-37");
@@ -385,6 +371,7 @@ class MarkPersistenceTest {
         fixture = new MarkFixture("Pay 300500 now\nThe second clause is long.\n\n");
         addMarks(List.of(createMark(7, 4, 10)));
         fixture.logEdit("alice", replaceText(deletionIndex, deletionLength, ""));
+        fixture.logReadAccess("guest", 2);
         fixture.logEdit("guest", Delta.insertAt(guessIndex, guess));
         return listRanges();
     }

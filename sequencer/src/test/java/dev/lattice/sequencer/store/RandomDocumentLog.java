@@ -133,7 +133,7 @@ final class RandomDocumentLog {
     private LogRecord createUnnumberedRecord() {
         long versionSeq = random.nextLong(seq) + 1;
         int id = random.nextInt(3) + 1;
-        return switch (random.nextInt(10)) {
+        return switch (random.nextInt(12)) {
             case 0 -> new LogRecord.AuthorName(documentId, new Author("user", "Name " + id));
             case 1 -> new LogRecord.VersionName(documentId, versionSeq, id == 1 ? "" : "Draft " + id);
             case 2 ->
@@ -146,6 +146,8 @@ final class RandomDocumentLog {
             case 6 -> createRefusal();
             case 7 -> new LogRecord.VersionName(documentId, versionSeq, "Keyed", new RequestKey(0, random.nextLong()));
             case 8 -> new LogRecord.NonceReset(documentId);
+            case 10 -> new LogRecord.ReadAccess(documentId, seq + 1, "user", versionSeq);
+            case 11 -> new LogRecord.EditBase(documentId, seq + 1, versionSeq);
             default ->
                 new LogRecord.ClientClosure(
                         documentId,
