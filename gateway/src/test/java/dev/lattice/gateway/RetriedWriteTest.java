@@ -2,6 +2,7 @@ package dev.lattice.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.lattice.gateway.auth.Grant;
 import dev.lattice.gateway.auth.Role;
 import dev.lattice.gateway.http.ApiRequest;
 import dev.lattice.gateway.http.ConversionQueues;
@@ -13,7 +14,6 @@ import dev.lattice.protocol.link.DocumentRequest;
 import dev.lattice.protocol.link.DocumentResponse;
 import dev.lattice.runtime.budget.Job;
 import java.nio.charset.StandardCharsets;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -26,6 +26,7 @@ class RetriedWriteTest {
             fixture.core,
             new ConversionQueues.Permits()
                     .createQueues(fixture.gatewayProcess, fixture.gatewayProcess.createExecutor()));
+    private String displayName = "Name";
 
     @Test
     void answers503IfDigestOfCommittedFreezeIsRefused() {
@@ -79,6 +80,18 @@ class RetriedWriteTest {
         assertThat(listKeys().get(6)).isEqualTo(listKeys().get(0));
     }
 
+    @Test
+    void keepsKeyIfRetryHasTokenWithAnotherName() {
+        for (String name : List.of("Alice", "Alice B.")) {
+            displayName = name;
+            fixture.first.forcedResponses.add(new DocumentResponse.Failure(ErrorCode.OPEN_CONFLICTS, "open", 0));
+            assertThat(sendRequest("alice", "POST", "/freeze", "{\"latest\":true}", "a"))
+                    .isEqualTo(409);
+        }
+
+        assertThat(listKeys()).hasSize(2).containsOnly(listKeys().get(0));
+    }
+
     private List<RequestKey> listKeys() {
         return GatewayFixture.selectByType(fixture.first.requests, DocumentRequest.Keyed.class).stream()
                 .map(DocumentRequest.Keyed::key)
@@ -92,7 +105,15 @@ class RetriedWriteTest {
     }
 
     private int sendRequest(String user, String method, String subpath, String body, @Nullable String idempotencyKey) {
-        String token = fixture.createToken(user, "*", Role.ADMIN, true, Duration.ofHours(1));
+        String token = fixture.createToken(new Grant(
+                user,
+                displayName,
+                "*",
+                Role.ADMIN,
+                true,
+                fixture.gatewayProcess.getWallClockMillis() + 3_600_000,
+                0,
+                0));
         List<Integer> statuses = new ArrayList<>();
         api.admitRequest(
                 new ApiRequest(method, "/v1/documents/deal-42" + subpath, Map.of(), "Bearer " + token, idempotencyKey),

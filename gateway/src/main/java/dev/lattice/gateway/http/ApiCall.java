@@ -56,6 +56,7 @@ public final class ApiCall {
     private final ConversionQueues conversions;
     private final Grant grant;
     private final Map<String, String> pathParameters;
+    private final ApiRequest head;
     private final Map<String, List<String>> query;
     /** Empty if the caller sent none. */
     private final String idempotencyKey;
@@ -80,6 +81,7 @@ public final class ApiCall {
         this.conversions = conversions;
         this.grant = grant;
         this.pathParameters = pathParameters;
+        this.head = request;
         this.query = request.query();
         this.idempotencyKey = Objects.requireNonNullElse(request.idempotencyKey(), "");
         this.body = body;
@@ -90,18 +92,25 @@ public final class ApiCall {
         return !idempotencyKey.isEmpty();
     }
 
-    /** Returns a key that only a repetition of this call shares: one with the same user, Idempotency-Key and {@code request}. */
-    RequestKey createRequestKey(byte[] request) {
+    /**
+     * Returns a key that only a repetition of this call shares: one with the same user, Idempotency-Key, method, target and body.
+     *
+     * @param step distinguishes the requests that one call sends to the owner
+     */
+    RequestKey createRequestKey(int step) {
         if (!hasIdempotencyKey()) {
             return new RequestKey(random.nextLong(), random.nextLong());
         }
         MessageDigest digest = Sha256.createDigest();
         digest.update(new ByteWriter()
                 .writeString(grant.user())
-                .writeString(getDocumentId())
                 .writeString(idempotencyKey)
+                .writeString(head.method())
+                .writeString(head.path())
+                .writeString(new TreeMap<>(query).toString())
+                .writeVarint(step)
                 .toByteArray());
-        digest.update(request, 0, Math.min(request.length, MAX_HASHED_REQUEST_BYTES));
+        digest.update(body.copyRange(0, MAX_HASHED_REQUEST_BYTES));
         return RequestKey.readFrom(new ByteReader(digest.digest()));
     }
 
@@ -230,7 +239,8 @@ public final class ApiCall {
             return requestOwner(request, responseType);
         }
         byte[] encoded = addGeneration(request).toBytes();
-        return sendRequest(new DocumentRequest.Keyed(createRequestKey(encoded), encoded), () -> false, responseType);
+        return sendRequest(
+                new DocumentRequest.Keyed(createRequestKey(request.getType()), encoded), () -> false, responseType);
     }
 
     private DocumentRequest addGeneration(DocumentRequest request) {

@@ -46,7 +46,7 @@ final class ContentUpload {
     }
 
     private static long drawCreationId(ApiCall call) {
-        return Math.max(1, call.createRequestKey(new byte[0]).highBits() >>> Integer.SIZE);
+        return Math.max(1, call.createRequestKey(DocumentRequest.Create.TYPE).highBits() >>> Integer.SIZE);
     }
 
     private CompletableFuture<Committed> uploadParts() {
