@@ -69,6 +69,20 @@ class DamagedReplicasTest {
     }
 
     @Test
+    void replicaThatCannotBeRepairedInPlaceCopiesShardFromIntactPeer() {
+        TestNode node = nodes.get(1);
+        restartWithBadBlock(node, false);
+        cluster.isolateNode(node);
+        node.getLog().reportCorruption(0);
+        cluster.runFor(Duration.ofSeconds(10));
+
+        cluster.getNetwork().healPartitions();
+        cluster.runFor(Duration.ofSeconds(40));
+
+        assertThat(node.getCount("copies")).isPositive();
+    }
+
+    @Test
     void shardStaysServedIfEachKeyIsReadableOnTwoReplicas() {
         nodes.forEach(node -> restartWithBadBlock(node, false));
 

@@ -48,8 +48,16 @@ final class JournalCompactor {
         checkpointNanos = context.clock().getNanos();
         writeCheckpoint.run();
         writtenBytesAfterCheckpoint = getTotalBytes();
-        groupCommit.runAfterSync(() -> storeWriter.writeBatch(
-                new WriteBatch(), true, () -> discardRecords(firstNeededRecordNumber), () -> compacting = false));
+        groupCommit.runAfterSync(() -> syncStore(firstNeededRecordNumber));
+    }
+
+    /** Only the sync is repeated. On a full disk, each further checkpoint would add a copy of the unapplied entries. */
+    private void syncStore(long firstNeededRecordNumber) {
+        storeWriter.writeBatch(new WriteBatch(), true, () -> discardRecords(firstNeededRecordNumber), () -> {
+            // The next checkpoint then leaves the recovered store an interval to apply its backlog.
+            checkpointNanos = context.clock().getNanos();
+            context.scheduleRetry(() -> syncStore(firstNeededRecordNumber));
+        });
     }
 
     private void discardRecords(long firstNeededRecordNumber) {

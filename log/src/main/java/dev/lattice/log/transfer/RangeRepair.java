@@ -39,6 +39,7 @@ final class RangeRepair {
     private final String sourceId;
     private final byte[] endKey;
     private final BooleanSupplier isActive;
+    private final Runnable onSourceFailure;
     private final Runnable onFinished;
 
     // The event loop and the apply thread use the following fields in turns.
@@ -58,7 +59,9 @@ final class RangeRepair {
             String sourceId,
             KeyRange range,
             BooleanSupplier isActive,
+            Runnable onSourceFailure,
             Runnable onFinished) {
+        this.onSourceFailure = onSourceFailure;
         this.context = context;
         this.storage = storage;
         this.transfers = transfers;
@@ -81,6 +84,10 @@ final class RangeRepair {
     }
 
     private void handleResponse(TransferResponse response) {
+        if (!(response instanceof TransferResponse.RangePage read
+                && Arrays.equals(read.readEndKey(), read.nextKey()))) {
+            onSourceFailure.run();
+        }
         if (!(response instanceof TransferResponse.RangePage page)
                 || (snapshotId != 0 && snapshotId != page.chunk().snapshotId())
                 || bufferedValues.values().stream()

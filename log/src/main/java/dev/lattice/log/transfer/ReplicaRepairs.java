@@ -30,6 +30,9 @@ public final class ReplicaRepairs {
     /** The delay before a pass grows by one lease timeout per pass, up to this many. */
     private static final int MAX_DELAY_LEASE_TIMEOUTS = 200;
 
+    /** Damage that outlasts this many passes in which every peer could read it is left to a copy of the shard. */
+    private static final int MAX_READABLE_PASSES = 2;
+
     private final NodeContext context;
     private final NodeStorage storage;
     private final Transfers transfers;
@@ -37,6 +40,7 @@ public final class ReplicaRepairs {
     private final IntConsumer onResumed;
     private final long[] delayStartNanos;
     private final int[] passCounts;
+    private final int[] readablePassCounts;
     private boolean isRunning;
     private boolean isClosed;
 
@@ -53,6 +57,7 @@ public final class ReplicaRepairs {
         this.onResumed = onResumed;
         this.delayStartNanos = new long[storage.getReplicas().size()];
         this.passCounts = new int[delayStartNanos.length];
+        this.readablePassCounts = new int[delayStartNanos.length];
         Arrays.fill(delayStartNanos, context.clock().getNanos());
     }
 
@@ -65,6 +70,7 @@ public final class ReplicaRepairs {
             if (!isDamaged(replica)) {
                 delayStartNanos[shard] = nowNanos;
                 passCounts[shard] = 0;
+                readablePassCounts[shard] = 0;
                 continue;
             }
             // The first delay leaves time for a failover and the start of a copy.
@@ -115,6 +121,11 @@ public final class ReplicaRepairs {
                                     replica.setDamageTolerated(false);
                                 }
                                 finishPass(shard);
+                            } else if (readablePassCounts[shard] >= MAX_READABLE_PASSES) {
+                                readablePassCounts[shard] = 0;
+                                passCounts[shard] = 0;
+                                replica.requireCopy();
+                                finishPass(shard);
                             } else {
                                 LOGGER.error(
                                         "The replica of shard={} has unreadable keys in rangeCount={}; requesting them from its peers",
@@ -124,6 +135,8 @@ public final class ReplicaRepairs {
                                 List<String> sourceIds = listMembers.apply(shard).stream()
                                         .filter(nodeId -> !context.isLocalNode(nodeId))
                                         .toList();
+                                // With fewer than two peers, the shard has no quorum without this replica.
+                                readablePassCounts[shard] += sourceIds.size() > 1 ? 1 : 0;
                                 repairRanges(replica, ranges, sourceIds, 0, isActive);
                             }
                         },
@@ -159,6 +172,7 @@ public final class ReplicaRepairs {
                         sourceIds.get(pairIndex / ranges.size()),
                         ranges.get(pairIndex % ranges.size()),
                         isActive,
+                        () -> readablePassCounts[replica.getShard()] = 0,
                         () -> repairRanges(replica, ranges, sourceIds, pairIndex + 1, isActive))
                 .start();
     }
