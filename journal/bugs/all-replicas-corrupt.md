@@ -16,11 +16,12 @@ That kept the data, but needed an operator, a backup and a restore. An unapplied
   beside it. Without the marker, a read error that passes would expose a stale document.
 - It takes each document from a peer's snapshot, applies its own retained entries after that snapshot's position again, and writes the result atomically.
   Single keys cannot be merged, because replicas cut histories into chunks at different entries.
+- Damage that outlasts two passes in which every peer could read it, such as a document over a quarter of the heap, is left to a copy again.
 - A backup asks each replica for the bounds of its damage, omits only what none can read, lists that in `omitted.txt`, and exits with 1.
 
 The marker needs no feature level: it exists only on a replica that 0.3.0 could not use either, and 0.3.0 refuses it as malformed.
 
-**Wrong guesses.** The first version skipped a document that had an entry after the peer's position, so a busy one was repaired only by chance.
+**Wrong guesses.** The first version skipped a document that had an entry after the peer's position, so a busy one was repaired only by chance. Three of 20,000 simulator seeds failed on that version, which had no fallback to a copy either.
 A bad block usually damages two documents, because it starts with the head of the previous one.
 
 **Tests.** `DamagedDocumentsTest`, `DamagedReplicasTest` and `BackupFaultTest.backupOmitsOnlyDocumentsThatNoneCanRead`.
@@ -34,6 +35,6 @@ On real processes, one shard had 26 documents of 200 kB, each with an edit just 
 
 **Open.** A shard with a document that no replica can read is not copied, so a lost replica of it is not rebuilt until a restore. A copy with gaps was not built:
 a move would then delete a replica that may hold the only readable version of another document.
-A document over a quarter of the heap is not repaired in place. A sequencer still exits once when a compaction meets the bad block.
+A sequencer still exits once when a compaction meets the bad block.
 
 **Cost.** A copy into a damaged replica transfers a shard of more than one chunk twice. Each pass of a repair in place reads the local shard, at intervals that grow from 3 s to 5 minutes.
