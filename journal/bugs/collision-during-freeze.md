@@ -11,3 +11,5 @@ A model tester found this regression of the fix of [known-freeze-precedes-origin
 **Cost.** More checks in those 6 s, even if the freeze is refused, and they can mark a half-typed word. With 300 typists at a load average of about 75, the first of 4 freezes on a new cluster got a retryable 503, and the others took 4.2 to 4.5 s. Without the fix, 4 of 4 succeeded in 2.2 to 4.6 s. Each build was run once.
 
 **Test.** `ProvisionalOriginalTest.freezesNoUncheckedCollisionThatFollowsTheRequest`, which was an expected failure before the fix.
+
+**Replaced.** The scan of [handover-ends-freeze-wait](handover-ends-freeze-wait.md) covers these edits too, so the extra checks and their cost are gone.

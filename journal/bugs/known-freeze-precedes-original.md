@@ -19,8 +19,10 @@ That leaves timely edits that delete nothing twice, such as two digits added to 
 
 **Cost.** Each edit has 9 more bytes from its gateway to the owner, which name the first version that its user may read. An overtaken keystroke scans the positions of its concurrent entries a second time, which was not timed. Where people type within 32 characters of each other, a freeze takes up to 4 s.
 
-**Not fixed.** A timely collision without a shared deletion stays unmarked if its client is lost, or reports after the 4 s. A new owner does not continue that wait, and edits during it do not extend it: a freeze of the latest version must succeed while users type.
+## What that left open
 
-A freeze can also fall between the edit of a reconnected 0.3.0 client and the carrier of its original.
+[handover-ends-freeze-wait](handover-ends-freeze-wait.md) replaced the wait. Two cases remained, each with an expected failure in `ProvisionalOriginalTest` that now passes.
 
-**Expected to fail.** In `ProvisionalOriginalTest`: `marksTimelyDigitsOfAClientThatIsLost` and `waitsForTheCarrierOfAReconnectedLevel3ClientBeforeAFreeze`.
+**A timely collision in a number, whose client is lost or watches no words.** The owner logs a timely original for an overtaken edit that inserts a digit, or deletes next to one, near a concurrent entry. Its check compares only passages in which both sides changed one number, which no further typing repairs. The test is `marksTimelyDigitsOfAClientThatIsLost`. Letters cost no scan of the concurrent entries any more.
+
+**The late edit of a client of 0.3.0.** It arrives transformed, like any other edit. Only the gateway can tell that it starts a resend, so the gateway attaches an announcement, and a freeze waits 4 s after that entry. The tests are `waitsForTheCarrierOfAReconnectedLevel3ClientBeforeAFreeze` and `NegotiationTest.announcesOriginalsForThePendingEditsOfALevel3Client`. If such a client is lost before it sends the original, no server can know what it had seen.

@@ -99,6 +99,8 @@ export class WordWatcher {
     const [from, to] = [Math.min(start, length), Math.min(end, length)];
     const text = getRunText(this.#copy.readRange(from, to));
     const overlap = { user, ...findChangedWords({ from, to, text, resultIndex: from }, this.#copy.readRange, length) };
+    // These words would be marked again when they settle, also after the step was reverted.
+    if (step !== undefined) this.forgetEnclosedWords(overlap);
     this.#listener.handleCollision(overlap, step);
     queueMicrotask(() => this.#listener.handleOverlap(overlap));
   }

@@ -22,6 +22,7 @@ class NegotiationTest {
             new ClientMessage.Submit(1, 1, 0, DeltaCodec.encode(Delta.insertAt(0, "x")), true);
 
     private final GatewayFixture fixture = new GatewayFixture();
+    private long lastClientSeq;
 
     @Test
     void permitsLowerOfClientAndClusterLevel() {
@@ -76,6 +77,34 @@ class NegotiationTest {
 
         assertThat(older.received.messages).hasSize(1);
         assertThat(older.received.getErrorCode()).isEqualTo("unsupported_schema");
+    }
+
+    @Test
+    void announcesOriginalsForThePendingEditsOfALevel3Client() {
+        FakeConnection older = openClient(3, 1);
+        assertThat(isAnnounced(older, 0, 1, 0)).isTrue();
+        assertThat(isAnnounced(older, 0, 2, 0)).isFalse();
+
+        for (int index = 0; index < 8; index++) {
+            assertThat(isAnnounced(older, 1, 3, 0)).isTrue();
+        }
+        assertThat(isAnnounced(older, 1, 4, 0)).as("after a full window").isTrue();
+        assertThat(isAnnounced(older, 1, 5, 1)).isFalse();
+        assertThat(isAnnounced(older, 1, 6, 0)).as("after the carrier").isFalse();
+
+        assertThat(isAnnounced(openClient(4, 1), 0, 1, 0)).isFalse();
+    }
+
+    /** Submits an edit, and returns whether it reaches the owner with an announcement. */
+    private boolean isAnnounced(FakeConnection client, long attempt, long baseSeq, int originalsBytes) {
+        fixture.first.messages.clear();
+        byte[] bytes = Arrays.copyOf(CONTINUATION.delta(), CONTINUATION.delta().length + originalsBytes);
+        client.sendToGateway(new ClientMessage.Submit(++lastClientSeq, baseSeq, attempt, bytes, false, originalsBytes));
+        fixture.runMillis(50);
+        return GatewayFixture.selectByType(fixture.first.messages, GatewayMessage.Submit.class)
+                .get(0)
+                .originals()
+                .hasAnnouncement();
     }
 
     /** Sends the OPEN of a client that knows no levels, followed by {@code appendedFields}. */

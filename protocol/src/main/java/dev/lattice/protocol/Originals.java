@@ -4,12 +4,13 @@ import dev.lattice.ot.Delta;
 import dev.lattice.protocol.codec.ByteReader;
 import dev.lattice.protocol.codec.ByteWriter;
 import dev.lattice.protocol.codec.OutlineCodec;
+import java.util.Arrays;
 import java.util.List;
 
 /**
  * The originals that one edit carries from its gateway to the log.
  *
- * @param encoded concatenated {@link Original}s, not yet validated. Those after a separator are provisional
+ * @param encoded concatenated {@link Original}s, not yet validated. Those after a separator are provisional, and one after two separators is timely
  * @param firstReadableSeq the earliest version that the edit's user has shown it may read
  */
 public record Originals(byte[] encoded, long firstReadableSeq) {
@@ -18,6 +19,9 @@ public record Originals(byte[] encoded, long firstReadableSeq) {
 
     /** No original starts with this byte, because its {@code baseSeq} is positive. */
     private static final int SEPARATOR = 0;
+
+    /** An original without edits. */
+    private static final byte[] ANNOUNCEMENT = new Original(1, 0, List.of()).toBytes();
 
     /** Returns {@code encoded} followed by {@code provisional}, or alone if both would exceed the limit. */
     public static byte[] appendProvisional(byte[] encoded, byte[] provisional) {
@@ -56,6 +60,25 @@ public record Originals(byte[] encoded, long firstReadableSeq) {
 
     public Originals withProvisional(Original original) {
         return new Originals(appendProvisional(encoded, original.toBytes()), firstReadableSeq);
+    }
+
+    /** Adds the original of an edit that was not late, in which only numbers are checked. It must be the last. */
+    public Originals withTimely(Original original) {
+        byte[] timely = new ByteWriter()
+                .writeByte(SEPARATOR)
+                .writeRaw(original.toBytes())
+                .toByteArray();
+        return new Originals(appendProvisional(encoded, timely), firstReadableSeq);
+    }
+
+    /** Replaces empty originals by the notice that a later edit may carry this edit's original. */
+    public Originals toAnnouncement() {
+        return new Originals(ANNOUNCEMENT, firstReadableSeq);
+    }
+
+    public boolean hasAnnouncement() {
+        return encoded.length >= ANNOUNCEMENT.length
+                && Arrays.equals(encoded, 0, ANNOUNCEMENT.length, ANNOUNCEMENT, 0, ANNOUNCEMENT.length);
     }
 
     public boolean isEmpty() {

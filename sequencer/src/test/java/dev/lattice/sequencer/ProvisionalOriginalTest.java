@@ -16,7 +16,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A stream's edits are logged, and their client reports no original before the freeze. */
 class ProvisionalOriginalTest {
@@ -133,9 +132,6 @@ class ProvisionalOriginalTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "Only the client reports a timely collision of inserts",
-            withExceptions = AssertionError.class)
     void marksTimelyDigitsOfAClientThatIsLost() {
         fixture.clusterLevel.raiseTo(FeatureLevel.HIGHEST);
         gateway.submitEdit("a", 1, 1, Delta.insertAt(7, "0"));
@@ -144,14 +140,12 @@ class ProvisionalOriginalTest {
         assertRefusesFreeze(4, 9);
     }
 
-    @Test
-    @ExpectedToFail(
-            value = "A freeze does not wait for the carrier of a client that sends no provisional original",
-            withExceptions = AssertionError.class)
-    void waitsForTheCarrierOfAReconnectedLevel3ClientBeforeAFreeze() {
+    @ParameterizedTest
+    @ValueSource(ints = {5000, 60_000})
+    void waitsForTheCarrierOfAReconnectedLevel3ClientBeforeAFreeze(int offlineMillis) {
         fixture.clusterLevel.raiseTo(FeatureLevel.HIGHEST);
         gateway.submitEdit("a", 1, 1, replaceText(4, 3, "300"));
-        fixture.runForMillis(5000);
+        fixture.runForMillis(offlineMillis);
         byte[] original = new Original(
                         1,
                         1,
@@ -159,7 +153,12 @@ class ProvisionalOriginalTest {
                                 .map(edit -> Original.Edit.fromDelta(false, edit))
                                 .toList())
                 .toBytes();
-        gateway.submitEdit("b", 1, 2, Delta.insertAt(7, "500"));
+        gateway.submitEdit(
+                "b",
+                1,
+                2,
+                Delta.insertAt(7, "500"),
+                Originals.NONE.toAnnouncement().encoded());
         fixture.runForMillis(100);
         long freezeId = gateway.sendRequest(DOCUMENT_ID, new DocumentRequest.Freeze("admin", 0));
         fixture.runForMillis(500);
@@ -196,7 +195,6 @@ class ProvisionalOriginalTest {
     }
 
     @Test
-    @ExpectedToFail(value = "Only an overtaken edit starts a freeze's wait", withExceptions = AssertionError.class)
     void delaysAFreezeAfterADeletionBetweenTwoKeystrokes() {
         fixture.clusterLevel.raiseTo(FeatureLevel.HIGHEST);
         gateway.submitEdit("a", 1, 1, replaceText(4, 3, "3"));
@@ -215,6 +213,74 @@ class ProvisionalOriginalTest {
                 .isInstanceOfSatisfying(
                         DocumentResponse.Frozen.class,
                         frozen -> assertThat(frozen.seq()).isEqualTo(5));
+    }
+
+    @Test
+    void marksTimelyDigitsOfAClientThatContinuesWithoutAReport() {
+        fixture.clusterLevel.raiseTo(FeatureLevel.HIGHEST);
+        gateway.submitEdit("a", 1, 1, replaceText(4, 3, "300"));
+        gateway.submitEdit("b", 1, 1, replaceText(4, 3, "500"));
+        gateway.submitEdit("b", 2, 1, Delta.insertAt(11, "."));
+
+        assertRefusesFreeze(4, 10);
+    }
+
+    @Test
+    void marksTimelyDeletionsOfDifferentDigits() {
+        fixture.clusterLevel.raiseTo(FeatureLevel.HIGHEST);
+        gateway.submitEdit("a", 1, 1, Delta.builder().retain(4).delete(1).build());
+        gateway.submitEdit("b", 1, 1, Delta.builder().retain(6).delete(1).build(), new byte[0]);
+
+        assertRefusesFreeze(4, 5);
+    }
+
+    @Test
+    void marksNoTimelyDigitNextToAnotherTypistsWord() {
+        fixture.clusterLevel.raiseTo(FeatureLevel.HIGHEST);
+        gateway.submitEdit("a", 1, 1, Delta.insertAt(7, " US"));
+        gateway.submitEdit("b", 1, 1, Delta.insertAt(7, "0"));
+        fixture.runForMillis(100);
+
+        assertThat(listConflicts()).isEmpty();
+        assertThat(fixture.getMetric("conflict.checks")).isOne();
+    }
+
+    @Test
+    void waitsForAReportAfterAChangeOfOwner() {
+        fixture.clusterLevel.raiseTo(FeatureLevel.HIGHEST);
+        gateway.submitEdit("a", 1, 1, Delta.insertAt(8, "k"));
+        gateway.submitEdit("b", 1, 1, Delta.insertAt(11, "n"));
+        fixture.runForMillis(100);
+        fixture.log.failOver(0);
+        long freezeId = gateway.sendRequest(DOCUMENT_ID, new DocumentRequest.Freeze("admin", 0));
+        fixture.runForMillis(3000);
+
+        var mark = new Conflict(1, 3, 8, 13, List.of("a", "b"), List.of());
+        gateway.call(DOCUMENT_ID, new DocumentRequest.StoreConflict(mark));
+
+        assertThat(FakeGateway.getErrorCode(gateway.awaitResponse(freezeId))).isEqualTo(ErrorCode.OPEN_CONFLICTS);
+    }
+
+    @Test
+    void freezesAmongTypistsInAdjacentLinesWithoutAWaitOrACheck() {
+        fixture.clusterLevel.raiseTo(FeatureLevel.HIGHEST);
+        int typistCount = 100;
+        gateway.submitEdit("0", 1, 1, Delta.insertAt(0, "ab\n".repeat(typistCount)));
+        fixture.runForMillis(100);
+        for (int line = 1; line < typistCount; line++) {
+            gateway.submitEdit("" + line, 1, 2, Delta.insertAt(3 * line + 1, "x"));
+        }
+        fixture.runForMillis(100);
+        long freezeId = gateway.sendRequest(DOCUMENT_ID, new DocumentRequest.Freeze("admin", 0));
+        fixture.runForMillis(100);
+
+        gateway.submitEdit("0", 2, 2, Delta.insertAt(0, "x"));
+
+        assertThat(gateway.awaitResponse(freezeId))
+                .isInstanceOfSatisfying(
+                        DocumentResponse.Frozen.class,
+                        frozen -> assertThat(frozen.seq()).isEqualTo(typistCount + 1));
+        assertThat(fixture.getMetric("conflict.checks")).isZero();
     }
 
     private void assertRefusesFreeze(int start, int end) {

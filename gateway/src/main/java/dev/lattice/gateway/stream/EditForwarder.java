@@ -30,6 +30,7 @@ final class EditForwarder {
     private final UserQuotas.Quota quota;
     private final String user;
     private final String clientId;
+    private final OriginalAnnouncer announcer = new OriginalAnnouncer();
     private Originals emptyOriginals = Originals.NONE;
     /** The last attempt whose first edit carried the user's name. The owner logs no later edit without that one. */
     private long namedAttempt = -1;
@@ -163,9 +164,13 @@ final class EditForwarder {
                         && sentName.equals(session.getGrant().name())
                 ? ""
                 : AuthorNames.selectName(context.clusterLevel(), session.getGrant());
+        boolean announcesOriginal = !session.isEnabled(Feature.PROVISIONAL_ORIGINALS)
+                && session.isEnabled(Feature.CONFLICT_CHECKS)
+                && context.clusterLevel().isEnabled(Feature.PROVISIONAL_ORIGINALS)
+                && announcer.expectsOriginal(submit, context.loop().getNanoTime());
         if (submit.originalsBytes() == 0) {
-            return subscription.submitEdit(
-                    session.getConnectionId(), user, clientId, submit, getEmptyOriginals(), authorName);
+            Originals originals = announcesOriginal ? getEmptyOriginals().toAnnouncement() : getEmptyOriginals();
+            return subscription.submitEdit(session.getConnectionId(), user, clientId, submit, originals, authorName);
         }
         byte[] bytes = submit.delta();
         int deltaBytes = bytes.length - submit.originalsBytes();

@@ -3,6 +3,7 @@ package dev.lattice.sequencer.conflict;
 import dev.lattice.ot.Delta;
 import dev.lattice.ot.Document;
 import dev.lattice.runtime.budget.CostMeter;
+import dev.lattice.sequencer.store.BufferedDocument;
 
 /** The prices of operations on deltas, for a {@link CostMeter}. */
 final class DeltaCosts {
@@ -35,6 +36,14 @@ final class DeltaCosts {
         meter.addCost((long) ROPE_COST_PER_COMPONENT * delta.getComponentCount());
         meter.addScanCost((long) delta.getInsertedLength() + delta.getFormattedLength());
         meter.addCost(content.estimateRewrittenBytes(delta) / RUN_BYTES_PER_COST);
+        content.applyAccepted(delta);
+    }
+
+    /** Charges the runs that a logged format rewrites. The rest of the work is in proportion to the delta's size. */
+    static void replayDelta(BufferedDocument content, Delta delta, CostMeter meter) {
+        if (delta.getFormattedLength() > 0) {
+            meter.addCost(content.createSnapshot().estimateRewrittenBytes(delta) / RUN_BYTES_PER_COST);
+        }
         content.applyAccepted(delta);
     }
 

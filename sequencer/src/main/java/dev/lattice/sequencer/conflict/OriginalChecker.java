@@ -12,6 +12,7 @@ import dev.lattice.protocol.codec.MalformedDataException;
 import dev.lattice.runtime.budget.CostMeter;
 import dev.lattice.sequencer.conflict.BatchReplay.Batch;
 import dev.lattice.sequencer.conflict.WordComparison.Finding;
+import dev.lattice.sequencer.store.BufferedDocument;
 import dev.lattice.sequencer.store.ClientRecord;
 import dev.lattice.sequencer.store.DocumentReader;
 import dev.lattice.sequencer.store.DocumentVersion;
@@ -60,21 +61,30 @@ public final class OriginalChecker {
             long heldBytes = meter.getByteCount();
             boolean isProvisional = false;
             boolean isEditChecked = false;
+            boolean isSkipped = false;
             for (var originals = new ByteReader(encoded); originals.hasRemaining(); ) {
                 if (marks.size() > MarkTable.MAX_OPEN_COUNT) {
                     marks.add(createUncheckedMark(check, random.nextLong()));
                     break;
                 }
-                if (Originals.skipSeparator(originals)) {
+                int separatorCount = 0;
+                while (originals.hasRemaining() && Originals.skipSeparator(originals)) {
+                    separatorCount++;
+                }
+                if (separatorCount > 0) {
                     // The client's next edit carries an original too, unless that client has seen the merge.
-                    if (isEditChecked || (!isProvisional && hasLaterEdit(reader, check))) {
-                        break;
-                    }
+                    isSkipped = isEditChecked
+                            || (separatorCount == 1 && (isProvisional ? isSkipped : hasLaterEdit(reader, check)));
                     isProvisional = true;
+                }
+                Optional<Original> original = readOriginal(originals);
+                if (isSkipped || (original.isPresent() && original.get().edits().isEmpty())) {
                     continue;
                 }
-                Batch batch = readBatch(reader, check, originals, isProvisional, meter)
-                        .orElse(null);
+                Batch batch = original.isEmpty()
+                        ? null
+                        : replayBatch(reader, check, original.get(), isProvisional, meter)
+                                .orElse(null);
                 isEditChecked |= batch != null && batch.lastSeq() == check.seq();
                 if (batch == null) {
                     ignoredCount++;
@@ -82,7 +92,8 @@ public final class OriginalChecker {
                     boolean isRestricted = batch.baseSeq() < check.originals().firstReadableSeq();
                     var comparison =
                             new WordComparison(batch, loadBase(reader, batch.baseSeq(), meter), isRestricted, meter);
-                    for (Finding finding : limitFindings(comparison.findConflicts(reader))) {
+                    for (Finding finding :
+                            limitFindings(comparison.findConflicts(reader, /* isTimely= */ separatorCount > 1))) {
                         marks.add(createMark(
                                 createId(random),
                                 batch,
@@ -105,13 +116,21 @@ public final class OriginalChecker {
         return (unapplied == null ? reader.readStoredClient(check.client()) : unapplied).lastSeq() > check.seq();
     }
 
-    private static Optional<Batch> readBatch(
-            DocumentReader reader, PendingCheck check, ByteReader originals, boolean isProvisional, CostMeter meter) {
+    private static Optional<Original> readOriginal(ByteReader originals) {
+        try {
+            return Optional.of(Original.readFrom(originals));
+        } catch (MalformedDataException exception) {
+            originals.skipBytes(originals.getRemainingBytes());
+            return Optional.empty();
+        }
+    }
+
+    private static Optional<Batch> replayBatch(
+            DocumentReader reader, PendingCheck check, Original original, boolean isProvisional, CostMeter meter) {
         BatchReplay replay;
         try {
-            replay = new BatchReplay(check.client(), Original.readFrom(originals), meter);
+            replay = new BatchReplay(check.client(), original, meter);
         } catch (MalformedDataException | InvalidDeltaException exception) {
-            originals.skipBytes(originals.getRemainingBytes());
             return Optional.empty();
         }
         return replay.replayEntries(reader, check.seq(), isProvisional);
@@ -122,11 +141,16 @@ public final class OriginalChecker {
         if (earlier == null || earlier.seq() != seq) {
             meter.addCost(reader.estimateLoadBytes());
         }
-        Document content = earlier == null || earlier.seq() > seq
-                ? reader.readContent(seq)
-                : reader.readLaterContent(seq, earlier);
-        lastBase = new DocumentVersion(seq, content);
-        return content;
+        DocumentVersion nearest =
+                reader.readNearestVersion(seq, earlier == null || earlier.seq() > seq ? null : earlier);
+        var content = new BufferedDocument(nearest.content().createSnapshot());
+        reader.visitEntries(nearest.seq(), seq, (entrySeq, entry) -> {
+            meter.addCost(entry.delta().length);
+            DeltaCosts.replayDelta(content, DeltaCodec.decode(entry.delta()), meter);
+            return true;
+        });
+        lastBase = new DocumentVersion(seq, content.createSnapshot());
+        return lastBase.content();
     }
 
     /** Joins the findings for which a document has no marks into one. */

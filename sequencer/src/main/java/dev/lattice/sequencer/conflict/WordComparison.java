@@ -8,6 +8,8 @@ import dev.lattice.sequencer.conflict.Side.WordChange;
 import dev.lattice.sequencer.conflict.WordAlignment.Copy;
 import dev.lattice.sequencer.store.DocumentReader;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -118,9 +120,11 @@ final class WordComparison {
         return false;
     }
 
-    List<Finding> findConflicts(DocumentReader reader) {
-        List<Passage> shared =
-                passages.stream().filter(Passage::isChangedByBoth).toList();
+    /** Of a batch that {@code isTimely}, only numbers are compared. Its other words may be half typed. */
+    List<Finding> findConflicts(DocumentReader reader, boolean isTimely) {
+        List<Passage> shared = passages.stream()
+                .filter(passage -> passage.isChangedByBoth() && (!isTimely || hasSharedNumber(passage)))
+                .toList();
         if (shared.isEmpty()) {
             return List.of();
         }
@@ -142,6 +146,20 @@ final class WordComparison {
         }
         hiddenSources.forEach(this::markPossiblePastes);
         return findings;
+    }
+
+    /** Returns whether both sides changed one number, or wrote numbers that touch. */
+    private boolean hasSharedNumber(Passage passage) {
+        Map<Side, Integer> numberEnds = new HashMap<>();
+        for (WordChange change : passage.changes()) {
+            if (change.changesNumber(base)) {
+                numberEnds.put(change.side(), change.end());
+                if (numberEnds.size() > 1 && Collections.min(numberEnds.values()) >= change.start()) {
+                    return true;
+                }
+            }
+        }
+        return false;
     }
 
     private void comparePassage(DocumentReader reader, Passage passage) {

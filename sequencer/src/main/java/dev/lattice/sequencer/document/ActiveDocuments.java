@@ -90,18 +90,12 @@ public final class ActiveDocuments {
         return document == null ? null : document.sequencer.copyContent();
     }
 
-    /** Returns until when a client may still report an original or a mark for an edit that is logged. */
-    public long getReportDeadlineNanos(DocumentLog log) {
+    /** Returns the last entry that may have announced an original, or 0. */
+    public long getAnnouncedSeq(DocumentLog log) {
         ActiveDocument document = documents.get(log);
-        return document == null ? loop.getNanoTime() : document.sequencer.getReportDeadlineNanos();
-    }
-
-    /** Has an active document's nearby concurrent edits checked without a report until {@code deadlineNanos}. */
-    public void checkNearEdits(DocumentLog log, long deadlineNanos) {
-        ActiveDocument document = documents.get(log);
-        if (document != null) {
-            document.sequencer.checkNearEdits(deadlineNanos);
-        }
+        return document == null
+                ? log.getCommittedHead().conflicts().reportedSeq()
+                : document.sequencer.getAnnouncedSeq();
     }
 
     /** Delays the further edits of an active document until the result is run, or for {@code maxNanos}. */

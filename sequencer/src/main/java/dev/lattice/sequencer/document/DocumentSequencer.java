@@ -80,17 +80,13 @@ final class DocumentSequencer {
         this.onGrowth = onGrowth;
         this.provenance = new EditProvenance(log, clusterLevel);
         this.recentEntries = new RecentEntries(log.getAssignedSeq(), settings.maxTransformEntries());
-        this.provisionalOriginals = new ProvisionalOriginals(recentEntries, clusterLevel, loop.getNanoTime());
+        this.provisionalOriginals = new ProvisionalOriginals(
+                recentEntries, clusterLevel, log.getCommittedHead().conflicts().reportedSeq());
     }
 
-    /** See {@link ProvisionalOriginals#getReportDeadlineNanos}. */
-    long getReportDeadlineNanos() {
-        return provisionalOriginals.getReportDeadlineNanos();
-    }
-
-    /** See {@link ProvisionalOriginals#checkNearEdits}. */
-    void checkNearEdits(long deadlineNanos) {
-        provisionalOriginals.checkNearEdits(deadlineNanos);
+    /** See {@link ProvisionalOriginals#getAnnouncedSeq}. */
+    long getAnnouncedSeq() {
+        return provisionalOriginals.getAnnouncedSeq();
     }
 
     /** Takes no further submission from the queue until the result is run, or for {@code maxNanos}. */
@@ -336,8 +332,8 @@ final class DocumentSequencer {
             log.appendAuthorName(
                     submission.client().user(), submission.listener().getAuthorName());
             provenance.appendRecords(submission, client, accepted.delta());
-            Originals originals = provisionalOriginals.selectOriginals(
-                    submission, client, accepted.bridge(), accepted.delta(), loop.getNanoTime());
+            Originals originals =
+                    provisionalOriginals.selectOriginals(submission, client, accepted, loop.getNanoTime());
             log.appendRecord(new LogRecord.Edit(
                     log.getDocumentId(),
                     seq,

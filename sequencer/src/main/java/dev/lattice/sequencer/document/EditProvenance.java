@@ -76,7 +76,7 @@ final class EditProvenance {
     /** A client transforms a late edit before it sends it, so only its original has the version that its author saw. */
     private static long findOriginalBaseSeq(Submission submission) {
         var originals = new ByteReader(submission.originals().encoded());
-        if (!originals.hasRemaining()) {
+        if (!originals.hasRemaining() || submission.originals().hasAnnouncement()) {
             return submission.baseSeq();
         }
         try {

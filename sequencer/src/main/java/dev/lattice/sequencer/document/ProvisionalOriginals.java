@@ -1,6 +1,8 @@
 package dev.lattice.sequencer.document;
 
+import dev.lattice.ot.Component;
 import dev.lattice.ot.Delta;
+import dev.lattice.ot.Document;
 import dev.lattice.protocol.Feature;
 import dev.lattice.protocol.Originals;
 import dev.lattice.runtime.ClusterLevel;
@@ -14,17 +16,13 @@ import java.util.concurrent.TimeUnit;
 final class ProvisionalOriginals {
     private static final long LATE_NANOS = TimeUnit.SECONDS.toNanos(2);
 
-    /** How long a client has for its report of a timely edit. */
-    private static final long REPORT_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(4);
-
-    /** The precision of both durations. */
+    /** The precision of {@link #LATE_NANOS}. */
     private static final long SAMPLE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
     /** Changes that are further apart are in different words, unless a word is longer. */
     private static final int NEAR_DISTANCE = 32;
 
-    /** Under {@link #NEAR_DISTANCE}, or the checks of typists in adjacent lines make a freeze time out. */
-    private static final int TIMELY_DISTANCE = 8;
+    private static final int MAX_NUMBER_LENGTH = 20;
 
     private record Sample(long seq, long nanos) {}
 
@@ -37,56 +35,83 @@ final class ProvisionalOriginals {
     /** The entries through this one are over {@link #LATE_NANOS} old. */
     private long lateSeq;
 
-    /** When an edit was last concurrent with an entry near it. */
-    private long nearEditNanos;
+    private long announcedSeq;
 
-    /** Until this time, timely edits that are concurrent with an entry near them are checked too. */
-    private long nearCheckDeadlineNanos;
-
-    ProvisionalOriginals(RecentEntries recentEntries, ClusterLevel clusterLevel, long nowNanos) {
+    /** {@code reportedSeq} is the last entry with any originals. The log does not keep which were announcements. */
+    ProvisionalOriginals(RecentEntries recentEntries, ClusterLevel clusterLevel, long reportedSeq) {
+        this.announcedSeq = reportedSeq;
         this.recentEntries = recentEntries;
         this.clusterLevel = clusterLevel;
-        nearCheckDeadlineNanos = nowNanos;
-        nearEditNanos = nowNanos - REPORT_TIMEOUT_NANOS;
     }
 
     boolean isEnabled() {
         return clusterLevel.isEnabled(Feature.PROVISIONAL_ORIGINALS);
     }
 
-    /** Returns until when a client may still report an original or a mark for an edit that is logged. */
-    long getReportDeadlineNanos() {
-        return nearEditNanos + REPORT_TIMEOUT_NANOS;
+    /** Returns the last entry that may have announced an original, or 0. */
+    long getAnnouncedSeq() {
+        return announcedSeq;
     }
 
-    /** Logs provisional originals of timely edits near a concurrent entry until {@code deadlineNanos}. */
-    void checkNearEdits(long deadlineNanos) {
-        nearCheckDeadlineNanos = Math.max(nearCheckDeadlineNanos, deadlineNanos);
-    }
-
-    /** Returns what to log with {@code transformed}, the last edit of {@code bridge}, as the next of the recent entries. */
+    /** Returns what to log with {@code accepted} as the next of the recent entries. */
     Originals selectOriginals(
-            Submission submission, ClientState client, Bridge bridge, Delta transformed, long nowNanos) {
+            Submission submission, ClientState client, EditPreparation.Accepted accepted, long nowNanos) {
+        Bridge bridge = accepted.bridge();
         long seq = recentEntries.getHeadSeq() + 1;
         recordTime(seq, nowNanos);
         Originals originals = submission.selectOriginals(seq);
+        if (originals.hasAnnouncement()) {
+            announcedSeq = seq;
+        }
         boolean isOvertaken = bridge.baseSeq() + bridge.edits().size() < seq;
-        if (!submission.pipelined() || !isOvertaken || !clusterLevel.isEnabled(Feature.CONFLICT_CHECKS)) {
+        if (!submission.pipelined() || !isOvertaken || !isEnabled()) {
             return originals;
         }
-        boolean isLate = bridge.baseSeq() < lateSeq;
-        boolean isNear = (isLate || nowNanos - nearEditNanos >= SAMPLE_INTERVAL_NANOS)
-                && recentEntries.hasNearEntry(bridge, NEAR_DISTANCE);
-        if (isNear) {
-            nearEditNanos = nowNanos;
-        }
-        boolean mayCollide = nowNanos < nearCheckDeadlineNanos && recentEntries.hasNearEntry(bridge, TIMELY_DISTANCE);
-        if ((isLate && isNear) || mayCollide || bridge.hasLostDeletion(transformed)) {
+        if ((bridge.baseSeq() < lateSeq && recentEntries.hasNearEntry(bridge, NEAR_DISTANCE))
+                || bridge.hasLostDeletion(accepted.delta())) {
             client.overlapSeq = seq;
         }
-        return submission.baseSeq() < client.overlapSeq && isEnabled()
-                ? originals.withProvisional(bridge.toOriginal(submission.clientSeq()))
-                : originals;
+        if (submission.baseSeq() < client.overlapSeq) {
+            originals = originals.withProvisional(bridge.toOriginal(submission.clientSeq()));
+        }
+        return mayShareNumber(accepted) ? originals.withTimely(bridge.toOriginal(submission.clientSeq())) : originals;
+    }
+
+    /** Returns whether {@code accepted} inserts a digit, or deletes text next to one, near a concurrent entry. */
+    private boolean mayShareNumber(EditPreparation.Accepted accepted) {
+        Delta delta = accepted.delta();
+        boolean insertsDigit = insertsDigit(delta);
+        return (insertsDigit || delta.getLengthChange() < delta.getInsertedLength())
+                && recentEntries.hasNearEntry(accepted.bridge(), MAX_NUMBER_LENGTH)
+                && (insertsDigit || adjoinsDigit(delta, accepted.content().createSnapshot()));
+    }
+
+    private static boolean insertsDigit(Delta delta) {
+        for (int index = 0; index < delta.getComponentCount(); index++) {
+            Component component = delta.getComponent(index);
+            if (component.isInsert() && hasDigit(component.text())) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Tests two characters beyond each end of {@code delta} in its result {@code content}, since one may be a separator. */
+    private static boolean adjoinsDigit(Delta delta, Document content) {
+        Component first = delta.getComponent(0);
+        int start = first.isRetain() ? first.length() : 0;
+        int end = delta.getBaseLength() + delta.getLengthChange();
+        return hasDigit(content.getText(Math.max(0, start - 2), start))
+                || hasDigit(content.getText(end, Math.min(content.getLength(), end + 2)));
+    }
+
+    private static boolean hasDigit(String text) {
+        for (int index = 0; index < text.length(); index++) {
+            if (Character.isDigit(text.charAt(index))) {
+                return true;
+            }
+        }
+        return false;
     }
 
     private void recordTime(long seq, long nowNanos) {

@@ -74,17 +74,6 @@ record ConflictRequest(ServiceContext context, DocumentLog document, Responder r
         });
     }
 
-    /** Runs {@code action} at a moment at which the document has no open conflict through its last appended entry, or fails. */
-    void requireNoConflicts(Runnable action) {
-        var wait =
-                new FreezeWait(context, document, respond, context.loop().getNanoTime() + CHECK_TIMEOUT_NANOS, action);
-        if (context.conflictWorkers().isFreeOfConflicts(document) && !wait.expectsReport()) {
-            action.run();
-        } else {
-            queryMarks(worker -> {}, wait::tryFinish);
-        }
-    }
-
     /** {@code mark} is null if its passage no longer exists. */
     private void addMark(@Nullable StoredMark mark) {
         if (document.isFreezeAppended()) {
@@ -108,12 +97,19 @@ record ConflictRequest(ServiceContext context, DocumentLog document, Responder r
     }
 
     private void queryMarks(Consumer<ConflictWorker> change, Predicate<MarkTable> tryAnswer) {
+        queryMarks(change, tryAnswer, respond::accept);
+    }
+
+    void queryMarks(
+            Consumer<ConflictWorker> change,
+            Predicate<MarkTable> tryAnswer,
+            Consumer<DocumentResponse.Failure> onFailure) {
         ConflictWorker worker = context.conflictWorkers().getWorker(document);
         if (worker.isOverloaded()) {
-            respond.accept(Failures.createOverloaded("too many requests wait for the document's conflicts"));
+            onFailure.accept(Failures.createOverloaded("too many requests wait for the document's conflicts"));
         } else {
             change.accept(worker);
-            worker.queryMarks(tryAnswer, respond::accept);
+            worker.queryMarks(tryAnswer, onFailure);
         }
     }
 }

@@ -1,73 +1,140 @@
 package dev.lattice.sequencer.link;
 
+import dev.lattice.ot.Document;
 import dev.lattice.protocol.ErrorCode;
+import dev.lattice.protocol.link.DocumentResponse.Failure;
+import dev.lattice.runtime.budget.CostMeter;
 import dev.lattice.sequencer.conflict.MarkTable;
+import dev.lattice.sequencer.conflict.RecentCollisions;
 import dev.lattice.sequencer.shard.DocumentLog;
 import dev.lattice.sequencer.shard.Failures;
+import dev.lattice.sequencer.shard.TaskClass;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
-/** Delays one freeze until the document is known to have no open conflict through its last appended entry. */
+/**
+ * Delays one freeze until the document is known to have no open conflict through its last appended entry: every logged
+ * check has run, and no client can still report one of the {@link RecentCollisions}.
+ */
 final class FreezeWait {
-    /** New edits wait for at most this long, so that the marks of a busy document reach the end of its log. */
-    private static final long MAX_HOLD_NANOS = TimeUnit.SECONDS.toNanos(1);
+    private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(15);
+
+    /** New edits wait for at most this long, so that the checks of a busy document reach the end of its log. */
+    private static final long MAX_HOLD_NANOS = TimeUnit.SECONDS.toNanos(5);
 
     private final ServiceContext context;
     private final DocumentLog document;
     private final Responder respond;
-    private final Runnable appendFreeze;
+    private final long requestedSeq;
+    private final Runnable finishFreeze;
     private final long deadlineNanos;
+    private Runnable releaseEdits = () -> {};
+    private long holdDeadlineNanos = Long.MAX_VALUE;
+    private long scannedSeq;
+    private long reportDeadlineNanos;
 
-    /** Later edits do not extend it, or typists could delay the freeze forever. */
-    private final long reportDeadlineNanos;
+    /** A lower bound of the clock of the entries, less the monotonic clock. */
+    private long clockOffsetMillis = Long.MIN_VALUE;
 
-    private @Nullable Runnable releaseEdits;
-
+    /**
+     * @param requestedSeq 0 for the latest version
+     * @param finishFreeze appends the freeze, or refuses it if the document has passed {@code requestedSeq}
+     */
     FreezeWait(
-            ServiceContext context,
-            DocumentLog document,
-            Responder respond,
-            long deadlineNanos,
-            Runnable appendFreeze) {
+            ServiceContext context, DocumentLog document, Responder respond, long requestedSeq, Runnable finishFreeze) {
         this.context = context;
         this.document = document;
         this.respond = respond;
-        this.deadlineNanos = deadlineNanos;
-        this.appendFreeze = appendFreeze;
-        reportDeadlineNanos = context.activeDocuments().getReportDeadlineNanos(document);
-        // The freeze includes later edits but does not wait for their reports.
-        context.activeDocuments().checkNearEdits(document, deadlineNanos + MAX_HOLD_NANOS);
+        this.requestedSeq = requestedSeq;
+        this.finishFreeze = finishFreeze;
+        reportDeadlineNanos = context.loop().getNanoTime();
+        deadlineNanos = reportDeadlineNanos + TIMEOUT_NANOS;
     }
 
-    /** Returns whether a client may be about to report an original or a mark for an edit that preceded the request. */
-    boolean expectsReport() {
-        return context.loop().getNanoTime() < reportDeadlineNanos;
+    void awaitMarks() {
+        if (!context.conflictWorkers().isFreeOfConflicts(document) || !tryAdvance(true)) {
+            new ConflictRequest(context, document, respond)
+                    .queryMarks(worker -> {}, this::handleMarks, this::failFreeze);
+        }
     }
 
-    /** Freezes the document or refuses to, unless that needs another round. Returns whether it did. */
-    boolean tryFinish(MarkTable table) {
-        if (table.countOpenMarks() > 0) {
-            respond.accept(Failures.createPermanent(
-                    ErrorCode.OPEN_CONFLICTS,
-                    "The document has openConflictCount=%d; resolve them, or freeze with ignoreConflicts"
-                            .formatted(table.countOpenMarks())));
-        } else if (respond.job().isCancelled()) {
-            respond.accept(Failures.createOverloaded("the request was cancelled while it waited for checks"));
-        } else if (expectsReport()) {
-            return false;
-        } else if (context.conflictWorkers().getWorker(document).isCurrent()) {
-            appendFreeze.run();
-        } else if (context.loop().getNanoTime() < deadlineNanos) {
-            if (releaseEdits == null) {
-                releaseEdits = context.activeDocuments().holdEdits(document, MAX_HOLD_NANOS);
-            }
+    private boolean handleMarks(MarkTable table) {
+        if (table.countOpenMarks() == 0) {
+            return tryAdvance(context.conflictWorkers().getWorker(document).isCurrent());
+        }
+        failFreeze(Failures.createPermanent(
+                ErrorCode.OPEN_CONFLICTS,
+                "The document has openConflictCount=%d; resolve them, or freeze with ignoreConflicts"
+                        .formatted(table.countOpenMarks())));
+        return true;
+    }
+
+    /** Answers the request or starts a scan. Returns false if it needs another round of marks instead. */
+    private boolean tryAdvance(boolean areMarksCurrent) {
+        long nowNanos = context.loop().getNanoTime();
+        boolean expectsReport = nowNanos < reportDeadlineNanos;
+        boolean isScanned = scannedSeq == document.getAssignedSeq();
+        boolean isOutdated = requestedSeq != 0 && requestedSeq != document.getAssignedSeq();
+        if (respond.job().isCancelled()) {
+            failFreeze(Failures.createOverloaded("the request was cancelled while it waited for checks"));
+        } else if (isOutdated || (isScanned && areMarksCurrent && !expectsReport)) {
+            finishFreeze.run();
+            releaseEdits.run();
+        } else if (nowNanos >= Math.min(deadlineNanos, holdDeadlineNanos)) {
+            failFreeze(Failures.createOverloaded("edits are still being checked for conflicts"));
+        } else if (isScanned || expectsReport) {
             return false;
         } else {
-            respond.accept(Failures.createOverloaded("edits are still being checked for conflicts"));
-        }
-        if (releaseEdits != null) {
-            releaseEdits.run();
+            holdEdits(nowNanos);
+            long seq = document.getAssignedSeq();
+            Document content = context.activeDocuments().copyContent(document);
+            long announcedSeq = context.activeDocuments().getAnnouncedSeq(document);
+            document.awaitCommit(() -> scanLog(seq, announcedSeq, content), this::failFreeze);
         }
         return true;
+    }
+
+    /** Replaces the earlier hold, which had no effect if the document was inactive. */
+    private void holdEdits(long nowNanos) {
+        holdDeadlineNanos = Math.min(holdDeadlineNanos, nowNanos + MAX_HOLD_NANOS);
+        Runnable releaseEarlier = releaseEdits;
+        releaseEdits = context.activeDocuments().holdEdits(document, holdDeadlineNanos - nowNanos);
+        releaseEarlier.run();
+    }
+
+    private void scanLog(long seq, long announcedSeq, @Nullable Document content) {
+        long startNanos = context.loop().getNanoTime();
+        document.getTasks()
+                .readCommitted(
+                        respond.job(),
+                        TaskClass.SEQUENCING,
+                        reader -> {
+                            var meter = new CostMeter(respond.job());
+                            RecentCollisions collisions =
+                                    RecentCollisions.scanLog(reader, seq, announcedSeq, content, meter);
+                            meter.releaseBytes(meter.getByteCount());
+                            return collisions;
+                        },
+                        collisions -> finishScan(seq, startNanos, collisions),
+                        this::failFreeze);
+    }
+
+    private void finishScan(long seq, long startNanos, RecentCollisions collisions) {
+        scannedSeq = seq;
+        long startMillis = TimeUnit.NANOSECONDS.toMillis(startNanos);
+        clockOffsetMillis = Math.max(clockOffsetMillis, collisions.headTimeMillis() - startMillis);
+        long waitMillis = collisions.reportDeadlineMillis() - clockOffsetMillis - startMillis;
+        if (waitMillis > 0) {
+            reportDeadlineNanos = startNanos + TimeUnit.MILLISECONDS.toNanos(waitMillis);
+            // A client reports only words whose edits are acknowledged, and an original travels with an edit.
+            holdDeadlineNanos = Long.MAX_VALUE;
+            releaseEdits.run();
+        }
+        awaitMarks();
+    }
+
+    private void failFreeze(Failure failure) {
+        respond.accept(failure);
+        releaseEdits.run();
     }
 }

@@ -69,9 +69,8 @@ record LifecycleRequest(ServiceContext context, DocumentLog document, Responder 
             awaitCommit(this::readFreeze);
         } else if (request.refusesConflicts()) {
             // An edit may be appended while the checks run, so the version is compared again afterwards.
-            new ConflictRequest(context, document, respond)
-                    .requireNoConflicts(() -> freezeDocument(
-                            new DocumentRequest.Freeze(request.user(), request.seq(), false, request.authorName())));
+            var unchecked = new DocumentRequest.Freeze(request.user(), request.seq(), false, request.authorName());
+            new FreezeWait(context, document, respond, request.seq(), () -> freezeDocument(unchecked)).awaitMarks();
         } else if (!document.canAppend()) {
             respond.accept(Failures.createBacklogFull());
         } else {

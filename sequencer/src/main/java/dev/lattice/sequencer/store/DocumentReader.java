@@ -143,14 +143,15 @@ public final class DocumentReader {
 
     /** Returns version {@code seq}, from the nearest earlier snapshot and the entries after it. */
     public Document readContent(long seq) {
+        return readContent(seq, readSnapshotVersion(seq));
+    }
+
+    private DocumentVersion readSnapshotVersion(long maxSeq) {
         snapshotReadCount++;
-        Snapshot<Document> snapshot = findSnapshot(seq);
-        return readContent(
-                seq,
-                snapshot == null
-                        ? new DocumentVersion(
-                                1, ContentCodec.decode(readFirstEntry().content()))
-                        : new DocumentVersion(snapshot.seq(), snapshot.content()));
+        Snapshot<Document> snapshot = findSnapshot(maxSeq);
+        return snapshot == null
+                ? new DocumentVersion(1, ContentCodec.decode(readFirstEntry().content()))
+                : new DocumentVersion(snapshot.seq(), snapshot.content());
     }
 
     /** Returns version {@code seq}, from {@code base} if there is one, which must not be later. */
@@ -168,9 +169,17 @@ public final class DocumentReader {
 
     /** Returns version {@code seq}, from {@code earlier} or from a snapshot, whichever is nearer. */
     public Document readLaterContent(long seq, DocumentVersion earlier) {
+        return readContent(seq, readNearestVersion(seq, earlier));
+    }
+
+    /** Returns {@code earlier} or a snapshot, whichever needs the shorter replay to version {@code seq}. */
+    public DocumentVersion readNearestVersion(long seq, @Nullable DocumentVersion earlier) {
+        if (earlier == null) {
+            return readSnapshotVersion(seq);
+        }
         KeyValueReader.KeyValue stored = findStoredSnapshot(seq);
         boolean hasNearerSnapshot = stored != null && DocumentKeys.parseSeq(stored.key()) > earlier.seq();
-        return readContent(seq, hasNearerSnapshot ? null : earlier);
+        return hasNearerSnapshot ? readSnapshotVersion(seq) : earlier;
     }
 
     /** Visits the entries in {@code (afterSeq, lastSeq]}, all of which must exist. */

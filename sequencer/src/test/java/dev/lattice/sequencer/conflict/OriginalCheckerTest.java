@@ -215,6 +215,32 @@ class OriginalCheckerTest {
     }
 
     @Test
+    void chargesTheRunsThatTheReplayOfItsBaseRewrites() {
+        int runCount = 1000;
+        int formatCount = 100;
+        var scenario = new BatchScenario("x".repeat(runCount) + "\n");
+        var runs = Delta.builder();
+        for (int index = 0; index < runCount; index += 2) {
+            runs.retain(1).retain(1, Attributes.of("bold", true));
+        }
+        scenario.logBaseEdit("them", runs.build());
+        for (int index = 0; index < formatCount; index++) {
+            Attributes italic = Attributes.of("italic", index % 2 == 0 ? true : null);
+            scenario.logBaseEdit(
+                    "them", Delta.builder().retain(runCount, italic).build());
+        }
+        scenario.addLocalEdit(Delta.insertAt(0, "a"));
+        scenario.logRemoteEdit("them", Delta.insertAt(0, "b"));
+        scenario.logLocalEdit();
+        var meter = BatchScenario.createMeter();
+
+        new OriginalChecker()
+                .checkOriginals(scenario.createReader(), scenario.createCheck(scenario.encodeOriginal()), 1, meter);
+
+        assertThat(meter.getCost()).isGreaterThan((long) runCount * formatCount);
+    }
+
+    @Test
     void marksADeletedWordThatAShortMoveReinserts() {
         var scenario = BatchScenario.mergeEdits(
                 "The Buyer shall [promptly >]pay the full price today.\n",
