@@ -61,14 +61,17 @@ final class Attribution {
             applyDeletionsAndFormats(edit, author, restored);
         }
         applyInsertions(edit, author, restored);
+        recentDeletions.recordEdit(edit, author);
         content.applyAccepted(edit);
         lineChanges.inheritFormats(author);
     }
 
     private void applyInsertions(Delta edit, int author, @Nullable RestoredVersion restored) {
         int index = 0;
+        int baseIndex = 0;
         for (int next = 0; next < edit.getComponentCount(); ) {
             Component component = edit.getComponent(next++);
+            baseIndex += component.isInsert() ? 0 : component.length();
             if (component.isRetain()) {
                 index += component.length();
             } else if (component.isInsert()) {
@@ -81,9 +84,10 @@ final class Attribution {
                 spans.insertSpans(
                         index,
                         restored == null
-                                ? traceInsertion(inserted, author, spans.getAnchor(index))
-                                : reinsertSpans(
-                                        restored.readInsertedSpans(inserted.getInsertedLength()), author, false));
+                                ? traceInsertion(inserted, author, spans.getAnchor(index), baseIndex)
+                                : restored.readInsertedSpans(inserted.getInsertedLength()).stream()
+                                        .map(span -> span.restore(author))
+                                        .toList());
                 index += inserted.getInsertedLength();
             }
         }
@@ -140,7 +144,8 @@ final class Attribution {
                 removed.forEach(span -> recordDeleter(span, author));
                 meter.addCost(DELETION_COST);
                 Delta deleted = readSlice(oldContent, contentIndex, length);
-                recentDeletions.addDeletion(new Deletion(author, spans.getAnchor(index), removed, deleted));
+                recentDeletions.addDeletion(
+                        new Deletion(author, spans.getAnchor(index), removed, deleted), contentIndex);
             } else {
                 if (!component.attributes().isEmpty()) {
                     applyFormats(index, readSlice(oldContent, contentIndex, length), component, author, sources);
@@ -190,8 +195,7 @@ final class Attribution {
                     recordDeleter(current, author);
                 }
                 spans.insertSpan(
-                        position + offset,
-                        isReplaced ? original.reinsert(author, false).withFormats(formats) : current);
+                        position + offset, isReplaced ? original.restore(author).withFormats(formats) : current);
                 offset += current.length();
             }
             position += offset;
@@ -206,16 +210,23 @@ final class Attribution {
     }
 
     /** Returns the history of {@code inserted}, which is that of its author's deletions as far as it brings them back. */
-    private List<Span> traceInsertion(Delta inserted, int author, long anchor) {
+    private List<Span> traceInsertion(Delta inserted, int author, long anchor, int baseIndex) {
         String text = inserted.getInsertedText();
-        List<Deletion> undone = recentDeletions.takeUndone(author, anchor, text);
+        List<Deletion> undone = recentDeletions.takeUndone(author, anchor, baseIndex, text);
         if (!undone.isEmpty()) {
             return returnDeletions(undone, inserted, false);
         }
         if (text.length() >= RecentDeletions.MIN_PASTE_LENGTH) {
             Deletion cut = recentDeletions.takeCut(author, text);
             if (cut != null) {
-                return returnDeletions(List.of(cut), inserted, true);
+                List<Span> moved = returnDeletions(List.of(cut), inserted, true);
+                // Short text is its inserter's, but its formats keep their authors.
+                return text.length() >= RecentDeletions.MIN_MOVE_LENGTH
+                        ? moved
+                        : moved.stream()
+                                .map(span -> authors.createSpan(author, span.length())
+                                        .withFormats(span.formats()))
+                                .toList();
             }
             Deletion revised = recentDeletions.findRevised(author, anchor);
             if (revised != null && !revised.isCompared) {
@@ -241,12 +252,14 @@ final class Attribution {
 
     /**
      * Returns the history of {@code inserted}, whose words keep theirs where {@code revised} has them too. Text at another
-     * position is a revision only if half of it is unchanged; otherwise the result is empty.
+     * position is a revision only if half of it is unchanged, or it has all of {@code revised}; otherwise the result is empty.
      */
     private List<Span> traceRevision(Deletion revised, Delta inserted, boolean isMove) {
         int oldLength = revised.text.length();
         int newLength = inserted.getInsertedLength();
-        int minEqualLength = isMove ? Math.max(Math.max(oldLength, newLength) / 2, RecentDeletions.MIN_MOVE_LENGTH) : 0;
+        int minEqualLength = isMove
+                ? Math.max(Math.min(oldLength, Math.max(oldLength, newLength) / 2), RecentDeletions.MIN_MOVE_LENGTH)
+                : 0;
         if (Math.min(oldLength, newLength) < minEqualLength) {
             return List.of();
         }

@@ -35,11 +35,14 @@ final class Authors {
         lengthsBeforeComparison = insertedLengths.toIntArray();
     }
 
-    /** Returns who restored {@code span} from a version before the compared ones, or {@link ChangeList#NO_AUTHOR}. */
+    /** Returns who restored or moved {@code span} from a version before the compared ones, or {@link ChangeList#NO_AUTHOR}. */
     int findRestorer(Span span) {
         boolean precedesComparison = span.writer() < lengthsBeforeComparison.length
                 && span.offset() < lengthsBeforeComparison[span.writer()];
-        return precedesComparison ? span.reinserter() : ChangeList.NO_AUTHOR;
+        if (!precedesComparison) {
+            return ChangeList.NO_AUTHOR;
+        }
+        return span.isMoved() ? span.reinserter() : span.restorer();
     }
 
     /** Returns the next {@code length} characters that {@code author} writes. */

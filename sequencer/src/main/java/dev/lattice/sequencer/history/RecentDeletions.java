@@ -1,5 +1,6 @@
 package dev.lattice.sequencer.history;
 
+import dev.lattice.ot.Delta;
 import dev.lattice.ot.Schema;
 import dev.lattice.runtime.budget.CostMeter;
 import java.util.ArrayDeque;
@@ -34,15 +35,22 @@ final class RecentDeletions {
 
     private final Map<Text, Deletion> deletionsByText = new HashMap<>();
     private final Int2ObjectHashMap<Deletion> lastDeletions = new Int2ObjectHashMap<>();
+    private final UndoCandidates undoCandidates;
     private final CostMeter meter;
     private int totalLength;
     private long totalBytes;
 
     RecentDeletions(CostMeter meter) {
         this.meter = meter;
+        undoCandidates = new UndoCandidates(meter);
     }
 
-    void addDeletion(Deletion deletion) {
+    /** Call after the other calls for {@code edit}, whose {@code baseIndex} parameters are indexes before it. */
+    void recordEdit(Delta edit, int author) {
+        undoCandidates.recordEdit(edit, author);
+    }
+
+    void addDeletion(Deletion deletion, int baseIndex) {
         long addedBytes = deletion.estimateBytes();
         // The other half of the memory is for the spans and the versions.
         while (!deletions.isEmpty()
@@ -54,6 +62,7 @@ final class RecentDeletions {
         meter.addBytes(addedBytes);
         totalBytes += addedBytes;
         deletions.addLast(deletion);
+        undoCandidates.addDeletion(deletion, baseIndex);
         totalLength += deletion.text.length();
         ArrayDeque<Deletion> neighbours =
                 deletionsByPosition.computeIfAbsent(getPosition(deletion), position -> new ArrayDeque<>(1));
@@ -61,8 +70,10 @@ final class RecentDeletions {
         if (neighbours.size() > MAX_COUNT_PER_POSITION) {
             neighbours.removeLast();
         }
-        if (deletion.text.length() >= MIN_MOVE_LENGTH) {
+        if (deletion.text.length() >= MIN_PASTE_LENGTH) {
             deletionsByText.put(new Text(deletion.author, deletion.text), deletion);
+        }
+        if (deletion.text.length() >= MIN_MOVE_LENGTH) {
             lastDeletions.put(deletion.author, deletion);
         }
     }
@@ -81,13 +92,22 @@ final class RecentDeletions {
     }
 
     /** Removes and returns, in document order, the deletions that an insertion of {@code text} at {@code anchor} undoes. */
-    List<Deletion> takeUndone(int author, long anchor, String text) {
-        if (!deletionsByPosition.containsKey(new Position(author, anchor))) {
-            return List.of();
+    List<Deletion> takeUndone(int author, long anchor, int baseIndex, String text) {
+        for (Deletion candidate : undoCandidates.findDeletions(author, baseIndex, text)) {
+            List<Deletion> undone = takeSequence(candidate, text);
+            if (!undone.isEmpty()) {
+                return undone;
+            }
         }
-        List<Deletion> undone = findBackspaces(author, anchor, text);
+        Deletion first = findDeletion(author, anchor, deletion -> matchesText(deletion, text, 0));
+        return first == null ? List.of() : takeSequence(first, text);
+    }
+
+    /** Removes and returns consecutive deletions of all of {@code text} from the position of {@code first}, if there are any. */
+    private List<Deletion> takeSequence(Deletion first, String text) {
+        List<Deletion> undone = matchesText(first, text, 0) ? findBackspaces(first, text) : List.of();
         if (undone.isEmpty()) {
-            undone = findForwardDeletions(author, anchor, text);
+            undone = findForwardDeletions(first.author, first.anchor, text);
         }
         undone.forEach(this::removeDeletion);
         return undone;
@@ -107,12 +127,12 @@ final class RecentDeletions {
     }
 
     /** Each deletion is at the end of the one before it. */
-    private List<Deletion> findBackspaces(int author, long anchor, String text) {
-        List<Deletion> found = new ArrayList<>();
-        long position = anchor;
-        for (int start = 0; start < text.length(); ) {
+    private List<Deletion> findBackspaces(Deletion first, String text) {
+        List<Deletion> found = new ArrayList<>(List.of(first));
+        long position = first.getEndAnchor();
+        for (int start = first.text.length(); start < text.length(); ) {
             int index = start;
-            Deletion next = findDeletion(author, position, deletion -> matchesText(deletion, text, index));
+            Deletion next = findDeletion(first.author, position, deletion -> matchesText(deletion, text, index));
             if (next == null) {
                 return List.of();
             }
@@ -164,6 +184,7 @@ final class RecentDeletions {
         });
         deletionsByText.remove(new Text(deletion.author, deletion.text), deletion);
         lastDeletions.remove(deletion.author, deletion);
+        undoCandidates.removeDeletion(deletion);
     }
 
     private static Position getPosition(Deletion deletion) {

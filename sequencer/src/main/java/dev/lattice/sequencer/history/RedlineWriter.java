@@ -52,17 +52,19 @@ public final class RedlineWriter {
         inserters = changeAuthors.getInserters();
         List<Hunk> hunks = NetDifference.findHunks(
                 earlierText, laterText, edits.listRetainedRanges(earlierText.length(), meter), meter);
+        int earlierIndex = 0;
         int laterIndex = 0;
         for (Hunk hunk : HunkCleanup.cleanHunks(earlierText, laterText, hunks)) {
-            writeEqualText(laterIndex, hunk.laterStart());
+            writeEqualText(earlierIndex, laterIndex, hunk.laterStart());
             deleters.visitAuthors(
                     hunk.earlierStart(),
                     hunk.earlierEnd(),
                     (deleter, length) -> writeText(Passage.Type.DELETED, deleter, Map.of(), earlierCursor, length));
             inserters.visitAuthors(hunk.laterStart(), hunk.laterEnd(), this::writeInsertedText);
+            earlierIndex = hunk.earlierEnd();
             laterIndex = hunk.laterEnd();
         }
-        writeEqualText(laterIndex, laterText.length());
+        writeEqualText(earlierIndex, laterIndex, laterText.length());
         finishPassage();
     }
 
@@ -72,7 +74,7 @@ public final class RedlineWriter {
         return writer.isTooLarge() ? Optional.empty() : Optional.of(writer.output.build());
     }
 
-    private void writeEqualText(int laterStart, int laterEnd) {
+    private void writeEqualText(int earlierStart, int laterStart, int laterEnd) {
         int index = laterStart;
         while (index < laterEnd) {
             int length = Math.min(laterEnd - index, Math.min(earlierCursor.getRunLength(), laterCursor.getRunLength()));
@@ -82,14 +84,18 @@ public final class RedlineWriter {
                 if (change.isEmpty()) {
                     writeText(Passage.Type.UNCHANGED, ChangeList.NO_AUTHOR, Map.of(), laterCursor, span.length());
                 } else {
-                    writeFormattedText(span, index, change.toMap().keySet());
+                    writeFormattedText(
+                            span,
+                            earlierStart + index - laterStart,
+                            index,
+                            change.toMap().keySet());
                 }
                 index += span.length();
             }
         }
     }
 
-    private void writeFormattedText(Span span, int index, Set<String> keys) {
+    private void writeFormattedText(Span span, int earlierIndex, int index, Set<String> keys) {
         FormatChange primary = FormatChange.find(
                 span.formats(),
                 keys.contains(PRIMARY_FORMAT) ? PRIMARY_FORMAT : keys.iterator().next());
@@ -97,8 +103,11 @@ public final class RedlineWriter {
                 Passage.Type.FORMATTED, formatter, listFormatUsers(span, keys, formatter), laterCursor, length);
         if (primary != null) {
             writer.visitSpan(primary.author(), span.length());
-        } else if (span.writer() == ChangeList.NO_AUTHOR && span.reinserter() != ChangeList.NO_AUTHOR) {
-            writer.visitSpan(span.reinserter(), span.length());
+        } else if (authors.findRestorer(span) != ChangeList.NO_AUTHOR) {
+            writer.visitSpan(span.restorer(), span.length());
+        } else if (span.writer() == ChangeList.NO_AUTHOR) {
+            // The span has kept its formats, and is aligned with equal text that someone deleted.
+            deleters.visitAuthors(earlierIndex, earlierIndex + span.length(), writer);
         } else {
             // Retyping text with other formats changes them too.
             inserters.visitAuthors(index, index + span.length(), writer);

@@ -22,8 +22,9 @@ final class RestoredVersion {
      */
     RestoredVersion(List<Span> spans, ChangeList changes, ChangeList laterChanges, boolean precedesReplay) {
         this.precedesReplay = precedesReplay;
-        List<Span> sources =
-                precedesReplay ? spans.stream().map(RestoredVersion::clearMove).toList() : spans;
+        List<Span> sources = precedesReplay
+                ? spans.stream().map(RestoredVersion::clearReinsertion).toList()
+                : spans;
         insertedSpans = selectSpans(sources, changes, true);
         existingSpans = selectSpans(sources, changes.compose(laterChanges), false);
     }
@@ -46,11 +47,9 @@ final class RestoredVersion {
         return current.getFirstId() != source.getFirstId() || current.isMoved() != source.isMoved();
     }
 
-    /** A move before the replay must not keep the restorer from becoming the span's {@code reinserter}. */
-    private static Span clearMove(Span span) {
-        return span.isMoved()
-                ? Span.create(span.length(), span.writer(), span.offset()).withFormats(span.formats())
-                : span;
+    /** A move or a restore before the replay must not take the credit for this restore. */
+    private static Span clearReinsertion(Span span) {
+        return Span.create(span.length(), span.writer(), span.offset()).withFormats(span.formats());
     }
 
     /** Returns the spans that {@code changes} delete, or else those of their result. */

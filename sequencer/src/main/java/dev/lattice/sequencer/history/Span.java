@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param writer who first inserted the text, or {@link ChangeList#NO_AUTHOR} for text of the first version
  * @param offset the index in the first version, or among all characters that {@code writer} has inserted
  * @param reinserter who inserted the text again after a deletion, or {@link ChangeList#NO_AUTHOR}
+ * @param restorer whose restore first brought the text back, or {@link ChangeList#NO_AUTHOR}
  * @param isMoved whether it was inserted again at another position
  */
 record Span(
@@ -19,6 +20,7 @@ record Span(
         int writer,
         int offset,
         int reinserter,
+        int restorer,
         boolean isMoved,
         @Nullable FormatChange formats) {
     /** A character that precedes every text. */
@@ -28,22 +30,28 @@ record Span(
     private static final int HEAP_BYTES = 64;
 
     static Span create(int length, int writer, int offset) {
-        return new Span(length, writer, offset, NO_AUTHOR, false, null);
+        return new Span(length, writer, offset, NO_AUTHOR, NO_AUTHOR, false, null);
     }
 
     Span getSlice(int start, int end) {
         return end - start == length
                 ? this
-                : new Span(end - start, writer, offset + start, reinserter, isMoved, formats);
+                : new Span(end - start, writer, offset + start, reinserter, restorer, isMoved, formats);
     }
 
     Span withFormats(@Nullable FormatChange newFormats) {
-        return new Span(length, writer, offset, reinserter, isMoved, newFormats);
+        return new Span(length, writer, offset, reinserter, restorer, isMoved, newFormats);
     }
 
     /** Text that returns to a position to which it had been moved stays that mover's. */
     Span reinsert(int author, boolean isMove) {
-        return new Span(length, writer, offset, isMoved && !isMove ? reinserter : author, isMoved || isMove, formats);
+        return new Span(
+                length, writer, offset, isMoved && !isMove ? reinserter : author, restorer, isMoved || isMove, formats);
+    }
+
+    Span restore(int author) {
+        return new Span(length, writer, offset, reinserter, restorer == NO_AUTHOR ? author : restorer, isMoved, formats)
+                .reinsert(author, false);
     }
 
     /** Returns this span joined with {@code next}, or null if their histories differ. */
@@ -52,9 +60,12 @@ record Span(
         boolean isContinuation = writer == next.writer
                 && offset + length == next.offset
                 && reinserter == next.reinserter
+                && restorer == next.restorer
                 && isMoved == next.isMoved
                 && formats == next.formats;
-        return isContinuation ? new Span(length + next.length, writer, offset, reinserter, isMoved, formats) : null;
+        return isContinuation
+                ? new Span(length + next.length, writer, offset, reinserter, restorer, isMoved, formats)
+                : null;
     }
 
     long getFirstId() {

@@ -114,7 +114,8 @@ final class WordEditors {
     private void addSeparation(
             Long2ObjectHashMap<Separation> separations, long id, long neighbourId, int author, boolean splitsWord) {
         Separation previous = findSeparation(separations, id, neighbourId);
-        if (previous != null && previous.author == author && (previous.splitsWord || !splitsWord)) {
+        // The author's later separations split only words that the first one joined.
+        if (previous != null && previous.author == author) {
             separations.put(id, previous);
         } else {
             meter.addBytes(SEPARATION_BYTES);

@@ -257,4 +257,31 @@ class RedlineAuthorsTest {
         assertThat(draft.applyEdit("a", join).formatRedline()).isEqualTo("Pay [-¶-]anow[~¶~]b");
         assertThat(draft.applyEdit("a", undo).formatRedline()).isEqualTo("Pay [~¶~]bnow[~¶~]c");
     }
+
+    @Test
+    void keepsAuthorOfMovedSentenceThatIsComposedWithLongerTyping() {
+        String sentence = "No refund is due. ";
+        Delta edit = Delta.builder()
+                .insert(sentence + "Taxes are extra in every country. ")
+                .retain(6)
+                .delete(sentence.length())
+                .build();
+        Draft draft =
+                new Draft("Terms¶End¶").insertAfter("a", "Terms¶", sentence).applyEdit("z", edit);
+
+        assertThat(draft.formatRedline())
+                .isEqualTo("[+No refund is due. +]a[+Taxes are extra in every country. +]zTerms¶End¶");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"100", "1000"})
+    void keepsAuthorOfNumberAfterUndoOfTypingOverIt(String typed) {
+        Draft draft = new Draft("Pay 500 now¶")
+                .replaceText("a", "500", "1000")
+                .replaceText("z", "1000", "1")
+                .pressKeys("z", 5, typed.substring(1))
+                .replaceText("z", typed, "1000");
+
+        assertThat(draft.formatRedline()).isEqualTo("Pay [-500-]a[+1000+]a now¶");
+    }
 }
