@@ -15,7 +15,7 @@ const MAX_LINK_LENGTH = 2048;
 // With the "u" flag, the surrogate range matches only unpaired surrogates.
 /* eslint-disable no-control-regex -- these expressions exist to find control characters */
 const INVALID_CHARACTER = /[\u0000-\u0008\u000b-\u001f\ud800-\udfff]/u;
-const CONTROL_CHARACTERS = /[\u0000-\u0008\u000b-\u001f]/g;
+const CONTROL_CHARACTERS = /\u001b(?:\[[0-?]{0,64}[@-~]|\(B)|[\u0000-\u0008\u000b-\u001f]/g;
 const LINE_BREAKS = /\r\n?|[\u000b\u000c]/g;
 const LINK = /^(?:https?|mailto):[^\u0000-\u001f\ud800-\udfff]*$/u;
 /* eslint-enable no-control-regex */
@@ -63,7 +63,8 @@ export function findInvalidCharacter(text: string): number {
 
 /**
  * Makes pasted or imported text valid. CRLF, CR, vertical tab and form feed become "\n", other C0 controls except tab
- * are removed, and unpaired surrogates become U+FFFD. Everything else stays, including no-break spaces.
+ * are removed, as are a terminal's color and cursor codes, and unpaired surrogates become U+FFFD. Everything else stays,
+ * including no-break spaces.
  */
 export function normalizeText(text: string): string {
   return text.replace(UNPAIRED_SURROGATES, "\ufffd").replace(LINE_BREAKS, "\n").replace(CONTROL_CHARACTERS, "");

@@ -18,6 +18,7 @@ const TAG_ATTRIBUTES = new Map<string, Attributes>([
   ["u", { underline: true }],
   ["s", { strike: true }],
   ["strike", { strike: true }],
+  ["del", { strike: true }],
   ["sub", { script: "sub" }],
   ["sup", { script: "super" }],
 ]);

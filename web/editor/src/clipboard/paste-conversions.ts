@@ -17,7 +17,11 @@ const COMMENT_SELECTOR = [
   "comment, a[href^='#cmnt'], div:has(> p > a[href^='#cmnt_ref'])",
 ].join(", ");
 
-const DELETION_SELECTOR = "del, .msoDel, .TrackChangeTextDeletion";
+/** Markdown writes strikethrough as a bare `<del>`. A tracked one has metadata, or is in a redline or a page of Word. */
+const DELETION_SELECTOR = [
+  ".msoDel, .TrackChangeTextDeletion, del:is([cite], [datetime])",
+  "body:has(ins, [class^=Mso], [style*='mso-'], o\\:p) del",
+].join(", ");
 
 export const DROPPED_FILES: PasteConversion = {
   message: "Images and embedded files were left out.",

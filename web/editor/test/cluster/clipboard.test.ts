@@ -65,7 +65,7 @@ test.for([
     expectedMessage: "Comments",
   },
   { html: '<p><img src="data:,"></p><p></p><p><img src="data:,"></p>', expectedText: "old", expectedMessage: "Images" },
-  { html: "<del>30</del>", expectedText: "old", expectedMessage: "Tracked deletions" },
+  { html: "<del datetime=2027-01-08>30</del>", expectedText: "old", expectedMessage: "Tracked deletions" },
 ])(
   "pasting $html over a selection gives $expectedText",
   async ({ html, expectedText, expectedMessage }, { scenario }) => {
@@ -121,6 +121,24 @@ test("plain text keeps blank lines, tabs and no-break spaces, and loses control 
   await editor.paste({ "text/plain": "a\r\n\r\nUSD\u00a0100\tb  c\rd\ve\u0007\u001f😀" });
 
   await scenario.expectConvergence(editor, "[a\n\nUSD\u00a0100\tb  c\nd\u2028e😀]\n");
+});
+
+test("a paste from a terminal loses its color codes", async ({ scenario }) => {
+  const { editor } = await scenario.start("\n");
+  await editor.select(0);
+
+  await editor.pasteFromClipboard({ "text/plain": "Pay \u001b[1;32m500\u001b(B\u001b[m [32m" });
+
+  await scenario.expectConvergence(editor, "Pay 500 [32m\n");
+});
+
+test("strikethrough from rendered Markdown is pasted as struck text", async ({ scenario }) => {
+  const { editor } = await scenario.start("\n");
+  await editor.select(0);
+
+  await editor.pasteFromClipboard({ "text/html": "<p>Pay <del>30</del> 60</p>", "text/plain": "Pay 30 60" });
+
+  await scenario.expectConvergence(editor, new Delta().insert("Pay ").insert("30", { strike: true }).insert(" 60\n"));
 });
 
 test("typed control characters are dropped", async ({ scenario }) => {

@@ -38,7 +38,7 @@ const INTERRUPTIONS: Record<string, (editor: EditorWindow) => Promise<void>> = {
     await editor.clickButton("Back to document");
   },
   "a dismissed notice": async (editor) => {
-    await editor.paste({ "text/html": "<del>30</del>" });
+    await editor.paste({ "text/html": "<del datetime=2027-01-08>30</del>" });
     await editor.clickButton("Dismiss");
   },
 };

@@ -195,7 +195,7 @@ test.for(STYLED_PASTES)("a paste of $name is stored as displayed", async ({ html
 
 test("an exact paste removes the notice of the previous paste", async ({ scenario }) => {
   const { editor } = await scenario.start("\n");
-  await editor.pasteFromClipboard({ "text/html": "<p>a<del>b</del></p>" });
+  await editor.pasteFromClipboard({ "text/html": "<p>a<del datetime=2027-01-08>b</del></p>" });
   await editor.page.getByRole("alert").waitFor();
 
   await editor.pasteFromClipboard({ "text/plain": "c" });

@@ -29,6 +29,10 @@ final class PlainTextEncoder extends Writer {
         String text = pendingText + new String(units, offset + skippedCount, length - skippedCount);
         char lastUnit = units[offset + length - 1];
         int completeLength = text.length() - (lastUnit == '\r' || Character.isHighSurrogate(lastUnit) ? 1 : 0);
+        int escapeIndex = text.lastIndexOf(PlainText.ESCAPE);
+        if (escapeIndex >= 0 && text.length() - escapeIndex < PlainText.MAX_TERMINAL_CODE_LENGTH) {
+            completeLength = escapeIndex;
+        }
         pendingText = text.substring(completeLength);
         appendText(text.substring(0, completeLength));
     }

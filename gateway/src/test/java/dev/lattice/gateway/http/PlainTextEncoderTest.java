@@ -12,6 +12,18 @@ class PlainTextEncoderTest {
     private static final char[] UNITS = {'a', '\r', '\n', '\f', 0, 0xFEFF, 0xD83D, 0xDE00};
 
     @Test
+    void removesTerminalCodesThatSpanWrites() {
+        var encoder = new PlainTextEncoder();
+        char[] units = "Pay \033[1;32m500\033(B\033[m [32m\n".toCharArray();
+        for (int index = 0; index < units.length; index++) {
+            encoder.write(units, index, 1);
+        }
+
+        assertThat(DeltaCodec.decode(encoder.buildContent().joinChunks()))
+                .isEqualTo(Delta.insertAt(0, "Pay 500 [32m\n"));
+    }
+
+    @Test
     void givesSameContentHoweverTextIsSplit() {
         var random = new SplittableRandom(1);
         for (int round = 0; round < 20_000; round++) {
