@@ -29,6 +29,8 @@ export interface LineFormatRepair {
   readonly edit: Edit;
   /** Whether it sets a value that the local side chose, and not only values of the base or the remote side. */
   readonly setsLocalValue: boolean;
+  /** The start of the first line whose format it changes. */
+  readonly firstLineStart: number;
 }
 
 interface Line {
@@ -102,7 +104,8 @@ export function computeLineFormatRepair(edits: ConcurrentEdits, prefersLocal: bo
   }
   const repair = new Delta().retain(lines[0]!.start);
   for (const { start, newlineIndex } of lines) repair.retain(newlineIndex - start).retain(1, changes.pop());
-  return { edit: Edit.fromOps(repair.chop().ops), setsLocalValue };
+  const edit = Edit.fromOps(repair.chop().ops);
+  return { edit, setsLocalValue, firstLineStart: lines.find(({ newlineIndex }) => newlineIndex >= edit.index)!.start };
 }
 
 /**

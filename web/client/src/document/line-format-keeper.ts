@@ -1,8 +1,19 @@
 import type { Op } from "../delta/delta.js";
 import { Edit } from "../delta/edit.js";
+import { getHunks, type Range } from "../delta/hunks.js";
 import { changesLines, computeLineFormatRepair, readChangedLines } from "../delta/line-format-repair.js";
+import { getRunText } from "../delta/runs.js";
+import { WATCH_MILLIS } from "../sync/originals.js";
 import type { SyncState } from "../sync/sync-state.js";
 import type { LocalCopy } from "./local-copy.js";
+
+export interface LineFormatResult {
+  readonly repair: Edit | null;
+  /** The merged lines that may have another line's format, even after `repair`. */
+  readonly uncertainRange: Range | null;
+}
+
+const NO_REPAIR: LineFormatResult = { repair: null, uncertainRange: null };
 
 /** Finds the edit that keeps line formats with their text when a remote entry passes the pending edits. */
 export class LineFormatKeeper {
@@ -13,6 +24,8 @@ export class LineFormatKeeper {
   #localEdits: Edit[] | null = null;
   /** While a repair with this user's choice is pending, it outranks another client's repair, which cannot know of it. */
   #lastChoiceClientSeq = 0;
+  /** The last newline that this client has logged. `lineStart` follows it in the stored content. */
+  #lastSplit: { lineStart: number; readonly loggedAtMillis: number } | null = null;
 
   constructor(state: SyncState, copy: LocalCopy) {
     this.#state = state;
@@ -29,7 +42,7 @@ export class LineFormatKeeper {
   prepareEntry(logged: Edit): void {
     const { pendingEdits } = this.#state;
     this.#localEdits = null;
-    if (!this.isEnabled || pendingEdits.length === 0) return;
+    if (pendingEdits.length === 0) return;
     const { length, readRange } = this.#copy.getStoredContent();
     // The copy reports an entry that reaches past its end.
     if (logged.index + logged.baseLength > length || !changesLines(logged, readRange)) return;
@@ -38,10 +51,12 @@ export class LineFormatKeeper {
   }
 
   /** Call after that transformation, and before the copy applies `logged`. The result applies after `local`. */
-  computeRepair(logged: Edit, local: Edit): Edit | null {
-    if (this.#localEdits === null) return null;
+  computeRepair(logged: Edit, local: Edit): LineFormatResult {
+    const mayPrecedeOwnSplit = this.#localEdits !== null && this.#followsRecentSplit(logged);
+    this.#transformLastSplit(logged);
+    if (this.#localEdits === null) return NO_REPAIR;
     const { pendingEdits, nextClientSeq } = this.#state;
-    const { edit, setsLocalValue } = computeLineFormatRepair(
+    const { edit, setsLocalValue, firstLineStart } = computeLineFormatRepair(
       {
         base: this.#copy.getStoredContent(),
         remote: logged,
@@ -52,7 +67,35 @@ export class LineFormatKeeper {
       pendingEdits[0]!.clientSeq <= this.#lastChoiceClientSeq,
     );
     if (setsLocalValue) this.#lastChoiceClientSeq = nextClientSeq;
-    return edit.isEmpty ? null : edit;
+    if (edit.isEmpty) return NO_REPAIR;
+    const end = edit.index + edit.baseLength - 1;
+    // The mark of an empty line covers the newline before it.
+    const range = { start: Math.min(firstLineStart, Math.max(end - 1, 0)), end };
+    if (!this.isEnabled) return { repair: null, uncertainRange: range };
+    return { repair: edit, uncertainRange: mayPrecedeOwnSplit ? range : null };
+  }
+
+  handleOwnEntry(logged: Edit): void {
+    this.#transformLastSplit(logged);
+    const split = getHunks(logged).findLast(({ text }) => text.includes("\n"));
+    if (split === undefined) return;
+    const lineStart = split.resultIndex + split.text.lastIndexOf("\n") + 1;
+    this.#lastSplit = { lineStart, loggedAtMillis: performance.now() };
+  }
+
+  /**
+   * Returns whether `logged` touches the line after a newline that this client has just logged. An entry does not say
+   * whether its author had seen that newline, and so which of the two lines its format is for.
+   */
+  #followsRecentSplit({ index, baseLength }: Edit): boolean {
+    const split = this.#lastSplit;
+    if (split === null || performance.now() - split.loggedAtMillis > WATCH_MILLIS) return false;
+    if (index <= split.lineStart) return index + baseLength >= split.lineStart;
+    return !getRunText(this.#copy.getStoredContent().readRange(split.lineStart, index)).includes("\n");
+  }
+
+  #transformLastSplit(logged: Edit): void {
+    if (this.#lastSplit !== null) this.#lastSplit.lineStart = logged.transformPosition(this.#lastSplit.lineStart);
   }
 
   /** Returns the pending edits as one, or null if they neither split, join nor format lines. */

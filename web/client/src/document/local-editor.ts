@@ -1,4 +1,5 @@
 import type { ConflictList } from "../conflicts/conflict-list.js";
+import { findDisplacedAppend } from "../conflicts/displaced-append.js";
 import { findUndisplayedOverlaps } from "../conflicts/editor-rebase.js";
 import type { OwnMark } from "../conflicts/own-marks.js";
 import { PendingChoices } from "../conflicts/pending-choices.js";
@@ -133,7 +134,7 @@ export class LocalEditor {
    * any own edit that repairs line formats, or that deletes one copy of text that a pending undo restores too.
    */
   applyRemoteEntry(author: Author, logged: Edit, local: Edit): Edit {
-    const repair = this.lineFormats.computeRepair(logged, local);
+    const { repair, uncertainRange } = this.lineFormats.computeRepair(logged, local);
     if (
       local.deletedLength > 0 &&
       this.watcher.touchesPendingWord(local) &&
@@ -146,6 +147,8 @@ export class LocalEditor {
     this.#followEdit(local, author);
     this.#choices.handleRemoteEntry(author.user, logged);
     this.watcher.handleRemoteEntry(author, logged, local);
+    const collision = findDisplacedAppend(this.#copy, logged, this.#state.pendingEdits) ?? uncertainRange;
+    if (collision !== null) this.watcher.reportCollision({ user: author.user, ...collision });
     const duplicates = this.#restored.findDuplicates(author, local);
     if ((duplicates === null && repair === null) || !this.#listener.isEditable) return local;
     if (duplicates !== null && repair !== null) Edit.transformPair(duplicates.clone(), repair);
@@ -157,6 +160,7 @@ export class LocalEditor {
   }
 
   handleOwnEntry(logged: Edit): void {
+    this.lineFormats.handleOwnEntry(logged);
     this.#choices.handleOwnEntry(logged);
     this.#restored.removeRangesBefore(this.#state.firstPendingClientSeq);
   }

@@ -169,7 +169,11 @@ export class EditorBinding {
     const { doc } = this.view.state;
     const insertIndex = findFirstInsertIndex(screenEdit);
     const insertsFirst = insertIndex !== null && insertsWholeLines(doc, screenEdit, insertIndex);
-    const hasPriority = insertIndex === null || insertsFirst || this.#followsOwnTyping(insertIndex);
+    const hasPriority =
+      insertIndex === null ||
+      insertsFirst ||
+      this.#followsOwnTyping(insertIndex) ||
+      (appendsToLastLine(transaction, insertIndex) && this.#buffer.startsLineAt(insertIndex));
     this.#buffer.rebase(doc, screenEdit, hasPriority, (rebasedEdit) => {
       if (rebasedEdit.ops.length === 0) return;
       const edit = this.#liveDocument.prepareEdit(rebasedEdit);
@@ -307,6 +311,10 @@ export class EditorBinding {
 function findFirstInsertIndex(edit: Delta): number | null {
   const opIndex = edit.ops.findIndex((op) => op.insert !== undefined);
   return opIndex < 0 ? null : new Delta(edit.ops.slice(0, opIndex)).length();
+}
+
+function appendsToLastLine({ before, doc }: Transaction, index: number): boolean {
+  return index === getDeltaLength(before) - 1 && !isLineStart(before, index) && doc.childCount === before.childCount;
 }
 
 /** Returns whether `edit` only inserts lines at `index`, before a line of `doc` other than an empty last one. */

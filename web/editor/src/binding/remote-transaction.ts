@@ -39,7 +39,11 @@ export function createRemoteTransaction(
       !(mayBeConcurrent && transaction.doc.textBetween(start!, end!) === "");
     const staysBefore = followsOwnTyping(indexBeforeInsert) && !addsLinesAbove;
     const toIndex = !selection.empty || staysBefore ? indexBeforeInsert : indexAfterInsert;
-    const to = convertIndexToPosition(transaction.doc, toIndex);
+    // Enter at the end of the last line inserts before its newline, and must not take a caret there to the new line.
+    const { parent, parentOffset } = selection.$to;
+    const endsLine = parentOffset > 0 && parentOffset === parent.content.size;
+    const maxPosition = endsLine ? transaction.doc.resolve(start!).end() : Infinity;
+    const to = Math.min(convertIndexToPosition(transaction.doc, toIndex), maxPosition);
     const from = selection.empty
       ? to
       : Math.min(convertIndexToPosition(transaction.doc, mapPosition(selection.from, false)), to);

@@ -34,6 +34,16 @@ export class RenderBuffer {
     return this.#edits.reduce((result, edit) => edit.transformPosition(result, true), index);
   }
 
+  /** Returns whether the buffer inserts text that begins with a newline at `index` on screen. */
+  startsLineAt(index: number): boolean {
+    let baseIndex = 0;
+    for (const op of composeDeltas(this.#edits).ops) {
+      if (op.insert === undefined) baseIndex += Delta.Op.length(op);
+      else if (baseIndex === index) return (op.insert as string).startsWith("\n");
+    }
+    return false;
+  }
+
   /** Bounds a buffer that cannot be rendered yet. */
   composeEdits(): void {
     this.#replaceEdits(composeDeltas(this.#edits));

@@ -1,6 +1,8 @@
 import { Delta } from "@lattice-docs/client";
+import { expect } from "vitest";
 import type { EditorWindow } from "../support/editor-window.js";
 import { ROUND_TRIP_MILLIS } from "../support/busy-document.js";
+import { expectConflict, openWindows } from "../support/conflict-windows.js";
 import { FaultyNetwork } from "../support/faulty-network.js";
 import { CLAUSE, createLines, HEADING, SUBCLAUSE } from "../support/lines.js";
 import { test } from "../support/scenario.js";
@@ -113,6 +115,57 @@ test("undoing a level change affects that clause, and not one that another user 
 
   await scenario.expectConvergence(editor, createLines(["Fees", CLAUSE], ["Term", SUBCLAUSE], ["End"]));
 });
+
+test.for(["displayed", "undisplayed"])(
+  "typing stays in the last line after another user's %s Enter at its end",
+  async (state, { scenario }) => {
+    const { editor, remote } = await scenario.start("Fees\n");
+    await editor.select(4);
+    const resumeFrames = await editor.suspendFrames();
+    await remote.submit(new Delta().retain(4).insert("\nTerm"));
+    // This edit is acknowledged after the page has received the remote one.
+    await runAction(editor, { selection: [1], text: "*" });
+    await editor.select(5);
+    await editor.waitForStatus("Saved");
+    if (state === "displayed") {
+      await resumeFrames();
+      await editor.waitForText("F*ees\nTerm\n");
+    }
+
+    await editor.type(" due");
+
+    if (state === "undisplayed") await resumeFrames();
+    await scenario.expectConvergence(editor, "F*ees due\nTerm\n");
+  },
+);
+
+test("words appended to the last line are marked if they land in a concurrently added line", async ({ scenario }) => {
+  const { alice, bob, aliceLink } = await openWindows(scenario, "Fees\n");
+  aliceLink.holdMessages();
+  await runAction(alice, { selection: [4], text: " and costs" });
+  await runAction(bob, { selection: [4], keys: ["Enter"], text: "Term" });
+  await scenario.expectConvergence(bob, "Fees\nTerm\n");
+
+  aliceLink.restore();
+
+  for (const editor of [alice, bob]) await expectConflict(editor, [expect.stringContaining("Term and costs")]);
+});
+
+test.fails(
+  "an HTTP edit's line format stays with its text after a concurrent split, or is marked",
+  async ({ scenario }) => {
+    const { editor } = await scenario.start("Fees\n");
+    await runAction(editor, { selection: [4], keys: ["Enter"], text: "Pay" });
+    await scenario.expectConvergence(editor, "Fees\nPay\n");
+    const [client, path] = [scenario.createClient("bob"), `/v1/documents/${scenario.documentId}`];
+
+    const body = { clientId: "script", clientSeq: 1, baseSeq: 1, delta: new Delta().retain(4).retain(1, HEADING) };
+    await client.requestJson(`${path}/edits`, { method: "POST", body });
+
+    const { conflicts } = await client.requestJson<{ conflicts: unknown[] }>(`${path}/conflicts`);
+    if (conflicts.length === 0) expect(await scenario.readContents()).toEqual(createLines(["Fees", HEADING], ["Pay"]));
+  },
+);
 
 test("undoing Enter returns the caret to where it was pressed", async ({ scenario }) => {
   const { editor } = await scenario.start("one\ntwo\nthree\n");

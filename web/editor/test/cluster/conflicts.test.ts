@@ -1,48 +1,16 @@
 import { expect } from "vitest";
+import {
+  chooseWording,
+  expectConflict,
+  goOffline,
+  openWindows,
+  readConflict,
+  replaceText,
+  ROUND_TRIP_MILLIS,
+} from "../support/conflict-windows.js";
 import { type EditorWindow, POLL_OPTIONS } from "../support/editor-window.js";
 import { FaultyNetwork } from "../support/faulty-network.js";
 import { type Scenario, test } from "../support/scenario.js";
-
-const ROUND_TRIP_MILLIS = 150;
-
-/** Opens `content` for alice and bob, each over a delayed link. */
-async function openWindows(scenario: Scenario, content: string) {
-  await scenario.createDocument(content);
-  const [aliceLink, bobLink] = [0, 1].map(() => new FaultyNetwork({ roundTripMillis: ROUND_TRIP_MILLIS }));
-  const [alice, bob] = await Promise.all([
-    scenario.openWindow({ network: aliceLink }),
-    scenario.openWindow({ user: "bob", network: bobLink }),
-  ]);
-  return { alice, bob, aliceLink: aliceLink!, bobLink: bobLink! };
-}
-
-/** Returns the passage and the sorted wordings that the panel displays, or nothing while it is hidden. */
-function readConflict({ page }: EditorWindow): Promise<string[]> {
-  return page.locator(".conflict-panel").evaluate((panel: HTMLElement) => {
-    if (panel.hidden) return [];
-    const rows = [...panel.querySelectorAll(".conflict-wording > div")];
-    const wordings = rows.map((row) => [...row.children].map(({ textContent }) => textContent).join(": "));
-    return [panel.querySelector("mark")!.textContent, ...wordings.sort()];
-  });
-}
-
-async function expectConflict(editor: EditorWindow, expected: unknown[]): Promise<void> {
-  await expect.poll(() => readConflict(editor), POLL_OPTIONS).toEqual(expected);
-}
-
-async function chooseWording(editor: EditorWindow, label: string): Promise<void> {
-  await editor.page.locator(".conflict-wording", { hasText: label }).getByRole("button").click();
-}
-
-async function goOffline(editor: EditorWindow, link: FaultyNetwork): Promise<void> {
-  link.dropMessages("toServer", "toPage");
-  await editor.waitForStatus("Offline");
-}
-
-async function replaceText(editor: EditorWindow, from: number, to: number, text: string): Promise<void> {
-  await editor.select(from, to);
-  await editor.type(text);
-}
 
 async function openOfflineConflict(scenario: Scenario) {
   const windows = await openWindows(scenario, "Pay 250 now.\n");
