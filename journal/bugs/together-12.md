@@ -9,3 +9,5 @@ A model tester found it in release 0.3.0. Another user had cut the clause betwee
 **Wrong guess.** The find proposed accepting `isContinued` beside `hasOtherDeletion`. That flag does not count the typist's own text, so it is false here.
 
 **Test.** "on after another user has deleted the clause" in `web/client/test/unit/watched-changes.test.ts`.
+
+The editor's `concurrent-drafting.test.ts` has the case in two browser windows.

@@ -7,3 +7,5 @@ A model tester found it in release 0.3.0, in two browsers.
 **Fix.** A caret expires if the first entry after the base is logged over 4 s after it.
 
 **Test.** `MarkTableTest.offersWordingsIfTheAuthorsLastBackspaceIsOld`.
+
+The editor's `concurrent-drafting.test.ts` has the case in two browser windows.

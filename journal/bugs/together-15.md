@@ -9,3 +9,5 @@ A model tester found it in release 0.3.0. This is the first of three small finds
 **Test.** "skips an excluded edit, but not a step that a remote edit has made empty" in `web/client/test/unit/undo.test.ts`.
 
 **Cost.** Each emptied step takes one Ctrl+Z that changes nothing.
+
+The editor's `concurrent-drafting.test.ts` has the case in two browser windows.

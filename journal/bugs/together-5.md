@@ -9,3 +9,5 @@ A model tester found it in release 0.3.0. The tab had received the other price, 
 **Test.** "reports an original that a closed tab still held" in `web/client/test/unit/persistence.test.ts`.
 
 **Cost.** Each write encodes the held original, if there is one; this was not timed.
+
+The editor's `concurrent-drafting.test.ts` has the case in two browser windows.

@@ -9,6 +9,6 @@ Until it has those, its status stays `"offline"`.
 
 **Rejected.** The gateway could map the selection exactly. But a delta keeps a position only beside retained text, so every application would have needed a new call.
 
-**Test.** The SDK's `resumed-selection.test.ts`. No browser test makes 100,000 edits.
+**Test.** The SDK's `resumed-selection.test.ts`, and the editor's `long-reconnection.test.ts`.
 
 **Cost.** A copy whose caret is in rewritten or repeated text still downloads every missed entry, as one with pending edits does. If the caret's clause was copied and only the original changed, the caret can follow the copy.
