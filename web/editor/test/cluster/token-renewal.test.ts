@@ -3,25 +3,50 @@ import { createServer } from "node:http";
 import type { AddressInfo } from "node:net";
 import { setTimeout as sleep } from "node:timers/promises";
 import { Delta } from "@lattice-docs/client";
+import type { Page } from "playwright-core";
 import { expect, inject } from "vitest";
 import { EditorWindow, POLL_OPTIONS } from "../support/editor-window.js";
 import { FaultyNetwork } from "../support/faulty-network.js";
 import { test, type Scenario } from "../support/scenario.js";
 
-/** Long enough to open the page on a busy machine. */
-const LIFETIME_SECONDS = 12;
+const MIN_LIFETIME_SECONDS = 12;
 const REFRESH_TOKEN_TYPE = 4;
+
+/** Opens a page with a token that expires soon. If that takes half of its lifetime, opens it again with a longer one. */
+async function openBeforeExpiry(
+  scenario: Scenario,
+  openPage: (token: string) => Promise<Page>,
+): Promise<{ page: Page; waitUntilExpired: () => Promise<void> }> {
+  for (let lifetimeSeconds = MIN_LIFETIME_SECONDS; ; lifetimeSeconds *= 3) {
+    const expiryMillis = Date.now() + lifetimeSeconds * 1000;
+    const page = await openPage(scenario.cluster.createShortLivedToken("alice", lifetimeSeconds));
+    while (expiryMillis - Date.now() > (lifetimeSeconds * 1000) / 2) {
+      if (await page.locator(".save-status").isVisible()) {
+        return { page, waitUntilExpired: () => sleep(Math.max(expiryMillis - Date.now(), 0)) };
+      }
+      await sleep(POLL_OPTIONS.interval);
+    }
+    await page.goto("about:blank");
+  }
+}
+
+async function loadLink(scenario: Scenario, page: Page, token: string): Promise<Page> {
+  await page.goto(scenario.formatUrl({ token }));
+  return page;
+}
 
 /** Types "one " before the token expires and "two" after, while bob edits. Returns the window. */
 async function typeAcrossExpiry(scenario: Scenario): Promise<EditorWindow> {
   const profile = await scenario.createProfile({ network: new FaultyNetwork({ roundTripMillis: 150 }) });
   // The first page of a browser is slow to open, so that must not count against the token's lifetime.
   const { editor, remote } = await scenario.start("\n", { profile });
-  await editor.page.goto("about:blank");
-  const token = scenario.cluster.createShortLivedToken("alice", LIFETIME_SECONDS);
-  await editor.page.goto(scenario.formatUrl({ token }));
-  await editor.page.getByText("Your link expires at").waitFor();
   await editor.type("one ");
+  await scenario.expectConvergence(editor, "one \n");
+  await editor.page.goto("about:blank");
+  const { waitUntilExpired } = await openBeforeExpiry(scenario, (token) => loadLink(scenario, editor.page, token));
+  await editor.page.getByText("Your link expires at").waitFor();
+  await editor.select("one ".length);
+  await waitUntilExpired();
   await editor.page.getByText("Your link has expired.").waitFor();
   await editor.waitForStatus("Offline");
   await editor.type("two");
@@ -94,23 +119,23 @@ test("the host page renews the token before the user notices", async ({ scenario
   const profile = await scenario.createProfile();
   const hostPage = await profile.newPage();
   await hostPage.goto(hostOrigin);
-  const expiryMillis = Date.now() + LIFETIME_SECONDS * 1000;
-  const url = `${scenario.formatUrl({ token: scenario.cluster.createShortLivedToken("alice", LIFETIME_SECONDS) })}&host=${hostOrigin}`;
-  await hostPage.evaluate(
-    ({ url, token }) => {
-      document.querySelector("button")!.onclick = () => window.open(url);
-      window.onmessage = ({ data, source, origin }: MessageEvent<{ type: string }>) => {
-        if (data.type === "lattice-token-request")
-          source!.postMessage({ type: "lattice-token", token }, { targetOrigin: origin });
-      };
-    },
-    { url, token: inject("tokens").alice },
-  );
-  const [page] = await Promise.all([profile.waitForEvent("page"), hostPage.getByRole("button").click()]);
+  const { page, waitUntilExpired } = await openBeforeExpiry(scenario, async (shortLivedToken) => {
+    const url = `${scenario.formatUrl({ token: shortLivedToken })}&host=${hostOrigin}`;
+    await hostPage.evaluate(
+      ({ url, token }) => {
+        document.querySelector("button")!.onclick = () => window.open(url);
+        window.onmessage = ({ data, source, origin }: MessageEvent<{ type: string }>) => {
+          if (data.type === "lattice-token-request")
+            source!.postMessage({ type: "lattice-token", token }, { targetOrigin: origin });
+        };
+      },
+      { url, token: inject("tokens").alice },
+    );
+    return (await Promise.all([profile.waitForEvent("page"), hostPage.getByRole("button").click()]))[0];
+  });
   const editor = new EditorWindow(page);
-  await editor.textbox.waitFor();
 
-  await expect.poll(() => Date.now(), POLL_OPTIONS).toBeGreaterThan(expiryMillis);
+  await waitUntilExpired();
   await editor.type("one");
 
   await scenario.expectConvergence(editor, "one\n");
@@ -130,10 +155,11 @@ test("a new link that arrives too late for the open connection resumes on the ne
       if (message[0] !== REFRESH_TOKEN_TYPE) setTimeout(() => server.send(message), delayMillis);
     });
   });
-  await page.goto(scenario.formatUrl({ token: scenario.cluster.createShortLivedToken("alice", LIFETIME_SECONDS) }));
+  const { waitUntilExpired } = await openBeforeExpiry(scenario, (token) => loadLink(scenario, page, token));
   await page.getByText("Your link expires at").waitFor();
   await page.goto(scenario.formatUrl());
-  await sleep((LIFETIME_SECONDS + 1) * 1000);
+  await waitUntilExpired();
+  await sleep(1000);
 
   await editor.type("one");
 
