@@ -15,7 +15,7 @@ wrote nothing. The write is now in the listener itself.
 **Failed attempt.** Writing only in `pagehide`. On a loaded machine, the item was often absent after Firefox had closed a tab without `beforeunload`; whether the event or the write was lost is not known.
 With a write in `beforeunload` too, and a tab that closes as a user's does, 15 of 15 runs passed at a load average of 94. A close that skipped that event still lost the keys in Firefox, so the write no longer waits for any event.
 
-**Failed attempt.** Recovery at first preferred the item in `localStorage`. A second model tester showed that Chromium commits its removal late, so that after a crash it replaced a newer record.
+**Failed attempt.** Recovery at first preferred the item in `localStorage`. A second model tester showed that Chromium commits its removal late, so that after a crash it replaced a newer record. An item is now also discarded if the record that it followed has been deleted.
 
 **Test.** `web/editor/test/cluster/unloading.test.ts`, in both browsers, which closes the tab without `beforeunload`, and the SDK's `indexed-db-store.test.ts`. An endless transaction in another tab makes the loss of the last keys deterministic.
 

@@ -4,6 +4,7 @@ import { ByteWriter } from "../protocol/byte-writer.js";
 import { encodePing, type EncodedMessage } from "../protocol/client-messages.js";
 import { FrameSplitter } from "./frame-splitter.js";
 import type { Socket, SocketListener } from "./platform.js";
+import { reserveStreamSlot } from "./stream-slots.js";
 
 const MIN_BATCH_BYTES = 16 << 10;
 const MAX_BATCH_BYTES = 64 << 10;
@@ -25,6 +26,7 @@ async function requestStream(url: string, signal: AbortSignal): Promise<Response
   if (response && (response.status >= 500 || response.headers.get("content-type") === CONTENT_TYPE)) return response;
   // A proxy may demand its login cookie, or refuse credentials from other origins.
   await response?.body?.cancel();
+  await reserveStreamSlot(url, signal);
   return fetch(url, { method: "POST", signal });
 }
 

@@ -42,10 +42,7 @@ export class IndexedDbStore implements EditStore {
         // Read only under the lock: the previous holder may have changed or deleted the record since it was listed.
         const storedEdits = await database.get(OBJECT_STORE, key);
         const unloadRecord = new UnloadRecord(this.#formatName(key));
-        const unloadEdits = unloadRecord.readEdits();
-        // localStorage reaches the disk late, so after a crash of the browser it can be the older one.
-        const edits =
-          unloadEdits && (unloadEdits.revision ?? 0) >= (storedEdits?.revision ?? 0) ? unloadEdits : storedEdits;
+        const edits = unloadRecord.readLatestEdits(storedEdits);
         if (edits === undefined) release();
         else records.push({ lock: this.#createLock(key, unloadRecord, Promise.resolve(release)), edits });
       } catch (error) {
@@ -89,11 +86,16 @@ export class IndexedDbStore implements EditStore {
     // Each write reports a failure to lock.
     let isLockable = true;
     const settledLock = webLock.catch(() => void (isLockable = false));
+    let isStored = false;
     return {
-      write: (edits) => unloadRecord.supersedeEdits(() => webLock.then(() => this.#writeRecord(key, edits))),
+      write: async (edits) => {
+        isStored &&= edits !== null;
+        await unloadRecord.supersedeEdits(() => webLock.then(() => this.#writeRecord(key, edits)));
+        isStored = edits !== null;
+      },
       writeSync: (edits) => {
         // Without Web Locks, no page could recover and delete the record.
-        if (isLockable) unloadRecord.writeEdits(edits);
+        if (isLockable) unloadRecord.writeEdits({ ...edits, followsStoredRecord: isStored });
       },
       release: () => void settledLock.then((release) => release?.()),
     };

@@ -1,6 +1,11 @@
 // Copies of the records that are being written. A page that unloads aborts its IndexedDB transactions, but localStorage is synchronous.
 import type { StoredEdits } from "./edit-store.js";
 
+interface UnloadItem extends StoredEdits {
+  /** Whether IndexedDB held an earlier revision when the item was written. */
+  readonly followsStoredRecord?: boolean;
+}
+
 /** Returns undefined in a worker. */
 function getStorage(): Storage | undefined {
   return globalThis.localStorage;
@@ -20,10 +25,17 @@ export class UnloadRecord {
     this.#name = name;
   }
 
-  readEdits(): StoredEdits | undefined {
+  /** Returns the later of the item and `storedEdits`. localStorage reaches the disk late, so a crash can leave an outdated item. */
+  readLatestEdits(storedEdits: StoredEdits | undefined): StoredEdits | undefined {
     this.#value = getStorage()?.getItem(this.#name) ?? null;
-    if (this.#value === null) return undefined;
-    const { resumeToken, originals, heldOriginal, ...edits } = JSON.parse(this.#value) as StoredEdits;
+    if (this.#value === null) return storedEdits;
+    const { followsStoredRecord, resumeToken, originals, heldOriginal, ...edits } = JSON.parse(
+      this.#value,
+    ) as UnloadItem;
+    if (storedEdits ? (edits.revision ?? 0) < (storedEdits.revision ?? 0) : followsStoredRecord) {
+      this.#removeItem();
+      return storedEdits;
+    }
     return {
       ...edits,
       heldOriginal: heldOriginal && Uint8Array.from(heldOriginal),
@@ -32,7 +44,7 @@ export class UnloadRecord {
     };
   }
 
-  writeEdits(edits: StoredEdits): void {
+  writeEdits(edits: UnloadItem): void {
     const value = JSON.stringify(edits, (_key, item: unknown) => (item instanceof Uint8Array ? [...item] : item));
     getStorage()?.setItem(this.#name, value);
     this.#value = value;
@@ -42,7 +54,10 @@ export class UnloadRecord {
   async supersedeEdits(writeLaterState: () => Promise<void>): Promise<void> {
     const value = this.#value;
     await writeLaterState();
-    if (value === null || value !== this.#value) return;
+    if (value !== null && value === this.#value) this.#removeItem();
+  }
+
+  #removeItem(): void {
     getStorage()?.removeItem(this.#name);
     this.#value = null;
   }

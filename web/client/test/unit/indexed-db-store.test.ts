@@ -91,3 +91,24 @@ it.for([1, 3])("recovers the later of revision 2 in IndexedDB and %i in localSto
   const claims = await store.claimAbandonedRecords("alice", "deal");
   expect(claims.map(({ edits }) => edits.revision)).toEqual([Math.max(revision, 2)]);
 });
+
+it.for([true, false])(
+  "ignores an item in localStorage only if it precedesDeletion=%s of its record",
+  async (precedesDeletion) => {
+    const store = new IndexedDbStore(`deletion-${precedesDeletion}`);
+    const lock = await store.createRecord("alice", "deal");
+    // A crash loses the removal of the item.
+    const removal = vi.spyOn(FakeStorage.prototype, "removeItem").mockReturnValue();
+    await lock.write({ ...EDITS, revision: 1 });
+    if (precedesDeletion) lock.writeSync!({ ...EDITS, revision: 2 });
+    const deletion = lock.write(null);
+    if (!precedesDeletion) lock.writeSync!({ ...EDITS, revision: 2 });
+    await deletion;
+    removal.mockRestore();
+    lock.release();
+    await yieldToEventLoop();
+
+    expect(await store.claimAbandonedRecords("alice", "deal")).toHaveLength(precedesDeletion ? 0 : 1);
+    expect(await store.hasRecords("deal")).toBe(!precedesDeletion);
+  },
+);

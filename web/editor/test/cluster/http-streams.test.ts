@@ -1,7 +1,7 @@
 import { expect, inject } from "vitest";
 import { OfficeProxy } from "../../../test-support/proxies.js";
 import { formatEditorUrl } from "../support/browser.js";
-import { EditorWindow } from "../support/editor-window.js";
+import { EditorWindow, POLL_OPTIONS } from "../support/editor-window.js";
 import { openWindowBehind } from "../support/proxied-window.js";
 import { test } from "../support/scenario.js";
 
@@ -42,7 +42,12 @@ test("the sixth tab on HTTP streams recovers its edits after a reload", async ({
   await scenario.createDocument("\n");
   const proxy = await OfficeProxy.start(scenario.cluster.gatewayUrls[0]!);
   const profile = await scenario.createProfile();
-  for (let count = 1; count < CONNECTION_LIMIT; count++) await openWindowBehind(proxy, scenario, profile);
+  // Another user's tabs cannot recover the edits while the sixth stream is free.
+  for (let count = 1; count < CONNECTION_LIMIT; count++) {
+    const other = new EditorWindow(await profile.newPage());
+    await other.load(formatEditorUrl([proxy.url], scenario.documentId, inject("tokens").bob));
+    await other.textbox.waitFor();
+  }
   const closing = await openWindowBehind(proxy, scenario, profile);
   await closing.page.evaluate(() => void (window.fetch = () => Promise.reject(new TypeError("offline"))));
   await closing.textbox.click();
@@ -53,16 +58,29 @@ test("the sixth tab on HTTP streams recovers its edits after a reload", async ({
   await scenario.expectConvergence(await openWindowBehind(proxy, scenario, profile), "Agreed\n");
 });
 
-test("an HTTP stream passes a proxy that demands its login cookie", async ({ scenario }) => {
+test("five HTTP streams pass a proxy that demands its login cookie while a sixth waits", async ({ scenario }) => {
   await scenario.createDocument("\n");
   const proxy = await OfficeProxy.start(scenario.cluster.gatewayUrls[0]!);
   proxy.requiredCookie = "login=alice";
   const profile = await scenario.createProfile();
   await profile.addCookies([{ name: "login", value: "alice", url: proxy.url }]);
   const editor = await openWindowBehind(proxy, scenario, profile);
+  for (let count = 2; count < CONNECTION_LIMIT; count++) await openWindowBehind(proxy, scenario, profile);
+  const sixth = new EditorWindow(await profile.newPage());
+  await sixth.load(formatEditorUrl([proxy.url], scenario.documentId, inject("tokens").alice));
+  await expect.poll(() => sixth.connectedHosts.length, POLL_OPTIONS).toBeGreaterThan(1);
   await editor.textbox.click();
   await editor.page.keyboard.type("Agreed");
   await scenario.expectConvergence(editor, "Agreed\n");
+  const countSlots = () =>
+    sixth.page.evaluate(
+      async () => (await navigator.locks.query()).held!.filter(({ name }) => name!.includes("stream")).length,
+    );
+  await expect.poll(countSlots, POLL_OPTIONS).toBe(CONNECTION_LIMIT - 1);
+
+  await editor.page.close();
+  await sixth.page.reload();
+  await sixth.waitForText("Agreed\n");
 });
 
 // Firefox holds WebSockets back like this by itself, but only after a minute of failures.
