@@ -85,6 +85,7 @@ public final class GatewayCore {
                 hub.closeRevokedSessions();
             }
         });
+        router.setResumeKeyListener(resumeTokens::setClusterKey);
         // A cell's gateways can appear after its clients have opened, as in a conversion to cells.
         health.setArrivalListener(hub::sendMissingRoutes);
         router.start();

@@ -117,7 +117,11 @@ public final class FakeSequencer {
     }
 
     void sendRevocation(Revocation revocation) {
-        liveLinks.forEach(link -> link.send(new OwnerMessage.Revocations(List.of(revocation))));
+        broadcastMessage(new OwnerMessage.Revocations(List.of(revocation)));
+    }
+
+    void broadcastMessage(OwnerMessage message) {
+        liveLinks.forEach(link -> link.send(message));
     }
 
     public int getSubscriberCount() {

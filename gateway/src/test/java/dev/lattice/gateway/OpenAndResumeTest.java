@@ -14,35 +14,66 @@ import dev.lattice.protocol.link.DocumentRequest;
 import dev.lattice.protocol.link.DocumentResponse;
 import dev.lattice.protocol.link.GatewayIdentity;
 import dev.lattice.protocol.link.GatewayMessage;
-import java.nio.charset.StandardCharsets;
+import dev.lattice.protocol.link.OwnerMessage;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class OpenAndResumeTest {
     private final GatewayFixture fixture = new GatewayFixture();
 
     @Test
-    @ExpectedToFail(
-            value = "A resume token of the previous secret gets history_forbidden",
-            withExceptions = AssertionError.class)
-    void resumesAfterRotationOfSecret() {
-        FakeConnection previous = fixture.openEditor("alice");
-        byte[] newSecret = "n".repeat(32).getBytes(StandardCharsets.UTF_8);
+    void resumesAfterEachKeyIsRotatedInTurn() {
+        FakeConnection connection = fixture.openEditor("alice");
+        for (GatewayFixture restarted : List.of(restartWithKeys(0, 1), restartWithKeys(2, 1), restartWithKeys(2, 3))) {
+            connection = resumeFromFirstVersion(restarted, connection);
+            assertThat(connection.received.getSeq()).isEqualTo(2);
+        }
+
+        assertThat(resumeFromFirstVersion(restartWithKeys(4, 5), connection)
+                        .received
+                        .getErrorCode())
+                .isEqualTo("history_forbidden");
+    }
+
+    @Test
+    void resumeIsRetriedUntilTheGatewayHasTheClustersKey() {
+        FakeConnection previous = restartWithKeys(1, 2).openEditor("alice");
+
+        FakeConnection resumed = resumeFromFirstVersion(fixture, previous);
+
+        assertThat(resumed.received.getErrorCode()).isEqualTo("unavailable");
+    }
+
+    private static GatewayFixture restartWithKeys(int secretNumber, int clusterKeyVersion) {
         var restarted = new GatewayFixture(
-                1, UserLimits.DEFAULT, new GatewayIdentity("gateway"), FeatureLevel.HIGHEST, newSecret);
-        restarted.first.commitInsert(GatewayFixture.DOCUMENT, "x");
-
-        FakeConnection resumed = restarted.startResume(restarted.createEditorToken("alice"), previous);
+                1,
+                UserLimits.DEFAULT,
+                new GatewayIdentity("gateway"),
+                FeatureLevel.HIGHEST,
+                createSecret(secretNumber));
+        // A sequencer can report an earlier key late.
+        for (int version : List.of(clusterKeyVersion, clusterKeyVersion - 1)) {
+            restarted.first.broadcastMessage(new OwnerMessage.ResumeKey(version, createSecret(version)));
+        }
+        restarted.first.commitInsert(DOCUMENT, "x");
         restarted.runMillis(50);
+        return restarted;
+    }
 
-        assertThat(resumed.closed)
-                .as("closed after messages=%s", resumed.received.messages)
-                .isFalse();
-        assertThat(resumed.received.getSeq()).isEqualTo(2);
+    private static byte[] createSecret(int number) {
+        return Arrays.copyOf(new byte[] {(byte) number}, 32);
+    }
+
+    private static FakeConnection resumeFromFirstVersion(GatewayFixture gateway, FakeConnection previous) {
+        ServerMessage.Opened opened = previous.received.getLast(ServerMessage.Opened.class);
+        FakeConnection resumed = gateway.startOpen(
+                gateway.createEditorToken("alice"), opened.generation(), 1, opened.resumeToken(), false);
+        gateway.runMillis(50);
+        return resumed;
     }
 
     @Test

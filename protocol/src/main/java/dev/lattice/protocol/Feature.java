@@ -32,6 +32,8 @@ public enum Feature {
     REQUEST_KEYS(4),
     /** An owner that has rebuilt a lost head logs that the document has a new generation. */
     NONCE_RESETS(4),
+    /** The coordinators hold a key that also signs resume tokens. */
+    RESUME_KEY(4),
     /** EDITS leaves the heartbeat interval as it is. */
     STABLE_HEARTBEAT_INTERVAL(3),
     /** A stored mark has the context of its deleted passage, and the readers of its wordings. */

@@ -5,6 +5,7 @@ import dev.lattice.log.LogEnvironment;
 import dev.lattice.log.OwnershipListener;
 import dev.lattice.log.ReplicatedLog;
 import dev.lattice.protocol.cluster.ClusterConfig;
+import dev.lattice.protocol.cluster.MetadataTable;
 import dev.lattice.runtime.Network;
 import dev.lattice.sequencer.admin.AdminSession;
 import dev.lattice.sequencer.conflict.ConflictWorkers;
@@ -106,7 +107,11 @@ public final class SequencerNode {
             var statusReporter = new StatusReporter(environment, log, shards, activeDocuments, health, gateways);
             health.setChangeListener(statusReporter::reportChange);
             member = new ClusterMember(shards, directory, statusReporter);
-            new LiveService(context, health, gateways).start(environment.network());
+            var liveService = new LiveService(context, health, gateways);
+            environment
+                    .metadata()
+                    .watchTable(MetadataTable.RESUME_KEYS, (key, stored) -> liveService.setResumeKey(stored));
+            liveService.start(environment.network());
             environment.network().listen(Network.Service.REQUEST, link -> new RequestSession(context, link));
             environment
                     .network()

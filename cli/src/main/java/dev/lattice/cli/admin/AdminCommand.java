@@ -18,6 +18,7 @@ import picocli.CommandLine.Command;
             ActivateCommand.class,
             ForceRecoverCommand.class,
             RevokeCommand.class,
+            RotateResumeKeyCommand.class,
             BackupCommand.class,
             RestoreCommand.class,
             VerifyCommand.class

@@ -42,6 +42,7 @@ final class RaiseLevelCommand implements Callable<Integer> {
                         ensemble.members(), ensembleAdmin.fetchReports(), admin.observeCluster()));
                 admin.raiseFeatureLevel(level);
             }
+            admin.createResumeKey();
         }
         System.out.println("The feature level is " + level + ".");
         return 0;

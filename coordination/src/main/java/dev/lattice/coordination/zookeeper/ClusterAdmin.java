@@ -2,8 +2,10 @@ package dev.lattice.coordination.zookeeper;
 
 import dev.lattice.coordination.ClusterCreator;
 import dev.lattice.coordination.ClusterView;
+import dev.lattice.protocol.Feature;
 import dev.lattice.protocol.cluster.ClusterConfig;
 import dev.lattice.protocol.cluster.MetadataTable;
+import dev.lattice.protocol.cluster.ResumeKeyRecord;
 import dev.lattice.protocol.cluster.Revocation;
 import dev.lattice.protocol.cluster.ShardRecord;
 import dev.lattice.protocol.cluster.StoredRevocation;
@@ -49,11 +51,26 @@ public final class ClusterAdmin implements AutoCloseable {
         }
         ClusterCreator.Result result =
                 blockingStore.awaitCallback(callback -> creator.createCluster(deadline.getRemainingTime(), callback));
-        return switch (result.status()) {
+        boolean isCreated = switch (result.status()) {
             case CREATED -> true;
             case ALREADY_EXISTS -> false;
             case FAILED -> throw new AdminException("Cannot create the cluster: " + result.detail());
         };
+        createResumeKey();
+        return isCreated;
+    }
+
+    /** Creates the cluster's resume key, unless it has one or its feature level is too low. */
+    public void createResumeKey() {
+        if (Feature.RESUME_KEY.isEnabledAt(readConfig().featureLevel())) {
+            var deadline = new Deadline(REQUEST_TIMEOUT);
+            ResumeKeyRecord record = ResumeKeyRecord.generateKey();
+            while (blockingStore.compareAndSet(
+                            MetadataTable.RESUME_KEYS, ResumeKeyRecord.KEY, MetadataStore.ABSENT, record)
+                    == Outcome.UNKNOWN) {
+                deadline.pauseOrFail("cannot write the resume key");
+            }
+        }
     }
 
     /** Reads a whole table linearizably. */

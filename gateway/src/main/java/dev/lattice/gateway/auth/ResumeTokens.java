@@ -3,14 +3,18 @@ package dev.lattice.gateway.auth;
 import dev.lattice.protocol.Originals;
 import dev.lattice.protocol.codec.ByteReader;
 import dev.lattice.protocol.codec.ByteWriter;
+import dev.lattice.protocol.link.OwnerMessage;
 import java.security.GeneralSecurityException;
 import java.security.MessageDigest;
+import java.util.Arrays;
+import java.util.List;
 import javax.crypto.Mac;
 import javax.crypto.spec.SecretKeySpec;
 
 /**
  * Signs the version that a user was given, so that any gateway can let that user resume from it without the history
- * permission. A token is the {@code seq} (8 bytes) and a truncated HMAC (16 bytes). Not thread-safe.
+ * permission. A token is the {@code seq} (8 bytes) and a truncated HMAC (16 bytes) with the gateway's secret, then one
+ * with the cluster's key if there is one. Either suffices, so each key can be rotated. Not thread-safe.
  */
 public final class ResumeTokens {
     private static final String ALGORITHM = "HmacSHA256";
@@ -18,16 +22,28 @@ public final class ResumeTokens {
     private static final String PURPOSE = "\0lattice.resume.v1";
 
     private static final int SIGNATURE_BYTES = 16;
+    private static final int SHORT_TOKEN_BYTES = Long.BYTES + SIGNATURE_BYTES;
+    private static final int LONG_TOKEN_BYTES = SHORT_TOKEN_BYTES + SIGNATURE_BYTES;
+    private static final int NO_VERSION = -1;
 
-    private final Mac mac;
+    private List<Mac> macs;
+    private int clusterKeyVersion = NO_VERSION;
 
     public ResumeTokens(byte[] secret) {
-        try {
-            mac = Mac.getInstance(ALGORITHM);
-            mac.init(new SecretKeySpec(Secrets.requireStrongSecret("resume secret", secret), ALGORITHM));
-        } catch (GeneralSecurityException exception) {
-            throw new IllegalStateException("Cannot initialize " + ALGORITHM, exception);
+        macs = List.of(createMac(secret));
+    }
+
+    /** Ignores a {@code key} that is older than the one from another sequencer. */
+    public void setClusterKey(OwnerMessage.ResumeKey key) {
+        if (key.version() > clusterKeyVersion) {
+            clusterKeyVersion = key.version();
+            macs = List.of(macs.get(0), createMac(key.secret()));
         }
+    }
+
+    /** Returns whether {@code token} has a signature of the cluster's key, which this gateway has yet to receive. */
+    public boolean lacksClusterKey(byte[] token) {
+        return clusterKeyVersion == NO_VERSION && token.length == LONG_TOKEN_BYTES;
     }
 
     public byte[] issueToken(String user, String documentId, long generation, long seq) {
@@ -37,20 +53,28 @@ public final class ResumeTokens {
                 .writeString(documentId)
                 .writeInt64(generation)
                 .writeInt64(seq);
-        mac.update(claims.getBuffer(), 0, claims.size());
-        return new ByteWriter()
-                .writeInt64(seq)
-                .writeRaw(mac.doFinal(), 0, SIGNATURE_BYTES)
-                .toByteArray();
+        var token = new ByteWriter().writeInt64(seq);
+        for (Mac mac : macs) {
+            mac.update(claims.getBuffer(), 0, claims.size());
+            token.writeRaw(mac.doFinal(), 0, SIGNATURE_BYTES);
+        }
+        return token.toByteArray();
     }
 
     /** Returns whether {@code token} was issued for this user, document and generation, at or before {@code seq}. */
     public boolean permitsResume(byte[] token, String user, String documentId, long generation, long seq) {
-        if (token.length != Long.BYTES + SIGNATURE_BYTES) {
+        if ((token.length != SHORT_TOKEN_BYTES && token.length != LONG_TOKEN_BYTES) || readSeq(token) > seq) {
             return false;
         }
-        long issuedSeq = new ByteReader(token).readInt64();
-        return issuedSeq <= seq && MessageDigest.isEqual(token, issueToken(user, documentId, generation, issuedSeq));
+        byte[] expected = issueToken(user, documentId, generation, readSeq(token));
+        for (int start = Long.BYTES; start < Math.min(token.length, expected.length); start += SIGNATURE_BYTES) {
+            int end = start + SIGNATURE_BYTES;
+            if (MessageDigest.isEqual(
+                    Arrays.copyOfRange(token, start, end), Arrays.copyOfRange(expected, start, end))) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /** Returns the earliest version that the holder of {@code grant} and {@code token} may read. */
@@ -59,7 +83,22 @@ public final class ResumeTokens {
             return 1;
         }
         return permitsResume(token, grant.user(), documentId, generation, Long.MAX_VALUE)
-                ? new ByteReader(token).readInt64()
+                ? readSeq(token)
                 : Originals.NO_READABLE_SEQ;
+    }
+
+    /** Returns the version that {@code token} was issued for, without verifying it. */
+    public static long readSeq(byte[] token) {
+        return new ByteReader(token).readInt64();
+    }
+
+    private static Mac createMac(byte[] secret) {
+        try {
+            Mac mac = Mac.getInstance(ALGORITHM);
+            mac.init(new SecretKeySpec(Secrets.requireStrongSecret("resume secret", secret), ALGORITHM));
+            return mac;
+        } catch (GeneralSecurityException exception) {
+            throw new IllegalStateException("Cannot initialize " + ALGORITHM, exception);
+        }
     }
 }

@@ -67,6 +67,7 @@ public final class ShardRouter {
     private final Map<String, Long> fingerprintsByBucket = new LinkedHashMap<>();
     private final LinkEvents linkEvents = new LinkEvents();
     private Consumer<List<Revocation>> revocationListener = revocations -> {};
+    private Consumer<OwnerMessage.ResumeKey> resumeKeyListener = key -> {};
     private @Nullable RouteTable routes;
     private List<String> retiredNodeIds = List.of();
     private int startupTicksLeft = STARTUP_TICKS;
@@ -94,6 +95,10 @@ public final class ShardRouter {
 
     public void setRevocationListener(Consumer<List<Revocation>> listener) {
         revocationListener = listener;
+    }
+
+    public void setResumeKeyListener(Consumer<OwnerMessage.ResumeKey> listener) {
+        resumeKeyListener = listener;
     }
 
     /** Sends {@code message} on every open link. */
@@ -283,6 +288,8 @@ public final class ShardRouter {
         public void onMessage(SequencerLink link, OwnerMessage message) {
             if (message instanceof OwnerMessage.ShardMap map) {
                 applyShardMap(link, map);
+            } else if (message instanceof OwnerMessage.ResumeKey key) {
+                resumeKeyListener.accept(key);
             } else if (message instanceof OwnerMessage.Revocations update) {
                 update.revocations().stream()
                         .collect(Collectors.groupingBy(RevocationBucket::createKey))

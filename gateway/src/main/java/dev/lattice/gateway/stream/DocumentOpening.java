@@ -1,6 +1,7 @@
 package dev.lattice.gateway.stream;
 
 import dev.lattice.gateway.auth.Grant;
+import dev.lattice.gateway.auth.ResumeTokens;
 import dev.lattice.gateway.common.RefusalException;
 import dev.lattice.protocol.ErrorCode;
 import dev.lattice.protocol.client.ClientMessage;
@@ -111,14 +112,19 @@ final class DocumentOpening {
                         request.generation(),
                         request.seq());
         long missedCount = stream.getHeadSeq() - request.seq();
+        if (!hasValidToken && context.resumeTokens().lacksClusterKey(request.resumeToken())) {
+            session.fail(new RefusalException(
+                    ErrorCode.UNAVAILABLE, "This gateway has not received the cluster's resume key"));
+            return;
+        }
         if (!hasValidToken && missedCount > 0 && !grant.canReadHistory()) {
             session.fail(new RefusalException(
                     ErrorCode.HISTORY_FORBIDDEN,
                     "Resuming from seq=" + request.seq() + " requires its resume token or the history permission"));
             return;
         }
-        // The old token stays, because it also permits the earlier points that the client may have stored.
-        byte[] token = hasValidToken ? request.resumeToken() : issueResumeToken(request.seq());
+        // The old token's seq stays, because it also permits the earlier points that the client may have stored.
+        byte[] token = issueResumeToken(hasValidToken ? ResumeTokens.readSeq(request.resumeToken()) : request.seq());
         if (!request.acceptsSnapshot() || missedCount <= SNAPSHOT_THRESHOLD_ENTRIES) {
             openWithEntries(token);
             return;

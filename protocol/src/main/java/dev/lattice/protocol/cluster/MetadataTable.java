@@ -12,4 +12,6 @@ public record MetadataTable<T>(String name, Class<T> recordType) {
     public static final MetadataTable<RevocationBucket> REVOCATIONS =
             new MetadataTable<>("revocations", RevocationBucket.class);
     public static final MetadataTable<RestoreRecord> RESTORES = new MetadataTable<>("restores", RestoreRecord.class);
+    public static final MetadataTable<ResumeKeyRecord> RESUME_KEYS =
+            new MetadataTable<>("resume-keys", ResumeKeyRecord.class);
 }

@@ -79,6 +79,7 @@ public sealed interface OwnerMessage extends TypedMessage {
             case SchemaRaised.TYPE -> new SchemaRaised(fields.readVarint32(), fields.readVarint32());
             case Frozen.TYPE -> new Frozen(fields.readVarint32());
             case Revocations.TYPE -> new Revocations(fields.readList(Revocation::readFrom));
+            case ResumeKey.TYPE -> new ResumeKey(fields.readVarint32(), fields.readBytes());
             case ClockReply.TYPE -> new ClockReply(fields.readInt64(), fields.readInt64());
             default -> null;
         };
@@ -422,6 +423,21 @@ public sealed interface OwnerMessage extends TypedMessage {
         @Override
         public void writeFields(ByteWriter writer) {
             writer.writeList(revocations, (output, revocation) -> revocation.writeTo(output));
+        }
+    }
+
+    /** The cluster's key for resume tokens. A rotation raises its {@code version}. */
+    record ResumeKey(int version, byte[] secret) implements OwnerMessage {
+        public static final int TYPE = 23;
+
+        @Override
+        public int getType() {
+            return TYPE;
+        }
+
+        @Override
+        public void writeFields(ByteWriter writer) {
+            writer.writeVarint(version).writeBytes(secret);
         }
     }
 

@@ -1,14 +1,18 @@
 package dev.lattice.sequencer.link;
 
+import dev.lattice.protocol.cluster.ResumeKeyRecord;
 import dev.lattice.protocol.link.OwnerMessage;
+import dev.lattice.runtime.MetadataStore.Versioned;
 import dev.lattice.runtime.Network;
 import dev.lattice.sequencer.shard.DocumentLog;
 import java.util.HashMap;
+import java.util.HexFormat;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /** Accepts the live links of gateways, and keeps them supplied with probes and the shard map. */
 public final class LiveService {
@@ -19,6 +23,7 @@ public final class LiveService {
     final GatewayRoster gateways;
     private final Set<LiveSession> sessions = new LinkedHashSet<>();
     private final Map<DocumentLog, Topic> topics = new HashMap<>();
+    private OwnerMessage.@Nullable ResumeKey resumeKey;
 
     public LiveService(ServiceContext context, SequencerHealth health, GatewayRoster gateways) {
         this.context = context;
@@ -37,8 +42,17 @@ public final class LiveService {
         scheduleTick();
     }
 
+    public void setResumeKey(Versioned<ResumeKeyRecord> stored) {
+        resumeKey = new OwnerMessage.ResumeKey(
+                stored.version(), HexFormat.of().parseHex(stored.value().hexSecret()));
+        broadcastMessage(resumeKey);
+    }
+
     void addSession(LiveSession session) {
         sessions.add(session);
+        if (resumeKey != null) {
+            session.sendMessage(resumeKey);
+        }
     }
 
     void removeSession(LiveSession session) {
