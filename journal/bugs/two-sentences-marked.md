@@ -8,4 +8,4 @@ A model tester found it in the fix of [api-8](api-8.md), before any release. Ano
 
 **Test.** `TwoTypistsTest`, which fails without the fix.
 
-**Still open.** Two unfinished sentences directly before a word are marked, and the mark stays when they are complete. At the time of the check they cannot be told from `No Each Buyer`. The mark would have to end later, by its sentences. The test has this case as an expected failure.
+**Directly before a word**, two unfinished sentences cannot be told from `No Each Buyer` at the time of the check, so they are marked. The mark now stores where each insert ends (`SentenceEnds`), and ends once a sentence ends at each. Exempting long inserts was rejected, because `No other Each such Buyer` would stay unmarked. The test is `endsTheMarkOfTypistsBeforeAParagraphWhenBothSentencesAreComplete`.

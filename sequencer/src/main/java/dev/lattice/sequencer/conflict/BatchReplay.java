@@ -82,7 +82,15 @@ final class BatchReplay {
         }
         meter.addCost(SEEK_COST);
         reader.visitEntries(original.baseSeq(), maxSeq, this::addEntry);
-        return loggedCount < outlines.size() && !(isProvisional && lastSeq == maxSeq)
+        if (loggedCount < outlines.size() && isProvisional && lastSeq == maxSeq) {
+            // The received changes were transformed past the unlogged edits too, so their indexes are wrong.
+            var logged = new Original(
+                    original.baseSeq(),
+                    original.firstClientSeq(),
+                    original.edits().subList(0, loggedCount));
+            return new BatchReplay(client, logged, meter).replayEntries(reader, maxSeq, false);
+        }
+        return loggedCount < outlines.size()
                 ? Optional.empty()
                 : Optional.of(new Batch(
                         client,

@@ -4,6 +4,7 @@ import dev.lattice.runtime.budget.CostMeter;
 import dev.lattice.runtime.budget.TextSearch;
 import dev.lattice.sequencer.conflict.Side.WordChange;
 import dev.lattice.sequencer.history.WordBoundaries;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -38,13 +39,7 @@ record InsertComparison(
 
     /** {@code writtenTexts} are the passage as each side had it. */
     boolean areCompatible(String mergedText, List<String> writtenTexts) {
-        String myInserts = joinInserts(mine);
-        String theirInserts = joinInserts(theirs);
-        String myWords = joinWords(myInserts);
-        String theirWords = joinWords(theirInserts);
-        if ((myWords.isBlank() && theirWords.isBlank())
-                ? isRepeated(myInserts.strip(), theirInserts.strip())
-                : isRepeated(myWords, theirWords)) {
+        if (repeatsText()) {
             return false;
         }
         return hasOnlyWrittenParts(
@@ -52,9 +47,45 @@ record InsertComparison(
                         writtenTexts.stream().map(this::addContext).toList(),
                         this::visitSentences)
                 || (!meetWithinSentence()
-                        && !(hasNumber(myWords) && hasNumber(theirWords))
+                        && !(hasNumber(joinWords(joinInserts(mine))) && hasNumber(joinWords(joinInserts(theirs))))
                         && !hasPrefix()
                         && hasOnlyWrittenParts(mergedText, writtenTexts, this::visitWords));
+    }
+
+    /** Returns the ends of the inserts in the merged version if each began a sentence, or else an empty list. */
+    List<Integer> listSentenceEnds() {
+        List<Integer> ends = new ArrayList<>();
+        if (passage.changes().size() != 2 || repeatsText()) {
+            return ends;
+        }
+        for (WordChange change : passage.changes()) {
+            TextChange insert = change.parts().get(0);
+            if (change.parts().size() > 1
+                    || !isBetweenSentences(base, carets.get().skipRunsBefore(insert.start()))) {
+                return List.of();
+            }
+            ends.add(change.side().mergedIndexes.mapEnd(change.sideEnd() - (change.end() - insert.end())));
+        }
+        return ends;
+    }
+
+    /** Returns whether {@code index} is at the start of the text, or after a sentence and at a space or an ideographic stop. */
+    static boolean isBetweenSentences(DocumentText text, int index) {
+        return index == 0
+                || (endsWithSentence(text.subSequence(Math.max(0, index - CONTEXT_LENGTH), index))
+                        && (text.charAt(index - 1) > 0x7F
+                                || DocumentText.isSpace(text.charAt(index - 1))
+                                || DocumentText.isSpace(text.charAt(index))));
+    }
+
+    private boolean repeatsText() {
+        String myInserts = joinInserts(mine);
+        String theirInserts = joinInserts(theirs);
+        String myWords = joinWords(myInserts);
+        String theirWords = joinWords(theirInserts);
+        return (myWords.isBlank() && theirWords.isBlank())
+                ? isRepeated(myInserts.strip(), theirInserts.strip())
+                : isRepeated(myWords, theirWords);
     }
 
     private String joinInserts(Side side) {

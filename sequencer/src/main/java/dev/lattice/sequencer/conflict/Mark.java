@@ -69,6 +69,7 @@ final class Mark {
     private final int readerCount;
     private final boolean isProvisional;
     private boolean isExtended;
+    private SentenceEnds sentenceEnds;
     private List<Conflict.Wording> wordings = List.of();
     private List<String> wordingTexts = List.of();
     private long wordingBytes;
@@ -102,6 +103,7 @@ final class Mark {
         isProvisional = details.isProvisional();
         isExtended = details.isExtended();
         endedSeq = details.endedSeq();
+        sentenceEnds = new SentenceEnds(details.sentenceEnds());
         periods = new OpenPeriods(details.history().periods());
         openedSeq = details.history().openedSeq();
         markedSeq = details.history().markedSeq();
@@ -142,7 +144,8 @@ final class Mark {
                         isExtended,
                         endedSeq,
                         cut,
-                        new MarkHistory(openedSeq, markedSeq, twinRemovalSeq, periods.listPeriods())));
+                        new MarkHistory(openedSeq, markedSeq, twinRemovalSeq, periods.listPeriods()),
+                        sentenceEnds.indexes()));
     }
 
     long getWordingBytes() {
@@ -220,6 +223,9 @@ final class Mark {
             // Provisional wordings would end the other conflict too.
             withdrawWordings();
         }
+        SentenceEnds joinedEnds = sentenceEnds.joinEnds(other.sentenceEnds);
+        isChanged |= !joinedEnds.equals(sentenceEnds);
+        sentenceEnds = joinedEnds;
         users = allUsers;
         start = Math.min(start, other.start);
         end = Math.max(end, other.end);
@@ -413,7 +419,22 @@ final class Mark {
                 removeWordings();
             }
         }
+        if (!sentenceEnds.indexes().isEmpty()) {
+            followSentences(entry);
+        }
         return areWordingsStale;
+    }
+
+    private void followSentences(EntryChanges entry) {
+        boolean isContinued = isOpen && sentenceEnds.isContinuedBy(entry);
+        sentenceEnds = isOpen && foundSeq != seq ? sentenceEnds.applyEntry(entry) : SentenceEnds.NONE;
+        if (isContinued && !sentenceEnds.indexes().isEmpty() && sentenceEnds.areComplete(entry.readResult())) {
+            setOpen(false);
+            // It was no conflict, so no undo or restore reopens it.
+            markedText = null;
+            needsText = false;
+            removeWordings();
+        }
     }
 
     /** Returns the passage if {@code change} deletes all of it without choosing a wording, or else null. */

@@ -170,7 +170,8 @@ public final class OriginalChecker {
                 rest.get(0).users(),
                 List.of(),
                 true,
-                0));
+                0,
+                List.of()));
         return kept;
     }
 
@@ -189,8 +190,8 @@ public final class OriginalChecker {
                         .map(wording -> new Conflict.Wording(wording.user(), DeltaCodec.encode(wording.content())))
                         .toList());
         return new StoredMark(conflict, isRestricted, finding.isOpen(), finding.isOpen() ? text : null, text)
-                .withDetails(
-                        new StoredMark.Details(finding.readerCount(), isProvisional, false, batch.lastSeq(), null));
+                .withDetails(new StoredMark.Details(finding.readerCount(), isProvisional, false, batch.lastSeq(), null)
+                        .withSentenceEnds(finding.sentenceEnds()));
     }
 
     private static long countWordingBytes(List<StoredMark> marks) {

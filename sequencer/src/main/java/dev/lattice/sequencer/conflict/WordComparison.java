@@ -31,6 +31,7 @@ final class WordComparison {
      *
      * @param isOpen false if {@code text} was removed there, and is a conflict only if it is pasted
      * @param readerCount how many of {@code users}, from the first, had access before any text of its wordings was deleted
+     * @param sentenceEnds see {@link SentenceEnds}
      */
     record Finding(
             int start,
@@ -39,13 +40,19 @@ final class WordComparison {
             List<String> users,
             List<Wording> wordings,
             boolean isOpen,
-            int readerCount) {
+            int readerCount,
+            List<Integer> sentenceEnds) {
+        Finding withSentenceEnds(List<Integer> ends) {
+            return new Finding(start, end, text, users, wordings, isOpen, readerCount, ends);
+        }
+
         Finding withoutWordings() {
-            return new Finding(start, end, text, users, List.of(), isOpen, readerCount);
+            return new Finding(start, end, text, users, List.of(), isOpen, readerCount, sentenceEnds);
         }
 
         Finding limitReaders(int maxCount) {
-            return new Finding(start, end, text, users, wordings, isOpen, Math.min(readerCount, maxCount));
+            return new Finding(
+                    start, end, text, users, wordings, isOpen, Math.min(readerCount, maxCount), sentenceEnds);
         }
 
         long estimateHeapBytes() {
@@ -194,6 +201,11 @@ final class WordComparison {
         moves.stream().filter(move -> move.copy().isMoved() || !isConflict).forEach(move -> markCopy(passage, move));
         if (isConflict) {
             markPassage(passage);
+            if (passage.hasOnlyInserts()) {
+                Finding finding = findings.remove(findings.size() - 1);
+                findings.add(
+                        finding.withSentenceEnds(compareInserts(reader, passage).listSentenceEnds()));
+            }
         }
         boolean isMoved = moves.stream().anyMatch(move -> move.copy().isMoved());
         if (findings.size() > firstIndex && hasUnfinishedBase(reader, passage, isMoved)) {
@@ -303,16 +315,14 @@ final class WordComparison {
                     && !passage.hasSeparateLines(base, text);
         }
         return passage.hasOnlyInserts()
-                ? !new InsertComparison(
-                                base,
-                                passage,
-                                mine,
-                                theirs,
-                                history.remoteChangeCount > 1,
-                                () -> loadCarets(reader),
-                                meter)
+                ? !compareInserts(reader, passage)
                         .areCompatible(text, List.of(myText, theirText, passage.getText(theirs)))
                 : !passage.hasSeparateLines(base, text);
+    }
+
+    private InsertComparison compareInserts(DocumentReader reader, Passage passage) {
+        boolean isTyped = getHistory(passage).remoteChangeCount > 1;
+        return new InsertComparison(base, passage, mine, theirs, isTyped, () -> loadCarets(reader), meter);
     }
 
     private void markPassage(Passage passage) {
@@ -440,6 +450,7 @@ final class WordComparison {
                 List.copyOf(history.users),
                 areStorable ? known : List.of(),
                 isOpen,
-                history.users.size());
+                history.users.size(),
+                List.of());
     }
 }

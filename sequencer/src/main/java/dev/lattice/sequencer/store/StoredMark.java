@@ -32,6 +32,7 @@ public record StoredMark(
      * @param isExtended whether a third user has added text next to the passage, with which a wording would merge
      * @param endedSeq the entry that last ended the conflict
      * @param cut null unless the passage is deleted, and an insert may bring it back
+     * @param sentenceEnds the conflict ends once a sentence ends at each of these indexes, if there are any
      */
     public record Details(
             int readerCount,
@@ -39,11 +40,23 @@ public record StoredMark(
             boolean isExtended,
             long endedSeq,
             @Nullable CutPassage cut,
-            MarkHistory history)
+            MarkHistory history,
+            List<Integer> sentenceEnds)
             implements Encodable {
         /** For a mark of which nothing is known before version {@code seq}. */
         public Details(int readerCount, boolean isProvisional, boolean isExtended, long seq, @Nullable CutPassage cut) {
-            this(readerCount, isProvisional, isExtended, seq, cut, new MarkHistory(seq, seq - 1, 0, List.of()));
+            this(
+                    readerCount,
+                    isProvisional,
+                    isExtended,
+                    seq,
+                    cut,
+                    new MarkHistory(seq, seq - 1, 0, List.of()),
+                    List.of());
+        }
+
+        public Details withSentenceEnds(List<Integer> indexes) {
+            return new Details(readerCount, isProvisional, isExtended, endedSeq, cut, history, indexes);
         }
 
         static Details readFrom(ByteReader reader) {
@@ -53,7 +66,8 @@ public record StoredMark(
                     reader.readBoolean(),
                     reader.readVarint(),
                     reader.readBoolean() ? CutPassage.readFrom(reader) : null,
-                    MarkHistory.readFrom(reader));
+                    MarkHistory.readFrom(reader),
+                    reader.readList(ByteReader::readVarint32));
         }
 
         @Override
@@ -67,6 +81,7 @@ public record StoredMark(
                 cut.writeTo(writer);
             }
             history.writeTo(writer);
+            writer.writeList(sentenceEnds, (output, index) -> output.writeVarint(index));
         }
     }
 
@@ -92,7 +107,7 @@ public record StoredMark(
         long seq = conflict.seq();
         // A mark that has a text was stored before, so it may have been open in any earlier version.
         var history = new MarkHistory(markedText == null ? seq : 1, seq - 1, 0, List.of());
-        return new Details(DEFAULT_READER_COUNT, false, false, seq, null, history);
+        return new Details(DEFAULT_READER_COUNT, false, false, seq, null, history, List.of());
     }
 
     public StoredMark withDetails(Details newDetails) {

@@ -241,6 +241,23 @@ class OriginalCheckerTest {
     }
 
     @Test
+    void ignoresTheUnloggedEditsOfAProvisionalOriginal() {
+        String padding = "padding ".repeat(10);
+        var scenario = new BatchScenario("It shall promptly pay the price today.\n");
+        scenario.addLocalEdit(BatchScenario.parseEdit("It shall [promptly >]pay the price [>promptly ]"));
+        scenario.addLocalEdit(Delta.insertAt(0, padding));
+        scenario.logRemoteEdit("them", BatchScenario.parseEdit("It shall [promptly >]"));
+        scenario.logLocalEdit();
+        var check = scenario.createCheck(Originals.appendProvisional(new byte[0], scenario.encodeOriginal()));
+
+        assertThat(new OriginalChecker()
+                        .checkOriginals(scenario.createReader(), check, 1, BatchScenario.createMeter())
+                        .marks())
+                .map(StoredMark::text)
+                .containsExactly("promptly ");
+    }
+
+    @Test
     void marksADeletedWordThatAShortMoveReinserts() {
         var scenario = BatchScenario.mergeEdits(
                 "The Buyer shall [promptly >]pay the full price today.\n",

@@ -3,10 +3,11 @@ package dev.lattice.sequencer.conflict;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lattice.ot.Delta;
+import dev.lattice.sequencer.store.LogRecord;
+import dev.lattice.sequencer.store.StoredMark;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A check can run while two users are each in the middle of a sentence. A slash is a newline, and {@code ^} their caret. */
 class TwoTypistsTest {
@@ -44,14 +45,37 @@ class TwoTypistsTest {
                 .hasSize(1);
     }
 
-    @Test
-    @ExpectedToFail(
-            value = "Two unfinished sentences directly before a word are marked",
-            withExceptions = AssertionError.class)
-    void marksNoSentencesThatAreTypedBeforeAParagraph() {
-        assertThat(mergeTyping("Fees/^The price is due.", "Late fees ap", 0, "No set-off i")
-                        .findMarks())
-                .isEmpty();
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            "ply. "         | "s allowed. " | false
+            "ply./"         | "s allowed./" | false
+            "ply "          | "s allowed. " | true
+            "ply. Then"     | "s allowed. " | true
+            "ply. And so. " | "s allowed."  | true
+            """)
+    void endsTheMarkOfTypistsBeforeAParagraphWhenBothSentencesAreComplete(
+            String theirRest, String myRest, boolean isOpen) {
+        var scenario = mergeTyping("Fees/^The price is due.", "Late fees ap", 0, "No set-off i");
+        StoredMark mark = scenario.findMarks().get(0);
+
+        typeAfter(scenario, "them", "fees ap", theirRest);
+        byte[] record = new LogRecord.ConflictReport("contract", advanceMark(scenario, mark)).encode();
+        typeAfter(scenario, "me", "set-off i", myRest);
+
+        StoredMark reloaded = ((LogRecord.ConflictReport) LogRecord.decode(record)).mark();
+        assertThat(advanceMark(scenario, reloaded).isOpen()).isEqualTo(isOpen);
+    }
+
+    private static StoredMark advanceMark(BatchScenario scenario, StoredMark mark) {
+        return MarkTable.advanceMark(scenario.createReader(), mark, scenario.versions.size());
+    }
+
+    private static void typeAfter(BatchScenario scenario, String user, String prefix, String keys) {
+        int index = scenario.getHead().getText().indexOf(prefix) + prefix.length();
+        for (String key :
+                keys.replace('/', '\n').chars().mapToObj(Character::toString).toList()) {
+            scenario.logRemoteEdit(user, Delta.insertAt(index++, key));
+        }
     }
 
     /** The base has the first {@code seenCount} of {@code theirKeys}, and {@code mine} follows those. */
