@@ -92,3 +92,9 @@ Further removals, to calibrate the simulator:
 
 Both added tests fail with their rule removed. The last needs an entry that fills a 256 KiB frame, so that it is acknowledged before the epoch-start entry is
 sent. The simulator's entries are at most a few kB, which probably also explains the two missed verification rules.
+
+## The limit for conflict checks
+
+Seeds 19475 and 31029 of `a3ae0c29` failed because their checks took over 2 s after the copies had converged. They had backlogs of 19 and 37 checks, and `CheckPacer` deliberately pauses for up to 100 ms after each.
+No promise bounds that time, and a request that waits for checks skips the pauses. The limit is now the longer of 2 s and one pause and two disk reads per pending check, and 2 s without a completed check still fail.
+That second condition then found a check that threw an exception and was retried.

@@ -10,7 +10,7 @@
 - Positions prove nothing across a forced recovery, so a replica that precedes one is kept.
 - A replica becomes stale when it learns of its removal, not at its deletion. Retired sequencers that were stopped within the 6 s could otherwise form a quorum under the old record, and serve the old log.
 - `force-recover` continues a shard from the highest log that any running sequencer reports, member or not ([procedures-1](procedures-1.md)). With `--lost-coordinators` it does so for moved shards without a second command.
-- A claim that meets a promise above the record's epoch has proof that the coordinators lost writes. It then needs every member's answer, and keeps only those that promised the highest epoch, if they are a majority. Before, a replica that was down during its
+- A claim that meets a promise above the record's epoch has proof that the coordinators lost writes. That replica does not support it ([storage-6](storage-6.md)). Before, a replica that was down during its
   removal could complete a quorum with a lagging one.
 
 **A first attempt failed.** It looked only at shards that stayed unserved. A second model tester stopped two sequencers before their removal, so that they never learned of it: they served the old log at once, and balancing overwrote the newest.

@@ -13,4 +13,4 @@
 ## Seed 7153585 shows no bug of the product
 
 Two editors were outside their cell 65 s after the faults, with every edit saved. Their preferred gateway had lost two comparisons over 30 s apart, after which the protocol has them return in 60 to 120 s.
-The simulator's limit does not allow for that doubling, and was left as it is.
+The simulator's limit did not allow for that doubling. It now counts each editor's moves away from a connected gateway, one in 30 s, and doubles the 60 s only for an editor that has left one gateway repeatedly. With only that change, the seed passes on 0.3.0.

@@ -12,7 +12,24 @@ ZooKeeper renames snapshots and epoch files without a sync of the directory. Tha
 
 **Cost.** With one of three coordinators down, a restart of another stops failovers and the start of sequencers until the first one answers, even with an empty disk, or until `force-recover`. Running owners continue.
 
-**Still open: a coordinator whose process resumes from a snapshot.** Let A and B acknowledge a write while C is cut off; then A dies, and B resumes from before the write. B and C now hold exactly the state of a run in which A died before any write.
-In that run they must elect a leader, or one failed machine would end all failovers. So only writes that wait for all three members can close the window, and those stop while one is down.
+That wait is needed. The restarted member and the running one have the same state whether or not the former has lost writes that it made with the member that is down.
 
-Its consequences are bounded instead ([operator-4](operator-4.md)): no replica is deleted, replicas that have learned of their removal form no quorum, and `force-recover` finds the newest log. A lost revocation stays lost.
+## A coordinator whose process resumes from a snapshot
+
+**It can lose writes, and no protocol prevents that.** Let A and B acknowledge a write while C is suspended; then A dies, B resumes from before the write, and C continues. B and C now hold exactly the state of a run in which A died before any write.
+In that run they must elect a leader, or one failed machine would end all failovers. So only writes that wait for all three members can close the window, and those stop while one is down. A lost revocation stays lost.
+
+**The first conclusion, that edits are then lost too, was wrong.** The replicas' promises record every epoch that has served. The loss needed a lost move, and two former replicas that had missed its end and served their old log. Three rules prevent that:
+
+- A replica that has promised an epoch beyond the record supports no claim. A majority promised the move's joint epoch, so no record from before it can be claimed. This replaces a rule that continued with the replicas of the highest promise, which could be the joint one.
+- A claim of the joint record aborts the move. It needs the votes of so many next replicas that the rest are no majority. They promise the finishing epoch to nobody (`MoveAbort`), so that epoch has not served and never will. Merely asking them left a race with a paused new owner.
+- An owner that has tried to store the finishing record never aborts the move itself.
+
+A shard whose record was lost is therefore served by its true replicas, or not at all. `force-recover` then finds the newest log ([operator-4](operator-4.md)).
+
+**What no fix can cover** is a sequencer and a coordinator that resume together, as on one of three machines, in the run above. Take the write to be an edit: A and B must acknowledge it, because only C has failed, and B and C must later serve, because to them only A has.
+That takes a fault of all three machines.
+
+**Tests.** `MetadataRollbackTest`: `quorumThatMissedEndOfUndoneMoveDoesNotServeItsOldLog`, `abortedMoveIsNotFinishedUnderLostRecord` and `ownerDoesNotAbortMoveWhoseFinalRecordMayHaveBeenStored`. They roll back the simulated coordinators' record; no real machine was resumed.
+
+**Cost.** After the coordinators have lost an epoch that served, the shard's next failover needs `force-recover`, which changes its generation. An owner's failure during the joint epoch also needs two of the three next replicas.

@@ -6,11 +6,14 @@ import dev.lattice.log.harness.LogCluster;
 import dev.lattice.log.harness.TestNode;
 import dev.lattice.protocol.cluster.MetadataTable;
 import dev.lattice.protocol.cluster.ShardRecord;
+import dev.lattice.testkit.SimulatedCoordinator;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The coordinators hold an obsolete record. The harness fails any owner that serves without a committed entry. */
 class MetadataRollbackTest {
@@ -51,8 +54,81 @@ class MetadataRollbackTest {
 
         assertThat(cluster.isServed(0)).isFalse();
         cluster.getNetwork().healPartitions();
+        cluster.runFor(Duration.ofSeconds(10));
+        assertThat(cluster.isServed(0)).isFalse();
+        cluster.forceRecovery(0);
         cluster.assertReplicasConverge();
         assertThat(cluster.getHistory(0).getEntryCount()).isEqualTo(4);
+    }
+
+    /** Two replicas last hear of the joint record, so they still count. The coordinators return to it, or to the one before. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void quorumThatMissedEndOfUndoneMoveDoesNotServeItsOldLog(boolean joint) {
+        var records = new ArrayList<ShardRecord>();
+        cluster.getCoordinator().addWriteListener(MetadataTable.SHARDS, record -> {
+            records.add(record);
+            if (records.size() == 2) {
+                oldNodes.subList(1, 3).forEach(TestNode::kill);
+            }
+        });
+        moveShard(newNodes);
+
+        restartWithRecord(joint ? records.get(0) : oldRecord);
+        assertThat(cluster.isServed(0)).isFalse();
+
+        cluster.forceRecovery(0);
+        cluster.assertReplicasConverge();
+        assertThat(cluster.getHistory(0).getEntryCount()).isEqualTo(3);
+    }
+
+    /** Its new owner learns of the record that finishes the move, but fences its peers only after that record is lost. */
+    @Test
+    void abortedMoveIsNotFinishedUnderLostRecord() {
+        var records = new ArrayList<ShardRecord>();
+        cluster.getCoordinator().addWriteListener(MetadataTable.SHARDS, record -> {
+            records.add(record);
+            if (records.size() == 2) {
+                oldNodes.forEach(TestNode::kill);
+                cluster.isolateNode(newNodes.get(0));
+                newNodes.subList(1, 3)
+                        .forEach(node ->
+                                cluster.getNetwork().partitionHosts(node.getNodeId(), SimulatedCoordinator.HOST));
+            }
+        });
+        cluster.setPlan(0, newNodes.get(0), newNodes);
+        cluster.waitUntil("the end of the move", () -> records.size() == 2);
+        cluster.runFor(Duration.ofMillis(50));
+        newNodes.get(0).getProcess().pause();
+
+        cluster.getCoordinator().putRecord(MetadataTable.SHARDS, "0", records.get(0));
+        cluster.setPlan(0, nodes.get(0), oldNodes);
+        oldNodes.forEach(TestNode::start);
+        cluster.commitEntries(0, 1);
+
+        cluster.getNetwork().healPartitions();
+        cluster.getCoordinator().setAvailable(false);
+        newNodes.get(0).getProcess().resume();
+        assertThat(cluster.getSimulation().runUntil(() -> newNodes.get(0).isServing(0), Duration.ofSeconds(5)))
+                .isFalse();
+    }
+
+    @Test
+    void ownerDoesNotAbortMoveWhoseFinalRecordMayHaveBeenStored() {
+        cluster.setPlan(0, newNodes.get(0), newNodes);
+        assertThat(cluster.getSimulation()
+                        .runUntil(() -> cluster.getHistory(0).getServedEpoch() == 2, Duration.ofSeconds(30)))
+                .isTrue();
+        cluster.getCoordinator().setAvailable(false);
+        cluster.runFor(Duration.ofSeconds(2));
+        assertThat(cluster.getRecord(0).nextReplicas()).isNotEmpty();
+
+        newNodes.forEach(TestNode::kill);
+        cluster.runFor(Duration.ofSeconds(2));
+        cluster.getCoordinator().setAvailable(true);
+        cluster.runFor(Duration.ofSeconds(10));
+
+        assertThat(cluster.getRecord(0).replicas()).isEqualTo(LogCluster.listNodeIds(newNodes));
     }
 
     @Test

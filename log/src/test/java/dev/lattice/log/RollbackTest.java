@@ -6,11 +6,11 @@ import dev.lattice.log.harness.LogCluster;
 import dev.lattice.log.harness.TestNode;
 import dev.lattice.testkit.SimulatedCoordinator;
 import java.time.Duration;
+import java.util.ArrayList;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A machine returns to a snapshot that includes its crash marker. Node 0 owns the shard, and node 2 lacks the entries. */
 class RollbackTest {
@@ -140,6 +140,34 @@ class RollbackTest {
         assertShardWaitsFor(dead);
     }
 
+    /** The owner could lose the entry in a crash, and then form a quorum with a follower that was rolled back. */
+    @Test
+    void commitThatOwnersDiskLacksWaitsForCoordinators() {
+        cluster.getCoordinator().setAvailable(false);
+        cluster.getNode(0).getDisk().setStalled(true);
+        appendEntries(cluster.getNode(0), 1);
+        cluster.runFor(Duration.ofSeconds(1));
+        assertThat(cluster.getHistory(0).getEntryCount()).isZero();
+
+        cluster.getCoordinator().setAvailable(true);
+        cluster.waitUntil("the commit", () -> cluster.getHistory(0).getEntryCount() == 1);
+    }
+
+    @Test
+    void twoSidesOfForkWaitForThirdReplica() {
+        TestNode owner = cluster.getNode(0);
+        Runnable restoreSnapshot = owner.saveMachine();
+        cluster.commitEntries(0, 1);
+        cluster.getNodes().forEach(TestNode::kill);
+        restoreSnapshot.run();
+        appendEntries(owner, 50);
+        owner.kill();
+
+        owner.start();
+        cluster.getNode(1).start();
+        assertShardWaitsFor(lagging);
+    }
+
     @Test
     void commitWaitsWhileOneReplicaAndCoordinatorsAreDown() {
         lagging.stopAndWait();
@@ -185,26 +213,94 @@ class RollbackTest {
         assertShardWaitsFor(cluster.getNode(1));
     }
 
-    @Test
-    @ExpectedToFail(
-            value = "The owner keeps another entry at the position of a committed one",
-            withExceptions = AssertionError.class)
-    void resumedOwnerThatCrashesBeforeItReachesAnyNodeKeepsNothingThatItWroteMeanwhile() {
+    /** With {@code applied}, the committed entries have left every replica's memory. */
+    @ParameterizedTest
+    @CsvSource({
+        "1, false, false", "2, false, false", "50, false, false", "2, false, true", "50, false, true",
+        "1, true, false", "2, true, false", "50, true, false", "2, true, true", "50, true, true"
+    })
+    void resumedOwnerThatCrashesBeforeItReachesAnyNodeKeepsNothingThatItWroteMeanwhile(
+            int appendCount, boolean partial, boolean applied) {
         TestNode owner = cluster.getNode(0);
         Runnable restoreSnapshot = owner.saveMachine();
-        cluster.commitEntries(0, 1);
-        cluster.isolateNode(owner);
+        if (partial) {
+            lagging.kill();
+        }
+        cluster.commitEntries(0, 2);
+        cluster.runFor(Duration.ofSeconds(applied ? 3 : 0));
         cluster.getCoordinator().setAvailable(false);
-        restoreSnapshot.run();
-        appendEntries(owner, 50);
         cluster.getNodes().forEach(TestNode::kill);
+        restoreSnapshot.run();
+        appendEntries(owner, appendCount);
+        cluster.runFor(Duration.ofSeconds(10));
+        owner.kill();
 
-        cluster.getNetwork().healPartitions();
         cluster.getCoordinator().setAvailable(true);
         owner.enableSupervisor();
         cluster.getNodes().forEach(TestNode::start);
-
         cluster.assertReplicasConverge();
+        assertThat(cluster.getHistory(0).getEntryCount()).isEqualTo(3);
+    }
+
+    /** The followers have crashed before they could publish what they had witnessed, so no handshake exposes the owner. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 50})
+    void resumedOwnerExitsWhenFollowerHasOtherEntriesOfItsEpoch(int appendCount) {
+        TestNode owner = cluster.getNode(0);
+        Runnable restoreSnapshot = owner.saveMachine();
+        cluster.commitEntries(0, 1);
+        cluster.getNodes().forEach(TestNode::cutPower);
+        restoreSnapshot.run();
+        owner.enableSupervisor();
+        appendEntries(owner, appendCount);
+
+        cluster.getNodes().forEach(TestNode::start);
+        cluster.runFor(Duration.ofSeconds(5));
+        cluster.assertReplicasConverge();
+        assertThat(cluster.getHistory(0).getEntryCount()).isEqualTo(2);
+    }
+
+    /** Their link has no new handshake. A restored owner replicates other entries to the lagging replica through it. */
+    @ParameterizedTest
+    @CsvSource({"1, 0", "0, 1", "0, 50"})
+    void resumedProcessAndSuspendedPeerDoNotReplaceCommit(int restoredIndex, int appendCount) {
+        TestNode restored = cluster.getNode(restoredIndex);
+        TestNode dead = cluster.getNode(1 - restoredIndex);
+        cluster.isolateNode(lagging);
+        Runnable restoreSnapshot = saveMachineWhileSuspended(restored, lagging);
+        cluster.commitEntries(0, 1);
+        dead.kill();
+
+        restoreSnapshot.run();
+        appendEntries(restored, appendCount);
+        cluster.runFor(Duration.ofSeconds(20));
+        assertThat(cluster.findOwner(0)).isEmpty();
+
+        restored.enableSupervisor();
+        cluster.getNetwork().healPartitions();
+        assertShardWaitsFor(dead);
+        assertThat(cluster.getHistory(0).getEntryCount()).isEqualTo(2);
+    }
+
+    @Test
+    void suspendedOwnerNeitherCommitsNorReadsThroughFollowerThatForgotItsPromise() {
+        TestNode owner = cluster.getNode(0);
+        cluster.getNetwork().partitionHosts(owner.getNodeId(), SimulatedCoordinator.HOST);
+        cluster.isolateNode(owner);
+        Runnable restoreSnapshot = saveMachineWhileSuspended(cluster.getNode(1), owner);
+        cluster.commitEntries(0, 1);
+        lagging.kill();
+
+        restoreSnapshot.run();
+        var confirmations = new ArrayList<Boolean>();
+        owner.getUser().confirmEpoch(0, confirmations::add);
+        cluster.getNetwork().unblockRoute(owner.getNodeId(), SimulatedCoordinator.HOST);
+        cluster.getNetwork().unblockRoute(SimulatedCoordinator.HOST, owner.getNodeId());
+        appendEntries(owner, 1);
+        cluster.runFor(Duration.ofSeconds(1));
+
+        assertThat(confirmations).containsExactly(false);
+        assertThat(cluster.getHistory(0).getEntryCount()).isEqualTo(1);
     }
 
     /** Every replica has the entry, so nobody has told the coordinators. A second entry at its index would look equal. */
@@ -272,6 +368,23 @@ class RollbackTest {
         cluster.getNetwork().resetConnections("node-0", 1);
         cluster.runFor(Duration.ofMillis(100));
         cluster.commitEntries(0, 3);
+    }
+
+    /** Returns an action that resumes both machines, which then reach only each other, and {@link #lagging} the coordinators. */
+    private Runnable saveMachineWhileSuspended(TestNode restored, TestNode suspended) {
+        suspended.getProcess().pause();
+        cluster.getNetwork().suspendConnections(restored.getNodeId(), suspended.getNodeId());
+        Runnable restoreSnapshot = restored.saveMachine();
+        return () -> {
+            cluster.getNodes().stream()
+                    .filter(node -> !node.isRunning())
+                    .forEach(node -> cluster.getNetwork().resetConnections(node.getNodeId(), 1));
+            cluster.getNetwork().partitionHosts(restored.getNodeId(), SimulatedCoordinator.HOST);
+            restoreSnapshot.run();
+            suspended.getProcess().resume();
+            cluster.getNetwork().unblockRoute(restored.getNodeId(), suspended.getNodeId());
+            cluster.getNetwork().unblockRoute(suspended.getNodeId(), restored.getNodeId());
+        };
     }
 
     private void appendEntries(TestNode node, int entryCount) {

@@ -38,6 +38,8 @@ public enum Feature {
     STABLE_HEARTBEAT_INTERVAL(3),
     /** A stored mark has the context of its deleted passage, and the readers of its wordings. */
     MARK_DETAILS(4),
+    /** Every owner publishes each commit that a replica lacks, so a replica may count right after a crash. */
+    WITNESSED_COMMITS(4),
     /** An edit may carry provisional originals. */
     PROVISIONAL_ORIGINALS(4);
 

@@ -38,7 +38,10 @@ public interface MetadataStore {
                         result.map(records -> records.containsKey(key) ? Map.of(key, records.get(key)) : Map.of())));
     }
 
-    /** Writes {@code value} if the record's version is {@code expectedVersion}. Concurrent calls are pipelined. */
+    /**
+     * Writes {@code value} if the record's version is {@code expectedVersion}. Concurrent calls are pipelined. Before {@link
+     * Outcome#APPLIED} is reported, this store's watches of other tables have reported every write that precedes it.
+     */
     <T> void compareAndSet(
             MetadataTable<T> table, String key, int expectedVersion, T value, Consumer<Outcome> callback);
 

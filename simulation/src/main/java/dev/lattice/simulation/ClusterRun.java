@@ -13,7 +13,9 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TreeSet;
 import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
 
 /** A cluster under load, and the phases that every schedule begins and ends with. A violation throws. */
 final class ClusterRun {
@@ -26,8 +28,10 @@ final class ClusterRun {
     /** A client returns to its preferred gateway within 60 s, and may be redirected from there. */
     private static final Duration ROUTING_TIMEOUT = Duration.ofSeconds(65);
 
+    private static final Duration MAX_RETURN_DELAY = Duration.ofSeconds(60);
     private static final Duration PROBATION_TIMEOUT = Duration.ofSeconds(640);
     private static final Duration CONVERGENCE_TIME = Duration.ofSeconds(2);
+    private static final Duration MAX_CHECK_PAUSE = Duration.ofMillis(100);
     private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
 
     final ScheduleContext context;
@@ -65,10 +69,7 @@ final class ClusterRun {
         workload.checkConvergence();
         for (DocumentHistory history : cluster.getCommitCheck().listHistories()) {
             history.checkIntents();
-            waitUntil(
-                    "the conflict checks of " + history.getDocumentId(),
-                    CONVERGENCE_TIME,
-                    () -> !history.hasPendingCheck());
+            waitForConflictChecks(history);
             if (history.checkConflicts() > 0) {
                 context.countPath("check.conflicts");
             }
@@ -80,13 +81,50 @@ final class ClusterRun {
         checkBackgroundFailures();
     }
 
+    /** An owner pauses after each check, which reads the disk twice. So a backlog takes time, but must never stall. */
+    private void waitForConflictChecks(DocumentHistory history) {
+        int backlogCount = countPendingChecks();
+        Duration checkTime =
+                MAX_CHECK_PAUSE.plus(cluster.getSettings().maxDiskDelay().multipliedBy(2));
+        long deadlineNanos =
+                context.getNanoTime() + Math.max(CONVERGENCE_TIME.toNanos(), backlogCount * checkTime.toNanos());
+        while (history.hasPendingCheck()) {
+            int pendingCount = countPendingChecks();
+            waitUntil(
+                    "the conflict checks of %s, with pendingCount=%d of backlogCount=%d"
+                            .formatted(history.getDocumentId(), pendingCount, backlogCount),
+                    Duration.ofNanos(Math.min(CONVERGENCE_TIME.toNanos(), deadlineNanos - context.getNanoTime())),
+                    () -> countPendingChecks() < pendingCount);
+        }
+    }
+
+    private int countPendingChecks() {
+        return cluster.getCommitCheck().listHistories().stream()
+                .mapToInt(DocumentHistory::countPendingChecks)
+                .sum();
+    }
+
     /** A gateway on probation refuses the clients that return to it, so their time starts when no gateway is degraded. */
     private void waitForRoutes() {
         waitUntil(
                 "the end of every probation",
                 PROBATION_TIMEOUT,
                 () -> areEditorsRouted() || cluster.getGateways().stream().noneMatch(GatewayHost::isDegraded));
-        waitUntil("every editor's move to its cell", ROUTING_TIMEOUT, this::areEditorsRouted);
+        long startNanos = context.getNanoTime();
+        List<Editor> editors = workload.getEditors();
+        List<Duration> timeouts = editors.stream()
+                .map(editor -> ROUTING_TIMEOUT.plus(
+                        MAX_RETURN_DELAY.multipliedBy((1L << editor.countReturnDelayDoublings()) - 1)))
+                .toList();
+        for (Duration timeout : new TreeSet<>(timeouts)) {
+            waitUntil(
+                    "every editor's move to its cell",
+                    timeout.minusNanos(context.getNanoTime() - startNanos),
+                    () -> areEditorsRouted()
+                            || IntStream.range(0, editors.size())
+                                    .allMatch(index -> editors.get(index).isRouted()
+                                            || timeouts.get(index).compareTo(timeout) > 0));
+        }
     }
 
     private boolean areEditorsRouted() {

@@ -6,6 +6,7 @@ import dev.lattice.runtime.MetadataStore.Outcome;
 import dev.lattice.runtime.MetadataStore.Versioned;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -30,7 +31,7 @@ public final class SimulatedCoordinator {
 
     private final Simulation simulation;
     private final SimulatedNetwork network;
-    private final Map<MetadataTable<?>, Table<?>> tables = new HashMap<>();
+    private final Map<MetadataTable<?>, Table<?>> tables = new LinkedHashMap<>();
     private boolean available = true;
     private boolean lateWritesEnabled;
 
@@ -93,7 +94,12 @@ public final class SimulatedCoordinator {
                         process,
                         () -> applyCompareAndSet(table, key, expectedVersion, value),
                         Outcome.UNKNOWN,
-                        callback);
+                        outcome -> {
+                            if (outcome == Outcome.APPLIED) {
+                                reportPendingChanges(process, getTable(table));
+                            }
+                            callback.accept(outcome);
+                        });
             }
 
             @Override
@@ -111,6 +117,16 @@ public final class SimulatedCoordinator {
         }
         putRecord(table, key, value);
         return Outcome.APPLIED;
+    }
+
+    private void reportPendingChanges(SimulatedProcess process, Table<?> writtenTable) {
+        for (Table<?> table : List.copyOf(tables.values())) {
+            for (Watch<?> watch : List.copyOf(table.watches)) {
+                if (table != writtenTable && watch.process == process) {
+                    List.copyOf(table.records.keySet()).forEach(watch::reportChange);
+                }
+            }
+        }
     }
 
     private <R> void sendRequest(
@@ -187,17 +203,24 @@ public final class SimulatedCoordinator {
 
         void scheduleReport(String key, long delayNanos) {
             process.schedule(delayNanos, () -> {
-                Versioned<T> record = Objects.requireNonNull(table.records.get(key));
-                if (record.version() == reportedVersions.getOrDefault(key, MetadataStore.ABSENT)) {
-                    return;
-                }
                 if (canReach(process)) {
-                    reportedVersions.put(key, record.version());
-                    listener.accept(key, record);
-                } else {
+                    reportChange(key);
+                } else if (!isReported(key)) {
                     scheduleReport(key, WATCH_RETRY_NANOS);
                 }
             });
+        }
+
+        void reportChange(String key) {
+            if (!isReported(key)) {
+                Versioned<T> record = Objects.requireNonNull(table.records.get(key));
+                reportedVersions.put(key, record.version());
+                listener.accept(key, record);
+            }
+        }
+
+        private boolean isReported(String key) {
+            return table.getVersion(key) == reportedVersions.getOrDefault(key, MetadataStore.ABSENT);
         }
     }
 }

@@ -5,6 +5,7 @@ import dev.lattice.protocol.codec.Encodable;
 import dev.lattice.runtime.Link;
 import dev.lattice.runtime.LinkListener;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -87,6 +88,16 @@ final class SimulatedLink implements Link {
 
     /** Returns an action for the resumed process. The peer resets the link at once, or is gone and stays silent. */
     Runnable takeSnapshot() {
+        if (network.isPreserved(process.getHost(), peerHost)) {
+            List<Frame> savedFrames = List.copyOf(framesInTransit);
+            long savedUnreadBytes = unreadBytes;
+            return () -> {
+                closed = false;
+                unreadBytes = savedUnreadBytes;
+                framesInTransit.clear();
+                framesInTransit.addAll(savedFrames);
+            };
+        }
         LinkListener savedListener = Objects.requireNonNull(listener);
         return () -> {
             orphaned = true;

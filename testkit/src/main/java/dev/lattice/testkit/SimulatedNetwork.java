@@ -48,6 +48,7 @@ public final class SimulatedNetwork {
     private final Map<String, Impairment> impairments = new HashMap<>();
     private final Map<Route, Long> delayNanosByRoute = new HashMap<>();
     private final Set<Route> blockedRoutes = new HashSet<>();
+    private final Set<Route> preservedRoutes = new HashSet<>();
     private final Set<SimulatedLink> links = new LinkedHashSet<>();
     private long minDelayNanos = 50_000;
     private long maxDelayNanos = 500_000;
@@ -140,6 +141,17 @@ public final class SimulatedNetwork {
     public void partitionHosts(String firstHost, String secondHost) {
         blockRoute(firstHost, secondHost);
         blockRoute(secondHost, firstHost);
+    }
+
+    /** Partitions the hosts, whose connections then survive a snapshot and its restore, as if one of them were suspended. */
+    public void suspendConnections(String firstHost, String secondHost) {
+        partitionHosts(firstHost, secondHost);
+        preservedRoutes.add(new Route(firstHost, secondHost));
+        preservedRoutes.add(new Route(secondHost, firstHost));
+    }
+
+    boolean isPreserved(String sourceHost, String targetHost) {
+        return isBlocked(sourceHost, targetHost) && preservedRoutes.contains(new Route(sourceHost, targetHost));
     }
 
     public void unblockRoute(String sourceHost, String targetHost) {

@@ -71,7 +71,8 @@ public final class ZooKeeperMetadataStore implements MetadataStore, AutoCloseabl
         PathUtils.validatePath("/" + key);
         byte[] json = Json.encodeValue(value);
         submitRequest(new Request<Outcome>(
-                session -> session.compareAndSet(table.name(), key, expectedVersion, json),
+                session -> session.compareAndSet(table.name(), key, expectedVersion, json)
+                        .thenCompose(outcome -> session.awaitReports().thenApply(unused -> outcome)),
                 // A repeated write would report CONFLICT after its own success.
                 /* idempotent= */ false,
                 result -> callback.accept(result.orElse(Outcome.UNKNOWN))));
@@ -229,13 +230,13 @@ public final class ZooKeeperMetadataStore implements MetadataStore, AutoCloseabl
         }
 
         private void reportRead(ZooKeeperSession session, CompletableFuture<Map<String, Versioned<byte[]>>> read) {
-            bindCluster(table, read).whenComplete((records, failure) -> {
+            session.addPendingReport(bindCluster(table, read).whenComplete((records, failure) -> {
                 if (failure == null) {
                     loop.execute(() -> decodeRecords(table, records).forEach(this::reportIfNewer));
                 } else {
                     executor.execute(() -> connector.replaceSession(session, failure.toString()));
                 }
-            });
+            }));
         }
 
         private void reportIfNewer(String key, Versioned<T> record) {

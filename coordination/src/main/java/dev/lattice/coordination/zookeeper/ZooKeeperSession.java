@@ -41,6 +41,7 @@ final class ZooKeeperSession {
     private final MemberAddress member;
     private final CompletableFuture<Void> disconnection = new CompletableFuture<>();
     private final Set<String> createdTables = ConcurrentHashMap.newKeySet();
+    private final Map<Object, CompletableFuture<?>> pendingReports = new ConcurrentHashMap<>();
     private final ZooKeeper client;
 
     ZooKeeperSession(MemberAddress member, ZKClientConfig config) throws IOException {
@@ -151,6 +152,18 @@ final class ZooKeeperSession {
                 (code, path, context) -> completeFuture(registration, code, true),
                 null);
         return registration;
+    }
+
+    /** Adds the report of a watch to {@link #awaitReports}. A failed one stays, because its change was not reported. */
+    void addPendingReport(CompletableFuture<?> report) {
+        var key = new Object();
+        pendingReports.put(key, report);
+        report.thenRun(() -> pendingReports.remove(key));
+    }
+
+    /** ZooKeeper delivers a watch's event before the result of any later write, but the record is read only then. */
+    CompletableFuture<Void> awaitReports() {
+        return CompletableFuture.allOf(pendingReports.values().toArray(CompletableFuture[]::new));
     }
 
     /** Ends the session on a thread of its own, because closing waits for the member, which may be unresponsive. */

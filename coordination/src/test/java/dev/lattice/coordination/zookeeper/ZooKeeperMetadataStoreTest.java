@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -41,6 +42,36 @@ class ZooKeeperMetadataStoreTest {
             assertThat(store.readTable(SHARDS)).contains(Map.of("0", new Versioned<>(createRecord(4), 1)));
             assertThatThrownBy(() -> store.compareAndSet(SHARDS, "a/b", ABSENT, createRecord(1)))
                     .hasMessageContaining("key='a/b'");
+        }
+    }
+
+    @Test
+    void reportsEarlierWriteToWatchBeforeOutcomeOfLaterOne() {
+        try (var ensemble = new TestEnsemble(directory, 1, null).createQuorum()) {
+            BlockingMetadataStore store = ensemble.openStore();
+            var reportedVersion = new AtomicInteger(ABSENT);
+            store.loop()
+                    .execute(() ->
+                            store.store().watchTable(SHARDS, (key, record) -> reportedVersion.set(record.version())));
+            TestEnsemble.waitUntil(() -> store.readTable(SHARDS).isPresent(), "the store has a session");
+            var otherTable = new MetadataTable<>("other", ShardRecord.class);
+
+            for (int version = 0; version < 50; version++) {
+                int previousVersion = version - 1;
+                var versionAtOutcome = new CompletableFuture<Integer>();
+                store.loop().execute(() -> {
+                    store.store().compareAndSet(SHARDS, "0", previousVersion, createRecord(1), outcome -> {});
+                    store.store()
+                            .compareAndSet(
+                                    otherTable,
+                                    "0",
+                                    previousVersion,
+                                    createRecord(1),
+                                    outcome -> versionAtOutcome.complete(
+                                            outcome == Outcome.APPLIED ? reportedVersion.get() : Integer.MAX_VALUE));
+                });
+                assertThat(versionAtOutcome.join()).isGreaterThanOrEqualTo(version);
+            }
         }
     }
 

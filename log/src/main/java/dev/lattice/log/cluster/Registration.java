@@ -10,6 +10,7 @@ import dev.lattice.log.storage.NodeStorage;
 import dev.lattice.log.storage.Replica;
 import dev.lattice.log.storage.StorageFailures;
 import dev.lattice.log.witness.RollbackDetector;
+import dev.lattice.protocol.Feature;
 import dev.lattice.protocol.cluster.ClusterConfig;
 import dev.lattice.protocol.cluster.MetadataTable;
 import dev.lattice.protocol.cluster.NodeRecord;
@@ -32,7 +33,7 @@ import org.slf4j.LoggerFactory;
  *
  * <ol>
  *   <li>wait for the cluster to exist, and read the disk;
- *   <li>unless the disk is proven current, and no witness has seen a later write, mark every replica unverified, and fsync;
+ *   <li>unless the disk matches its shutdown record or its crash marker, and no witness has seen a later write, mark every replica unverified, and fsync;
  *   <li>raise the incarnation in the coordinators;
  *   <li>read every shard's epoch linearizably, and fsync it as the promised epoch.
  * </ol>
@@ -133,7 +134,9 @@ public final class Registration {
         if (identity != null && (diskAge == DiskAge.CURRENT || matchesMarker)) {
             trustedPosition = new CrashMarker.Position(identity.confirmedIncarnation(), contents.writeCounter());
         }
-        LOGGER.info("Starting nodeId={} with diskAge={}", environment.nodeId(), diskAge);
+        // A snapshot can roll the marker back too. That is harmless only if every owner publishes its partial commits.
+        boolean trustsMarker = matchesMarker && Feature.WITNESSED_COMMITS.isEnabledAt(config.featureLevel());
+        LOGGER.info("Starting nodeId={} with diskAge={}, trustsMarker={}", environment.nodeId(), diskAge, trustsMarker);
         var storage = new NodeStorage(context, contents, applier);
         for (Replica replica : storage.getReplicas()) {
             if (diskAge == DiskAge.OLD
@@ -143,7 +146,7 @@ public final class Registration {
                 replica.dropUnappliedEntries();
             } else if (diskAge == DiskAge.OLD) {
                 replica.markStale();
-            } else if (diskAge == DiskAge.UNKNOWN) {
+            } else if (diskAge == DiskAge.UNKNOWN && !trustsMarker) {
                 replica.markUnverified();
             }
         }

@@ -2,10 +2,13 @@ package dev.lattice.log.shard;
 
 import dev.lattice.log.NodeContext;
 import dev.lattice.log.storage.Replica;
+import dev.lattice.log.storage.ReplicaSummary;
 import dev.lattice.log.transport.PeerRequest;
 import dev.lattice.log.transport.PeerResponse;
 import dev.lattice.protocol.cluster.ShardRecord;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 
 /**
  * Acquires a shard that is claimable: a pre-vote, then a compare-and-set. The pre-vote applies the same test as
@@ -20,6 +23,10 @@ final class Claim {
     private final Replica replica;
     private final int shard;
     private final ReplicaAnswers votes = new ReplicaAnswers();
+
+    /** The voters that have granted, including the next replicas of a move. */
+    private final Set<String> supporterIds = new HashSet<>();
+
     private long nextAttemptNanos = NOT_SCHEDULED;
     private int attemptCount;
     private long firstAttemptNanos;
@@ -34,6 +41,7 @@ final class Claim {
 
     void reset() {
         votes.clear();
+        supporterIds.clear();
         nextAttemptNanos = NOT_SCHEDULED;
         attemptCount = 0;
     }
@@ -70,7 +78,7 @@ final class Claim {
         var preVote = new PeerRequest.PreVote(
                 services.directory().getVersionedRecord(shard),
                 replica.getTail().getLastIndex());
-        services.listPeers(getRecord().replicas()).forEach(peer -> peer.sendRequest(preVote));
+        services.listPeers(Quorum.listMembers(getRecord())).forEach(peer -> peer.sendRequest(preVote));
         claimIfSupported();
     }
 
@@ -78,11 +86,16 @@ final class Claim {
         if (attemptCount == 0 || vote.epoch() != getRecord().epoch()) {
             return;
         }
-        if (vote.granted()) {
-            votes.addAnswer(voterId, vote.summary());
+        // If the coordinators have lost a record, the shard may have moved away under it.
+        if (vote.granted() && !MoveAbort.hasSeenLaterRecord(vote.summary().state(), getRecord())) {
+            supporterIds.add(voterId);
+            if (getRecord().replicas().contains(voterId)) {
+                votes.addAnswer(voterId, vote.summary());
+            }
             claimIfSupported();
             return;
         }
+        supporterIds.remove(voterId);
         votes.removeAnswer(voterId);
         lastRefusalNanos = services.getNanos();
         // The voter would be the better owner, but may be unable to reach the coordinators.
@@ -95,24 +108,29 @@ final class Claim {
         if (!canClaim() || !services.isClaimable(shard, context.getNodeId())) {
             return;
         }
-        votes.addAnswer(context.getNodeId(), replica.createSummary());
+        votes.addAnswer(context.getNodeId(), ReplicaSummary.createAnswer(replica));
         ShardRecord record = getRecord();
-        long epoch = Math.max(record.epoch(), votes.getHighestPromisedEpoch()) + 1;
-        List<String> replicas = record.replicas();
-        if (votes.getHighestPromisedEpoch() > record.epoch()) {
-            // The coordinators have lost writes. A replica that has not promised the lost epochs may have moved away.
-            replicas = votes.listCurrentReplicas(record);
-            if (!Quorum.isMajority(record.replicas(), replicas::contains)) {
-                return;
-            }
-        }
         // A claim aborts any membership change, because every entry of a joint epoch is on a majority of the replicas.
-        var claimed = new ShardRecord(shard, epoch, context.getNodeId(), replicas, List.of(), record.recoveryEpoch());
-        if (!replicas.contains(context.getNodeId()) || !votes.isSufficient(claimed)) {
+        var claimed = new ShardRecord(
+                shard,
+                MoveAbort.getClaimEpoch(record),
+                context.getNodeId(),
+                record.replicas(),
+                List.of(),
+                record.recoveryEpoch());
+        if (MoveAbort.hasSeenLaterRecord(replica.getState(), record)
+                || mayMoveFinish(record)
+                || !votes.isSufficient(claimed, services.network().getWitness().getWitnessedCommit(claimed))) {
             return;
         }
         votes.clear();
+        MoveAbort.promiseAbort(record, context.getNodeId(), replica);
         services.directory().changeRecord(claimed);
+    }
+
+    private boolean mayMoveFinish(ShardRecord record) {
+        return Quorum.isMajority(
+                record.nextReplicas(), nodeId -> !context.isLocalNode(nodeId) && !supporterIds.contains(nodeId));
     }
 
     private boolean canClaim() {

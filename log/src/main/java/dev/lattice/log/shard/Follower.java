@@ -2,6 +2,7 @@ package dev.lattice.log.shard;
 
 import dev.lattice.log.storage.Replica;
 import dev.lattice.log.storage.ReplicaState;
+import dev.lattice.log.storage.ReplicaSummary;
 import dev.lattice.log.transport.InboundLink;
 import dev.lattice.log.transport.PeerRequest;
 import dev.lattice.log.transport.PeerResponse;
@@ -48,8 +49,14 @@ final class Follower {
         if (granted && preVote.lastIndex() == replica.getTail().getLastIndex()) {
             markCaughtUp();
         }
-        link.sendResponse(
-                new PeerResponse.Vote(shard, record.epoch(), granted, vacant && behind, replica.createSummary()));
+        var vote = new PeerResponse.Vote(
+                shard, record.epoch(), granted, vacant && behind, ReplicaSummary.createAnswer(replica));
+        if (granted && !record.nextReplicas().isEmpty() && record.replicas().contains(link.getNodeId())) {
+            MoveAbort.promiseAbort(record, services.context().getNodeId(), replica);
+            link.sendAfterSync(vote);
+        } else {
+            link.sendResponse(vote);
+        }
     }
 
     /**
@@ -67,7 +74,7 @@ final class Follower {
     void handleFence(InboundLink link, long epoch) {
         if (replica.promiseEpoch(epoch, link.getNodeId())) {
             link.sendAfterSync(new PeerResponse.FenceReply(
-                    shard, epoch, services.storage().isOverloaded(), replica.createSummary()));
+                    shard, epoch, services.storage().isOverloaded(), ReplicaSummary.createAnswer(replica)));
         } else {
             link.sendResponse(new PeerResponse.Superseded(shard, epoch));
         }

@@ -124,7 +124,8 @@ final class FollowerProgress extends Voter {
         verified = summary.state().isVerified();
         matchIndex = 0;
         sentRound = 0;
-        LogPosition shared = tail.containsPosition(summary.last()) ? summary.last() : summary.committed();
+        LogPosition shared =
+                tail.containsPrefix(summary.getPrefix(summary.last())) ? summary.last() : summary.committed();
         if (reply.overloaded()) {
             scheduleProbe(services.context().settings().getRetryDelayNanos());
         } else if (summary.state().needsCopy() || !tail.containsPosition(shared)) {

@@ -1,8 +1,10 @@
 package dev.lattice.log.shard;
 
 import dev.lattice.log.storage.EntryBatch;
+import dev.lattice.log.storage.LogPrefix;
 import dev.lattice.log.storage.LogTail;
 import dev.lattice.log.storage.Replica;
+import dev.lattice.log.storage.ReplicaSummary;
 import dev.lattice.log.transport.Peer;
 import dev.lattice.log.transport.PeerRequest;
 import dev.lattice.log.transport.PeerResponse;
@@ -28,8 +30,9 @@ final class Ownership {
     private final List<FollowerProgress> followers = new ArrayList<>();
     private final List<Voter> voters;
     private final List<Voter> nextVoters;
-    private final List<Voter> otherMembers;
+    private final List<Voter> members;
     private final PartialCommits partialCommits;
+    private final PartialCommits partialRounds;
     private final EpochConfirmations confirmations;
     private final long epochStartIndex;
     private final long startNanos;
@@ -52,11 +55,10 @@ final class Ownership {
         setLearners(List.of());
         this.voters = record.replicas().stream().map(this::getVoter).toList();
         this.nextVoters = record.nextReplicas().stream().map(this::getVoter).toList();
-        this.otherMembers = Quorum.listMembers(record).stream()
-                .map(this::getVoter)
-                .filter(voter -> voter != localVoter)
-                .toList();
-        this.partialCommits = new PartialCommits(services, this::confirmEpoch, this::advanceCommitIndex);
+        this.members = Quorum.listMembers(record).stream().map(this::getVoter).toList();
+        this.partialCommits =
+                new PartialCommits(services, shard, replica.getTail()::getPrefix, this::advanceCommitIndex);
+        this.partialRounds = new PartialCommits(services, shard, round -> LogPrefix.EMPTY, this::completeConfirmations);
         services.scheduler().markDirty(shard);
     }
 
@@ -70,7 +72,8 @@ final class Ownership {
 
     /** Returns whether entries cannot commit, because neither the last follower nor the coordinators answer. */
     boolean lacksWitness() {
-        return partialCommits.hasPublicationTimedOut() && getLowestValue(Voter::getAvailability) == 0;
+        return (partialCommits.hasPublicationTimedOut() || partialRounds.hasPublicationTimedOut())
+                && getLowestValue(Voter::getAvailability) == 0;
     }
 
     long getEntriesPerSecond() {
@@ -145,7 +148,7 @@ final class Ownership {
     /** Handles timeouts, and returns whether a later review is needed. */
     boolean review() {
         appendRate.sampleRate(services.getNanos(), replica.getTail().getLastIndex());
-        boolean pending = partialCommits.isPublishing();
+        boolean pending = partialCommits.isPublishing() || partialRounds.isPublishing();
         for (FollowerProgress follower : followers) {
             pending |= follower.review();
         }
@@ -164,6 +167,19 @@ final class Ownership {
         }
     }
 
+    /** Exits if a follower has entries of this epoch that the owner lacks. Its witnesses may have crashed before they published. */
+    private void checkForRollback(ReplicaSummary follower) {
+        LogTail tail = replica.getTail();
+        if (follower.last().epoch() == record.epoch()
+                && follower.last().index() >= tail.getBase().index()
+                && !tail.containsPrefix(follower.getPrefix(follower.last()))) {
+            throw services.network()
+                    .getWitness()
+                    .getDetector()
+                    .markDiskOld("it lacks its own entry at position=%s of shard=%d".formatted(follower.last(), shard));
+        }
+    }
+
     /** Handles a response that carries this epoch. */
     void handleResponse(Peer peer, PeerResponse response) {
         FollowerProgress follower = findFollower(peer);
@@ -177,6 +193,7 @@ final class Ownership {
             follower.handleConfirmReply(reply.round());
             completeConfirmations();
         } else if (response instanceof PeerResponse.FenceReply reply) {
+            checkForRollback(reply.summary());
             follower.handleFenceReply(reply);
         } else if (response instanceof PeerResponse.ProbeRequired) {
             follower.handleProbeRequired();
@@ -222,17 +239,22 @@ final class Ownership {
         services.listener().onServingStarted(shard, record.epoch(), unapplied.getUserEntries());
     }
 
-    /** Returns the lowest value among the other members. Called for every commit. */
+    /** Returns the lowest value among the members. Called for every commit. */
     private long getLowestValue(ToLongFunction<Voter> getValue) {
         long value = Long.MAX_VALUE;
-        for (int index = 0; index < otherMembers.size(); index++) {
-            value = Math.min(value, getValue.applyAsLong(otherMembers.get(index)));
+        for (int index = 0; index < members.size(); index++) {
+            value = Math.min(value, getValue.applyAsLong(members.get(index)));
         }
         return value;
     }
 
     private void completeConfirmations() {
-        confirmations.completeRounds(getQuorumValue(Voter::getCountedRound));
+        if (!confirmations.isEmpty()) {
+            confirmations.completeRounds(partialRounds.admitEntries(
+                    getQuorumValue(Voter::getCountedRound),
+                    getLowestValue(Voter::getCountedRound),
+                    getLowestValue(Voter::getAvailability) > 0));
+        }
     }
 
     private long getQuorumValue(ToLongFunction<Voter> getValue) {

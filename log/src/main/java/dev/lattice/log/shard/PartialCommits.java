@@ -1,41 +1,43 @@
 package dev.lattice.log.shard;
 
+import dev.lattice.log.storage.LogPrefix;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Consumer;
+import java.util.function.LongFunction;
 
 /**
- * Decides when entries that a quorum holds, but one follower lacks, may commit. Two quorums can share just one node, and
- * that node may resume from a snapshot. So the coordinators first store what this node has witnessed. A quorum then
- * confirms the epoch, which shows that no rollback preceded that write; a later one meets it in its first handshake.
+ * Decides when entries that a quorum holds, but one replica lacks, may commit. Two quorums can share just one node, and
+ * that node may return to a snapshot. So the coordinators first store the commit. A later takeover reads it, and the
+ * record of an earlier one ends this ownership before the write completes. Confirmation rounds follow the same rule.
  */
 final class PartialCommits {
     /** A follower that is less late than this costs no write to the coordinators. */
     private static final long FOLLOWER_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(25);
 
     private final ShardServices services;
-    private final Consumer<Consumer<Boolean>> confirmEpoch;
+    private final int shard;
+    private final LongFunction<LogPrefix> getPrefix;
     private final Runnable advanceCommitIndex;
     private long witnessedIndex;
     private long overdueIndex;
     private long publicationStartNanos;
     private boolean timerPending;
     private boolean publishing;
-    private boolean confirming;
 
-    PartialCommits(ShardServices services, Consumer<Consumer<Boolean>> confirmEpoch, Runnable advanceCommitIndex) {
+    PartialCommits(ShardServices services, int shard, LongFunction<LogPrefix> getPrefix, Runnable advanceCommitIndex) {
         this.services = services;
-        this.confirmEpoch = confirmEpoch;
+        this.shard = shard;
+        this.getPrefix = getPrefix;
         this.advanceCommitIndex = advanceCommitIndex;
     }
 
     /**
      * Returns the last index that may commit now, and starts what the rest through {@code quorumIndex} needs.
      *
-     * @param followerIndex the last index that every follower holds
+     * @param followerIndex the last index that every replica holds, the owner's included
      */
     long admitEntries(long quorumIndex, long followerIndex, boolean allFollowersAvailable) {
         long admittedIndex = Math.min(quorumIndex, Math.max(followerIndex, witnessedIndex));
-        if (admittedIndex == quorumIndex || publishing || confirming) {
+        if (admittedIndex == quorumIndex || publishing) {
             return admittedIndex;
         }
         if (!allFollowersAvailable || followerIndex < overdueIndex) {
@@ -65,16 +67,10 @@ final class PartialCommits {
     private void witnessEntries(long index) {
         publishing = true;
         publicationStartNanos = services.getNanos();
-        services.network().getWitness().publishObservations(() -> {
+        services.network().getWitness().publishCommit(shard, getPrefix.apply(index), () -> {
             publishing = false;
-            confirming = true;
-            confirmEpoch.accept(confirmed -> {
-                confirming = false;
-                if (confirmed) {
-                    witnessedIndex = index;
-                }
-                advanceCommitIndex.run();
-            });
+            witnessedIndex = index;
+            advanceCommitIndex.run();
         });
     }
 }

@@ -31,6 +31,9 @@ final class Reconfiguration {
     private final long startNanos;
     private long changeDueNanos = NOT_SCHEDULED;
 
+    /** The owner in the record that finishes the move, once its write was attempted. */
+    private String finalOwner = "";
+
     Reconfiguration(ShardServices services, Ownership ownership, ShardRecord record) {
         this.services = services;
         this.context = services.context();
@@ -103,8 +106,12 @@ final class Reconfiguration {
         String owner = nextReplicas.contains(context.getNodeId()) ? context.getNodeId() : chooseSuccessor(nextReplicas);
         ShardPlan plan = services.directory().getPlan(record.shard());
         boolean cancelled = plan != null && !differsFromReplicas(plan);
-        if (!cancelled && ownership.hasQuorum() && !owner.isEmpty()) {
-            changeRecord(owner, nextReplicas, List.of());
+        if (finalOwner.isEmpty() && !cancelled && ownership.hasQuorum()) {
+            finalOwner = owner;
+        }
+        // An attempt without an outcome may have taken effect, even if the coordinators have lost it since.
+        if (!finalOwner.isEmpty()) {
+            changeRecord(finalOwner, nextReplicas, List.of());
         } else if (cancelled || !context.isWithinLeaseTimeout(startNanos)) {
             changeRecord(context.getNodeId(), record.replicas(), List.of());
         }

@@ -1,6 +1,7 @@
 package dev.lattice.log.shard;
 
 import dev.lattice.log.storage.LogPosition;
+import dev.lattice.log.storage.LogPrefix;
 import dev.lattice.log.storage.Replica;
 import dev.lattice.log.storage.ReplicaSummary;
 import dev.lattice.log.storage.StoreFormat;
@@ -143,7 +144,7 @@ final class ReplicaRemoval {
     private void finishDeletion(long resetCount) {
         deleting = false;
         if (replica.getResetCount() == resetCount) {
-            replica.restoreLog(LogPosition.START);
+            replica.restoreLog(LogPrefix.EMPTY);
         }
     }
 

@@ -1,12 +1,14 @@
 package dev.lattice.log.shard;
 
 import dev.lattice.log.LogSettings;
+import dev.lattice.log.storage.LogPrefix;
 import dev.lattice.log.storage.Replica;
 import dev.lattice.log.storage.ReplicaSummary;
 import dev.lattice.log.transfer.TransferOutcome;
 import dev.lattice.log.transport.Peer;
 import dev.lattice.log.transport.PeerRequest;
 import dev.lattice.log.transport.PeerResponse;
+import dev.lattice.log.witness.Witness;
 import dev.lattice.protocol.cluster.ShardRecord;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -28,12 +30,13 @@ final class Takeover {
     private final long startNanos;
     private long nextFenceNanos;
     private boolean promiseSynced;
+    private boolean witnessesRead;
     private @Nullable Peer fetchSource;
 
     /** A replica with a damaged store from which a fetch has failed. It then counts like an empty disk. */
     private String unreadableNodeId = "";
 
-    private boolean cancelled;
+    private boolean finished;
 
     Takeover(ShardServices services, Replica replica, Runnable onLogAdopted) {
         this.services = services;
@@ -47,6 +50,7 @@ final class Takeover {
     void start() {
         services.transfers().cancelTransfer(record.shard());
         sendFences();
+        readWitnesses();
         services.storage().getGroupCommit().runAfterSync(() -> {
             promiseSynced = true;
             adoptLogIfSufficient();
@@ -54,7 +58,7 @@ final class Takeover {
     }
 
     void cancel() {
-        cancelled = true;
+        finished = true;
         services.transfers().cancelTransfer(record.shard());
     }
 
@@ -92,6 +96,27 @@ final class Takeover {
         adoptLogIfSufficient();
     }
 
+    /** The read follows the change of the record, after which no earlier owner commits without a replica. */
+    private void readWitnesses() {
+        Witness witness = services.network().getWitness();
+        witness.refreshObservations(() -> {
+            if (finished) {
+                return;
+            }
+            if (witness.hasRefreshFailed()) {
+                services.context().scheduleRetry(this::readWitnesses);
+            } else {
+                witnessesRead = true;
+                adoptLogIfSufficient();
+            }
+        });
+    }
+
+    private void finishTakeover() {
+        finished = true;
+        onLogAdopted.run();
+    }
+
     private void sendFences() {
         nextFenceNanos = services.getNanos() + services.context().settings().getRetryDelayNanos();
         for (Peer peer : services.listPeers(Quorum.listMembers(record))) {
@@ -102,33 +127,38 @@ final class Takeover {
     }
 
     private void adoptLogIfSufficient() {
-        if (cancelled || !promiseSynced || fetchSource != null) {
+        if (finished || !promiseSynced || fetchSource != null) {
             return;
         }
-        answers.addAnswer(services.context().getNodeId(), replica.createSummary());
+        answers.addAnswer(services.context().getNodeId(), ReplicaSummary.createAnswer(replica));
         boolean forced = record.permitsForcedTakeover() && answers.hasAnswers(Quorum.listMembers(record));
-        if (!forced && !answers.isSufficient(record)) {
+        LogPrefix witnessedCommit = services.network().getWitness().getWitnessedCommit(record);
+        boolean sufficient = (witnessesRead || !answers.needsWitnessedCommit(record))
+                && answers.isSufficient(record, witnessedCommit);
+        if (!forced && !sufficient) {
             return;
         }
-        ReplicaAnswers.HighestLog highest = answers.findHighestLog();
+        ReplicaAnswers.HighestLog highest =
+                sufficient ? answers.selectLog(record, witnessedCommit) : answers.findHighestLog();
         if (isAdopted(highest)) {
-            onLogAdopted.run();
+            finishTakeover();
             return;
         }
         fetchSource = services.network().getPeer(highest.nodeId());
         boolean sourceDamaged = answers.needsCopy(highest.nodeId());
-        services.transfers().startLogFetch(replica, highest.nodeId(), highest.last(), outcome -> {
-            if (isAdopted(highest)) {
-                onLogAdopted.run();
-                return;
-            }
-            restart();
-            if (sourceDamaged && !forced) {
-                unreadableNodeId = highest.nodeId();
-            } else if (outcome == TransferOutcome.COPY_REQUIRED || outcome == TransferOutcome.DIVERGED) {
-                handOverShard(highest.nodeId());
-            }
-        });
+        services.transfers()
+                .startLogFetch(replica, highest.nodeId(), highest.prefix().position(), outcome -> {
+                    if (isAdopted(highest)) {
+                        finishTakeover();
+                        return;
+                    }
+                    restart();
+                    if (sourceDamaged && !forced) {
+                        unreadableNodeId = highest.nodeId();
+                    } else if (outcome == TransferOutcome.COPY_REQUIRED || outcome == TransferOutcome.DIVERGED) {
+                        handOverShard(highest.nodeId());
+                    }
+                });
     }
 
     /** A copy would keep the shard waiting, and this node would win the next claim again, so the source takes over. */
@@ -143,7 +173,8 @@ final class Takeover {
     }
 
     private boolean isAdopted(ReplicaAnswers.HighestLog highest) {
-        return replica.getTail().getLastPosition().equals(highest.last());
+        return replica.getTail().getLastPosition().equals(highest.prefix().position())
+                && replica.getTail().containsPrefix(highest.prefix());
     }
 
     private void restart() {

@@ -87,8 +87,9 @@ final class BackgroundApplier {
         }
         int shard = replica.getShard();
         boolean isDamageTolerated = replica.isDamageTolerated();
+        LogPrefix prefix = replica.getTail().getPrefix(entries.getLastIndex());
         storeWriter.submitTask(
-                store -> writeEntries(store, shard, entries, isDamageTolerated),
+                store -> writeEntries(store, shard, entries, prefix, isDamageTolerated),
                 retainedBytes -> {
                     retention.addBatch(shard, entries.getLastIndex(), retainedBytes);
                     if (replica.getResetCount() == resetCount) {
@@ -113,7 +114,8 @@ final class BackgroundApplier {
     }
 
     /** Runs on the apply thread, and returns the bytes retained for catch-up. */
-    private int writeEntries(KeyValueStore store, int shard, EntryBatch entries, boolean isDamageTolerated) {
+    private int writeEntries(
+            KeyValueStore store, int shard, EntryBatch entries, LogPrefix prefix, boolean isDamageTolerated) {
         var batch = new WriteBatch();
         int retainedBytes = StoreFormat.putRetainedEntries(batch, shard, entries);
         LogPosition storedPosition = StoreFormat.readAppliedPosition(store, shard);
@@ -133,7 +135,7 @@ final class BackgroundApplier {
                 }
                 StorePurger.recordDeletedRanges(batch, shard, entries.getLastIndex());
             }
-            StoreFormat.putAppliedPosition(batch, shard, entries.getLastPosition());
+            StoreFormat.putAppliedPrefix(batch, shard, prefix);
             store.write(batch, false);
         }
         return retainedBytes;

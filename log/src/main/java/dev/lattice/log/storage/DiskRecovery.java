@@ -20,6 +20,7 @@ public final class DiskRecovery implements JournalFormat.Visitor {
         final LogTail journalTail = new LogTail();
         ReplicaState state = ReplicaState.ABSENT;
         LogPosition appliedPosition = LogPosition.START;
+        int appliedChecksum = LogPrefix.UNKNOWN_CHECKSUM;
 
         @Nullable
         CopyCursor copyCursor;
@@ -104,7 +105,9 @@ public final class DiskRecovery implements JournalFormat.Visitor {
     private static ShardReplay readStoredState(KeyValueReader store, int shard) {
         var replay = new ShardReplay();
         try {
-            replay.appliedPosition = StoreFormat.readAppliedPosition(store, shard);
+            LogPrefix applied = StoreFormat.readAppliedPrefix(store, shard);
+            replay.appliedPosition = applied.position();
+            replay.appliedChecksum = applied.checksum();
             replay.copyCursor = StoreFormat.readCopyCursor(store, shard);
         } catch (StorageException exception) {
             if (!exception.isCorruption()) {
@@ -124,6 +127,7 @@ public final class DiskRecovery implements JournalFormat.Visitor {
             health = health.recordLoss(tail.getLastPosition());
             tail.resetTo(replay.appliedPosition);
         }
+        tail.setBaseChecksum(replay.appliedChecksum);
         if (replay.storeDamaged) {
             health = health.markDamaged();
         }

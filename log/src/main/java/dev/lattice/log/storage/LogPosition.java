@@ -4,7 +4,7 @@ import dev.lattice.protocol.codec.ByteReader;
 import dev.lattice.protocol.codec.ByteWriter;
 import dev.lattice.protocol.codec.Encodable;
 
-/** Identifies an entry. Two logs that contain the same position are identical up to it. */
+/** Identifies an entry. Two logs that contain the same position are identical up to it, unless a {@link LogPrefix} differs. */
 public record LogPosition(long epoch, long index) implements Encodable {
     /** The position of an empty log. */
     public static final LogPosition START = new LogPosition(0, 0);

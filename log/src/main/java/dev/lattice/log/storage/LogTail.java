@@ -2,7 +2,10 @@ package dev.lattice.log.storage;
 
 import dev.lattice.log.LogEntry;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.stream.LongStream;
+import java.util.zip.CRC32C;
 
 /** The entries of one shard that follow a base position, in memory. Only this package changes it. */
 public final class LogTail {
@@ -12,6 +15,10 @@ public final class LogTail {
     private final List<LogEntry> entries = new ArrayList<>();
     private LogPosition base = LogPosition.START;
     private long sizeBytes;
+    private final CRC32C payloadChecksum = new CRC32C();
+
+    /** The {@link LogPrefix#checksum} at the base, and then at each entry. */
+    private int[] checksums = {LogPrefix.UNKNOWN_CHECKSUM};
 
     // Every append starts at the end of the tail; this copy spares it a cache miss on the last entry.
     private LogPosition last = LogPosition.START;
@@ -41,6 +48,25 @@ public final class LogTail {
                 && getEpoch(position.index()) == position.epoch();
     }
 
+    /** Returns the prefix through {@code index}, which lies between the base and the last index. */
+    public LogPrefix getPrefix(long index) {
+        return new LogPrefix(getPosition(index), getChecksum(index));
+    }
+
+    /** Returns whether {@code prefix} ends at the base or at one of the entries, and is not known to differ. */
+    public boolean containsPrefix(LogPrefix prefix) {
+        return containsPosition(prefix.position())
+                && !prefix.differsFrom(getChecksum(prefix.position().index()));
+    }
+
+    /** Returns the checksums of the last epoch's entries from {@code firstIndex}, which may be that of the base. */
+    public List<Integer> listChecksums(long firstIndex) {
+        return LongStream.rangeClosed(firstIndex, getLastIndex())
+                .filter(index -> getEpoch(index) == last.epoch())
+                .mapToObj(this::getChecksum)
+                .toList();
+    }
+
     public long getSizeBytes() {
         return sizeBytes;
     }
@@ -55,6 +81,14 @@ public final class LogTail {
             batchBytes += getEntryBytes(entry);
         }
         return new EntryBatch(getPosition(afterIndex), batchEntries);
+    }
+
+    /** Returns whether the tail has {@code entry}, whose index follows the base. */
+    boolean containsEntry(LogEntry entry) {
+        return entry.index() <= getLastIndex()
+                && getEpoch(entry.index()) == entry.epoch()
+                && Arrays.equals(
+                        entries.get(countEntriesThrough(entry.index()) - 1).payload(), entry.payload());
     }
 
     long getEpoch(long index) {
@@ -79,10 +113,17 @@ public final class LogTail {
             sizeBytes += getEntryBytes(entry);
         }
         last = batch.getLastPosition();
+        computeChecksums(batch.previous().index());
+    }
+
+    void setBaseChecksum(int checksum) {
+        checksums[0] = checksum;
+        computeChecksums(base.index());
     }
 
     void discardThrough(long index) {
         LogPosition newBase = getPosition(index);
+        checksums = Arrays.copyOfRange(checksums, countEntriesThrough(index), entries.size() + 1);
         removeEntries(0, countEntriesThrough(index));
         base = newBase;
     }
@@ -91,6 +132,34 @@ public final class LogTail {
         removeEntries(0, entries.size());
         base = newBase;
         last = newBase;
+        checksums = new int[] {LogPrefix.UNKNOWN_CHECKSUM};
+    }
+
+    private int getChecksum(long index) {
+        return checksums[countEntriesThrough(index)];
+    }
+
+    /** Stored data depends on this function. Each epoch starts a new chain, which ends any unknown checksum. */
+    private void computeChecksums(long afterIndex) {
+        if (checksums.length <= entries.size()) {
+            checksums = Arrays.copyOf(checksums, 2 * entries.size());
+        }
+        int checksum = getChecksum(afterIndex);
+        long epoch = getEpoch(afterIndex);
+        for (int offset = countEntriesThrough(afterIndex); offset < entries.size(); offset++) {
+            LogEntry entry = entries.get(offset);
+            if (entry.epoch() != epoch) {
+                epoch = entry.epoch();
+                checksum = 1;
+            }
+            if (checksum != LogPrefix.UNKNOWN_CHECKSUM) {
+                payloadChecksum.reset();
+                payloadChecksum.update(entry.payload());
+                checksum = Integer.rotateLeft(checksum * 0x9E3779B1, 15) + (int) payloadChecksum.getValue();
+                checksum = checksum == LogPrefix.UNKNOWN_CHECKSUM ? 1 : checksum;
+            }
+            checksums[offset + 1] = checksum;
+        }
     }
 
     private void removeEntries(int startOffset, int endOffset) {

@@ -125,7 +125,7 @@ public final class Replica {
     /** Drops the entries that the store does not reflect, and with them every claim to be complete. */
     public void dropUnappliedEntries() {
         markStale();
-        resetLog(tail.getBase());
+        resetLog(tail.getPrefix(tail.getBase().index()));
     }
 
     /** Appends an entry of this node's own epoch and returns its index. */
@@ -143,7 +143,7 @@ public final class Replica {
             return committed ? MergeResult.DIVERGED : MergeResult.UNMATCHED;
         }
         for (LogEntry entry : batch.entries()) {
-            if (entry.index() > tail.getLastIndex() || tail.getEpoch(entry.index()) != entry.epoch()) {
+            if (!tail.containsEntry(entry)) {
                 break;
             }
             matchIndex++;
@@ -199,13 +199,13 @@ public final class Replica {
     public void discardLog() {
         requireCopy();
         setHealth(health.discardLog(tail.getLastPosition()));
-        resetLog(LogPosition.START);
+        resetLog(LogPrefix.EMPTY);
     }
 
-    /** Returns the replica to service, once the store durably holds the shard's state at {@code appliedPosition}. */
-    public void restoreLog(LogPosition appliedPosition) {
+    /** Returns the replica to service, once the store durably holds the shard's state at {@code applied}. */
+    public void restoreLog(LogPrefix applied) {
         setHealth(health.restoreLog());
-        resetLog(appliedPosition);
+        resetLog(applied);
     }
 
     void discardAppliedEntries(long appliedIndex) {
@@ -225,9 +225,11 @@ public final class Replica {
         lastIndexAtCheckpoint = lastIndex;
     }
 
-    private void resetLog(LogPosition base) {
+    private void resetLog(LogPrefix prefix) {
+        LogPosition base = prefix.position();
         commitIndex = base.index();
         tail.resetTo(base);
+        tail.setBaseChecksum(prefix.checksum());
         overwriteEntries(new EntryBatch(base, List.of()));
     }
 

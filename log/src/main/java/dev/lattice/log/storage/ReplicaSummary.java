@@ -3,12 +3,47 @@ package dev.lattice.log.storage;
 import dev.lattice.protocol.codec.ByteReader;
 import dev.lattice.protocol.codec.ByteWriter;
 import dev.lattice.protocol.codec.Encodable;
+import java.util.List;
 
-/** What a replica reports in a pre-vote or in answer to a fence. */
-public record ReplicaSummary(ReplicaState state, LogPosition committed, LogPosition last) implements Encodable {
+/**
+ * What a replica reports in a pre-vote or in answer to a fence.
+ *
+ * @param checksums the {@link LogPrefix#checksum} at consecutive indexes of the last epoch, through {@code last}; empty if unknown
+ */
+public record ReplicaSummary(ReplicaState state, LogPosition committed, LogPosition last, List<Integer> checksums)
+        implements Encodable {
+    public ReplicaSummary(ReplicaState state, LogPosition committed, LogPosition last) {
+        this(state, committed, last, List.of());
+    }
+
+    /** Returns the summary of {@code replica} with its checksums from the commit index on. */
+    public static ReplicaSummary createAnswer(Replica replica) {
+        ReplicaSummary summary = replica.createSummary();
+        return new ReplicaSummary(
+                summary.state,
+                summary.committed,
+                summary.last,
+                replica.getTail().listChecksums(replica.getCommitIndex()));
+    }
+
     public static ReplicaSummary readFrom(ByteReader reader) {
         return new ReplicaSummary(
-                ReplicaState.readFrom(reader), LogPosition.readFrom(reader), LogPosition.readFrom(reader));
+                ReplicaState.readFrom(reader),
+                LogPosition.readFrom(reader),
+                LogPosition.readFrom(reader),
+                reader.hasRemaining() ? reader.readList(ByteReader::readInt32) : List.of());
+    }
+
+    /** Returns the log's prefix through {@code position}, with its checksum if this summary has it. */
+    public LogPrefix getPrefix(LogPosition position) {
+        long offset = checksums.size() - 1L - (last.index() - position.index());
+        boolean isKnown = position.epoch() == last.epoch() && offset >= 0 && offset < checksums.size();
+        return new LogPrefix(position, isKnown ? checksums.get((int) offset) : LogPrefix.UNKNOWN_CHECKSUM);
+    }
+
+    /** Returns whether the log is known to have other entries at the positions of {@code prefix}. */
+    public boolean contradictsPrefix(LogPrefix prefix) {
+        return prefix.differsFrom(getPrefix(prefix.position()).checksum());
     }
 
     /**
@@ -34,5 +69,6 @@ public record ReplicaSummary(ReplicaState state, LogPosition committed, LogPosit
         state.writeTo(writer);
         committed.writeTo(writer);
         last.writeTo(writer);
+        writer.writeList(checksums, ByteWriter::writeInt32);
     }
 }

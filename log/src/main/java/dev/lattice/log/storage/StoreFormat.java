@@ -44,12 +44,16 @@ public final class StoreFormat {
     }
 
     public static LogPosition readAppliedPosition(KeyValueReader store, int shard) {
-        byte[] value = store.get(createKey(POSITION_TAG, shard));
-        return value == null ? LogPosition.START : decodeValue(value, LogPosition::readFrom);
+        return readAppliedPrefix(store, shard).position();
     }
 
-    public static void putAppliedPosition(WriteBatch batch, int shard, LogPosition position) {
-        batch.put(createKey(POSITION_TAG, shard), encodeValue(position));
+    public static LogPrefix readAppliedPrefix(KeyValueReader store, int shard) {
+        byte[] value = store.get(createKey(POSITION_TAG, shard));
+        return value == null ? LogPrefix.EMPTY : decodeValue(value, LogPrefix::readFrom);
+    }
+
+    public static void putAppliedPrefix(WriteBatch batch, int shard, LogPrefix prefix) {
+        batch.put(createKey(POSITION_TAG, shard), encodeValue(prefix));
     }
 
     /** Returns applied entries that directly follow {@code afterIndex}, or null if they are no longer retained. */

@@ -56,7 +56,7 @@ final class CopySnapshot {
             return remainingBytes[0] > 0;
         });
         return new TransferResponse.Chunk(
-                id, StoreFormat.readAppliedPosition(snapshot, shard), items, remainingBytes[0] > 0);
+                id, StoreFormat.readAppliedPrefix(snapshot, shard), items, remainingBytes[0] > 0);
     }
 
     /** Like {@link #readChunk}, but ends the page at damage instead of failing. */
@@ -79,7 +79,7 @@ final class CopySnapshot {
                 skipped.endKey(),
                 new TransferResponse.Chunk(
                         id,
-                        StoreFormat.readAppliedPosition(snapshot, shard),
+                        StoreFormat.readAppliedPrefix(snapshot, shard),
                         items,
                         Arrays.equals(skipped.endKey(), endKey)));
     }

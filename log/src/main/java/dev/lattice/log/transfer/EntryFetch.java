@@ -37,7 +37,10 @@ final class EntryFetch extends Transfer {
     private void requestPage(long fetchedIndex) {
         long afterIndex = Math.max(fetchedIndex, replica.getCommitIndex());
         var request = new TransferRequest.ReadEntries(
-                replica.getShard(), afterIndex, replica.getTail().getLastPosition(), target);
+                replica.getShard(),
+                afterIndex,
+                replica.getTail().getPrefix(replica.getTail().getLastIndex()),
+                target);
         client.sendRequest(sourceId, request, guardHandler(this::handleResponse));
     }
 

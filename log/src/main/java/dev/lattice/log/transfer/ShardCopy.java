@@ -2,7 +2,7 @@ package dev.lattice.log.transfer;
 
 import dev.lattice.log.EntryApplier;
 import dev.lattice.log.storage.CopyCursor;
-import dev.lattice.log.storage.LogPosition;
+import dev.lattice.log.storage.LogPrefix;
 import dev.lattice.log.storage.NodeStorage;
 import dev.lattice.log.storage.Replica;
 import dev.lattice.log.storage.StoreFormat;
@@ -74,7 +74,7 @@ final class ShardCopy extends Transfer {
             writeChunk(sourceId, chunk, batch);
             return;
         }
-        if (isAlreadyReplicated(chunk.position())) {
+        if (isAlreadyReplicated(chunk.getPrefix())) {
             // This replica may be the only other one with these entries. The next probe continues from the position.
             replica.advanceCommitIndex(chunk.position().index());
             finish(TransferOutcome.FAILED);
@@ -86,11 +86,11 @@ final class ShardCopy extends Transfer {
         storage.getGroupCommit().runAfterSync(guardTask(() -> writeChunk(sourceId, chunk, batch)));
     }
 
-    /** Returns whether the replica has every entry through {@code position}, perhaps without knowing that they are committed. */
-    private boolean isAlreadyReplicated(LogPosition position) {
+    /** Returns whether the replica has every entry of {@code prefix}, perhaps without knowing that they are committed. */
+    private boolean isAlreadyReplicated(LogPrefix prefix) {
         return !replica.getState().needsCopy()
-                && (position.index() <= replica.getCommitIndex()
-                        || replica.getTail().containsPosition(position));
+                && (prefix.position().index() <= replica.getCommitIndex()
+                        || replica.getTail().containsPrefix(prefix));
     }
 
     private void skipChunk(String sourceId, TransferResponse.Chunk chunk) {
@@ -120,9 +120,9 @@ final class ShardCopy extends Transfer {
         Runnable onWritten;
         if (chunk.last()) {
             StoreFormat.deleteCopyCursor(batch, replica.getShard());
-            StoreFormat.putAppliedPosition(batch, replica.getShard(), chunk.position());
+            StoreFormat.putAppliedPrefix(batch, replica.getShard(), chunk.getPrefix());
             onWritten = () -> {
-                replica.restoreLog(chunk.position());
+                replica.restoreLog(chunk.getPrefix());
                 finish(TransferOutcome.COMPLETED);
             };
         } else {

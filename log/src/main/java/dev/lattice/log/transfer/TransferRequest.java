@@ -1,6 +1,7 @@
 package dev.lattice.log.transfer;
 
 import dev.lattice.log.storage.LogPosition;
+import dev.lattice.log.storage.LogPrefix;
 import dev.lattice.log.transport.ShardMessage;
 import dev.lattice.protocol.codec.ByteReader;
 import dev.lattice.protocol.codec.ByteWriter;
@@ -14,12 +15,7 @@ public sealed interface TransferRequest extends TypedMessage {
         int type = reader.readByte();
         ByteReader fields = reader.readDelimited();
         return switch (type) {
-            case ReadEntries.TYPE ->
-                new ReadEntries(
-                        fields.readVarint32(),
-                        fields.readVarint(),
-                        LogPosition.readFrom(fields),
-                        LogPosition.readFrom(fields));
+            case ReadEntries.TYPE -> ReadEntries.readFields(fields);
             case ReadChunk.TYPE -> new ReadChunk(fields.readVarint32(), fields.readVarint(), fields.readBytes());
             case ReadRange.TYPE ->
                 new ReadRange(fields.readVarint32(), fields.readVarint(), fields.readBytes(), fields.readBytes());
@@ -29,10 +25,10 @@ public sealed interface TransferRequest extends TypedMessage {
 
     /**
      * Reads committed entries or, unless {@code target} is {@link LogPosition#START}, the log that ends at {@code target}.
-     * The page starts after the sender's {@code last} position if the source has that in memory, else after {@code
+     * The page starts after the sender's {@code last} prefix if the source has that in memory, else after {@code
      * afterIndex}.
      */
-    record ReadEntries(int shard, long afterIndex, LogPosition last, LogPosition target)
+    record ReadEntries(int shard, long afterIndex, LogPrefix last, LogPosition target)
             implements TransferRequest, ShardMessage {
         static final int TYPE = 1;
 
@@ -44,8 +40,17 @@ public sealed interface TransferRequest extends TypedMessage {
         @Override
         public void writeFields(ByteWriter writer) {
             writer.writeVarint(shard).writeVarint(afterIndex);
-            last.writeTo(writer);
+            last.position().writeTo(writer);
             target.writeTo(writer);
+            writer.writeInt32(last.checksum());
+        }
+
+        private static ReadEntries readFields(ByteReader fields) {
+            int shard = fields.readVarint32();
+            long afterIndex = fields.readVarint();
+            LogPosition last = LogPosition.readFrom(fields);
+            LogPosition target = LogPosition.readFrom(fields);
+            return new ReadEntries(shard, afterIndex, new LogPrefix(last, LogPrefix.readChecksum(fields)), target);
         }
     }
 

@@ -2,6 +2,7 @@ package dev.lattice.log.transfer;
 
 import dev.lattice.log.storage.EntryBatch;
 import dev.lattice.log.storage.LogPosition;
+import dev.lattice.log.storage.LogPrefix;
 import dev.lattice.protocol.codec.ByteReader;
 import dev.lattice.protocol.codec.ByteWriter;
 import dev.lattice.protocol.codec.TypedMessage;
@@ -55,16 +56,21 @@ public sealed interface TransferResponse extends TypedMessage {
     }
 
     /** A part of the state at {@code position}. It is the first part unless {@code snapshotId} is the requested one. */
-    record Chunk(long snapshotId, LogPosition position, List<KeyValue> items, boolean last)
+    record Chunk(long snapshotId, LogPosition position, List<KeyValue> items, boolean last, int checksum)
             implements TransferResponse {
         static final int TYPE = 3;
+
+        Chunk(long snapshotId, LogPrefix prefix, List<KeyValue> items, boolean last) {
+            this(snapshotId, prefix.position(), items, last, prefix.checksum());
+        }
 
         static Chunk readFields(ByteReader fields) {
             return new Chunk(
                     fields.readVarint(),
                     LogPosition.readFrom(fields),
                     fields.readList(item -> new KeyValue(item.readBytes(), item.readBytes())),
-                    fields.readBoolean());
+                    fields.readBoolean(),
+                    LogPrefix.readChecksum(fields));
         }
 
         @Override
@@ -79,7 +85,12 @@ public sealed interface TransferResponse extends TypedMessage {
             writer.writeList(
                             items,
                             (target, item) -> target.writeBytes(item.key()).writeBytes(item.value()))
-                    .writeBoolean(last);
+                    .writeBoolean(last)
+                    .writeInt32(checksum);
+        }
+
+        LogPrefix getPrefix() {
+            return new LogPrefix(position, checksum);
         }
     }
 

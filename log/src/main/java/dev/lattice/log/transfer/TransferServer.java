@@ -82,8 +82,8 @@ public final class TransferServer {
         int maxBytes = context.settings().batchBytes();
         boolean hasTarget = !request.target().equals(LogPosition.START);
         long lastIndex = hasTarget ? request.target().index() : commitIndex;
-        long afterIndex = tail.containsPosition(request.last())
-                ? Math.min(request.last().index(), lastIndex)
+        long afterIndex = tail.containsPrefix(request.last())
+                ? Math.min(request.last().position().index(), lastIndex)
                 : request.afterIndex();
         // A log that no longer contains the target has changed since it was reported, and must not be adopted.
         if ((hasTarget && !tail.containsPosition(request.target())) || afterIndex > lastIndex) {

@@ -62,7 +62,8 @@ public final class RollbackDetector {
         }
     }
 
-    private RestartRequiredException markDiskOld(String evidence) {
+    /** Returns the exception that ends this process. */
+    public RestartRequiredException markDiskOld(String evidence) {
         context.environment().crashMarker().writePosition(incarnation, ROLLED_BACK);
         return new RestartRequiredException(
                 "nodeId=%s at incarnation=%d was rolled back: %s; the next start catches up with its peers"

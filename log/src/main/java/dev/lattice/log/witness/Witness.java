@@ -3,7 +3,9 @@ package dev.lattice.log.witness;
 import dev.lattice.log.LogCounter;
 import dev.lattice.log.NodeContext;
 import dev.lattice.log.storage.GroupCommit;
+import dev.lattice.log.storage.LogPrefix;
 import dev.lattice.protocol.cluster.MetadataTable;
+import dev.lattice.protocol.cluster.ShardRecord;
 import dev.lattice.protocol.cluster.WitnessRecord;
 import dev.lattice.protocol.cluster.WitnessRecord.Observation;
 import dev.lattice.protocol.cluster.WitnessRecord.Report;
@@ -24,7 +26,7 @@ import java.util.concurrent.TimeUnit;
  *
  * <ul>
  *   <li>Each frame with entries or acknowledgements carries a {@link Report}.
- *   <li>A node publishes its observations to the coordinators before it commits without a replica, and when it loses a link.
+ *   <li>A node publishes its observations to the coordinators when it loses a link, and with each commit that a replica lacks.
  *   <li>A new link carries no request until its opener has read the coordinators or heard from all its peers, and each end has told the other what
  *       was observed of it.
  * </ul>
@@ -40,6 +42,8 @@ public final class Witness {
     /** By observed node, then by witness. */
     private final Map<String, Map<String, Observation>> observations = new TreeMap<>();
 
+    private final WitnessedCommits ownCommits = new WitnessedCommits();
+    private final WitnessedCommits storedCommits = new WitnessedCommits();
     private final Set<String> linkedNodeIds = new HashSet<>();
     private final List<Runnable> publicationCallbacks = new ArrayList<>();
     private Runnable lateRefreshListener = () -> {};
@@ -99,10 +103,13 @@ public final class Witness {
     public void learnRecords(Map<String, Versioned<WitnessRecord>> records) {
         records.forEach((witnessId, record) -> {
             learnObservations(record.value().observations());
+            storedCommits.addCommits(record.value().commits());
             if (context.isLocalNode(witnessId)) {
+                ownCommits.addCommits(record.value().commits());
                 recordVersion = Math.max(recordVersion, record.version());
             }
         });
+        ownCommits.removeCommitsBefore(storedCommits);
     }
 
     /**
@@ -115,8 +122,15 @@ public final class Witness {
         startDueRefresh();
     }
 
-    /** Runs {@code callback} once the coordinators have stored the present positions of this node and its peers. */
-    public void publishObservations(Runnable callback) {
+    /** Returns the highest published commit of {@code record}'s generation, as of the latest read of the coordinators. */
+    public LogPrefix getWitnessedCommit(ShardRecord record) {
+        LogPrefix commit = storedCommits.getCommit(record.shard());
+        return commit.position().epoch() < record.recoveryEpoch() ? LogPrefix.EMPTY : commit;
+    }
+
+    /** Runs {@code callback} once the coordinators have stored {@code prefix}, and the positions of this node and its peers. */
+    public void publishCommit(int shard, LogPrefix prefix, Runnable callback) {
+        ownCommits.addCommit(shard, prefix);
         publicationCallbacks.add(callback);
         unpublished = true;
         requestPublication();
@@ -222,10 +236,12 @@ public final class Witness {
         int callbackCount = publicationCallbacks.size();
         context.incrementCounter(LogCounter.WITNESS_PUBLICATIONS, 1);
         String nodeId = context.getNodeId();
-        var record = new WitnessRecord(observations.values().stream()
-                .map(observationsByWitness -> observationsByWitness.get(nodeId))
-                .filter(Objects::nonNull)
-                .toList());
+        var record = new WitnessRecord(
+                observations.values().stream()
+                        .map(observationsByWitness -> observationsByWitness.get(nodeId))
+                        .filter(Objects::nonNull)
+                        .toList(),
+                ownCommits.encodeCommits());
         int version = recordVersion;
         context.environment()
                 .metadata()

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.lattice.log.EntryApplier;
 import dev.lattice.log.storage.LogPosition;
+import dev.lattice.log.storage.LogPrefix;
 import dev.lattice.log.storage.StoreFormat;
 import dev.lattice.protocol.codec.ByteWriter;
 import dev.lattice.runtime.storage.KeyValueReader;
@@ -122,7 +123,7 @@ class StoreSalvageTest {
             var earlierBatch = new WriteBatch();
             var batch = new WriteBatch();
             for (int shard = 0; shard < SHARD_COUNT; shard++) {
-                StoreFormat.putAppliedPosition(batch, shard, new LogPosition(1, 7));
+                StoreFormat.putAppliedPrefix(batch, shard, new LogPrefix(new LogPosition(1, 7), 1));
                 for (int index = 0; index < KEY_COUNT; index++) {
                     earlierBatch.put(createKey(shard, index), new byte[] {1});
                     batch.put(createKey(shard, index), createValue(shard, index));

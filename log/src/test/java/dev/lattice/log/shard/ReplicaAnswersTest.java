@@ -3,6 +3,7 @@ package dev.lattice.log.shard;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lattice.log.storage.LogPosition;
+import dev.lattice.log.storage.LogPrefix;
 import dev.lattice.log.storage.ReplicaState;
 import dev.lattice.log.storage.ReplicaSummary;
 import dev.lattice.log.storage.Verification;
@@ -20,11 +21,11 @@ class ReplicaAnswersTest {
         var answers = new ReplicaAnswers();
         answers.addAnswer("lagging", createVerifiedSummary(new LogPosition(1, 5), LogPosition.START));
         answers.addAnswer("copying", createVerifiedSummary(LogPosition.START, ACKNOWLEDGED));
-        assertThat(answers.isSufficient(RECORD)).isFalse();
+        assertThat(answers.isSufficient(RECORD, LogPrefix.EMPTY)).isFalse();
 
         answers.removeAnswer("lagging");
         answers.addAnswer("current", createVerifiedSummary(ACKNOWLEDGED, LogPosition.START));
-        assertThat(answers.isSufficient(RECORD)).isTrue();
+        assertThat(answers.isSufficient(RECORD, LogPrefix.EMPTY)).isTrue();
     }
 
     private static ReplicaSummary createVerifiedSummary(LogPosition last, LogPosition discarded) {

@@ -23,7 +23,7 @@ class DecoderFuzzTest {
     private static final EntryBatch BATCH = new EntryBatch(
             POSITION, List.of(new LogEntry(3, 201, new byte[] {1, 2}), new LogEntry(4, 202, new byte[0])));
     private static final ReplicaState STATE = new ReplicaState(4, "node", Verification.VERIFIED, false, POSITION);
-    private static final ReplicaSummary SUMMARY = new ReplicaSummary(STATE, POSITION, POSITION);
+    private static final ReplicaSummary SUMMARY = new ReplicaSummary(STATE, POSITION, POSITION, List.of(5));
     private static final Versioned<ShardRecord> RECORD =
             new Versioned<>(new ShardRecord(1, 4, "a", List.of("a", "b"), List.of("c"), 2), 9);
 
@@ -48,12 +48,13 @@ class DecoderFuzzTest {
     void transferMessagesThrowOnlyMalformedDataException() {
         fuzzMessages(
                 TransferRequest::readFrom,
-                new TransferRequest.ReadEntries(1, 200, POSITION, POSITION),
+                new TransferRequest.ReadEntries(1, 200, new LogPrefix(POSITION, 5), POSITION),
                 new TransferRequest.ReadChunk(1, 7, new byte[] {1}));
         fuzzMessages(
                 TransferResponse::readFrom,
                 new TransferResponse.Entries(BATCH, 202, 200),
-                new TransferResponse.Chunk(7, POSITION, List.of(new KeyValue(new byte[] {1}, new byte[] {2})), true));
+                new TransferResponse.Chunk(
+                        7, POSITION, List.of(new KeyValue(new byte[] {1}, new byte[] {2})), true, 5));
     }
 
     @Test

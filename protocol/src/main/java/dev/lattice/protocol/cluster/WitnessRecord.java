@@ -1,9 +1,19 @@
 package dev.lattice.protocol.cluster;
 
 import java.util.List;
+import java.util.Objects;
 
-/** What one sequencer has seen of the journals of its peers, and of its own. Written only by that sequencer. */
-public record WitnessRecord(List<Observation> observations) {
+/**
+ * What one sequencer has seen of the journals of its peers, and of its own. Written only by that sequencer.
+ *
+ * @param commits in Base64: the shard, position and checksum of its latest commits that one replica lacked
+ */
+public record WitnessRecord(List<Observation> observations, String commits) {
+    /** A release below feature level 4 stores no commits. */
+    public WitnessRecord {
+        commits = Objects.requireNonNullElse(commits, "");
+    }
+
     /** The latest report that {@code witnessId} has received from {@code nodeId}. */
     public record Observation(String witnessId, String nodeId, Report report) {}
 

@@ -53,8 +53,12 @@ final class ConflictCheck {
         return !latestMarks.isEmpty();
     }
 
+    int countPendingChecks() {
+        return checks.size() - completedSeqs.size();
+    }
+
     boolean hasPendingCheck() {
-        return completedSeqs.size() < checks.size();
+        return countPendingChecks() > 0;
     }
 
     /** Returns the number of conflicts that the logged originals have. */

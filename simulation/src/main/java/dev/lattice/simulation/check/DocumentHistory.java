@@ -194,7 +194,11 @@ public final class DocumentHistory {
 
     /** Returns whether a committed original awaits its check. */
     public boolean hasPendingCheck() {
-        return !deleted && conflicts.hasPendingCheck();
+        return countPendingChecks() > 0;
+    }
+
+    public int countPendingChecks() {
+        return deleted ? 0 : conflicts.countPendingChecks();
     }
 
     /** Checks the logged marks against the logged originals, and returns how many conflicts those have. */

@@ -60,6 +60,10 @@ public final class Editor {
         return gatewayNames.isEmpty() || gatewayNames.contains(getGatewayName());
     }
 
+    public int countReturnDelayDoublings() {
+        return session.countReturnDelayDoublings();
+    }
+
     public String getName() {
         return process.getHost();
     }

@@ -15,12 +15,21 @@ import dev.lattice.simulation.check.DocumentHistory;
 import dev.lattice.simulation.check.EditId;
 import dev.lattice.simulation.check.EditIntent;
 import java.net.URI;
+import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** One {@link DocumentClient}, whose every event is checked against the document's history. */
 final class EditorSession implements DocumentListener {
     private record PendingEdit(long clientSeq, long startNanos) {}
+
+    /** The moves away from one gateway that was still connected, counting one in {@link #DEPARTURE_INTERVAL}. */
+    private record Departures(int count, long lastNanos) {}
+
+    private static final Duration DEPARTURE_INTERVAL = Duration.ofSeconds(30);
 
     final DocumentClient client;
     final FullCopy copy = new FullCopy();
@@ -31,6 +40,8 @@ final class EditorSession implements DocumentListener {
     private final List<URI> gatewayUrls;
     private final long openNanos;
     private final ArrayDeque<PendingEdit> pendingEdits = new ArrayDeque<>();
+    private final Map<URI, Departures> departuresByGateway = new HashMap<>();
+    private @Nullable URI currentUrl;
     private long appliedSeq;
     private int caret;
     private boolean sentInvalidEdit;
@@ -62,6 +73,14 @@ final class EditorSession implements DocumentListener {
 
     boolean knowsGateway(URI url) {
         return gatewayUrls.contains(url);
+    }
+
+    /** Returns how often the protocol may have doubled this client's return delay, since each move may be a lost comparison. */
+    int countReturnDelayDoublings() {
+        return departuresByGateway.values().stream()
+                .mapToInt(departures -> departures.count() - 1)
+                .max()
+                .orElse(0);
     }
 
     /** Returns the index after the last edit. */
@@ -133,11 +152,22 @@ final class EditorSession implements DocumentListener {
     @Override
     public void onCurrent() {
         context.traceEvent(user + " is current on " + client.getGatewayUrl());
+        if (currentUrl != null && !currentUrl.equals(client.getGatewayUrl())) {
+            long nowNanos = context.getNanoTime();
+            departuresByGateway.merge(
+                    currentUrl,
+                    new Departures(1, nowNanos),
+                    (known, unused) -> nowNanos - known.lastNanos() < DEPARTURE_INTERVAL.toNanos()
+                            ? known
+                            : new Departures(known.count() + 1, nowNanos));
+        }
+        currentUrl = client.getGatewayUrl();
     }
 
     @Override
     public void onConnectionFailure(String cause) {
         context.countPath("client.connection-failure");
+        currentUrl = client.getGatewayUrl();
         context.traceEvent(user + " lost a connection: " + cause);
     }
 
