@@ -10,10 +10,14 @@ import java.util.function.Consumer;
  * until the rest is in the source's memory. Committed entries are valid under every epoch, so catch-up needs none.
  */
 final class EntryFetch extends Transfer {
+    private static final int MAX_UNSYNCED_PAGES = 2;
+
     private final NodeStorage storage;
     private final TransferClient client;
     private final String sourceId;
     private final LogPosition target;
+    private int unsyncedPageCount;
+    private long fetchedIndex;
 
     EntryFetch(
             NodeStorage storage,
@@ -31,10 +35,10 @@ final class EntryFetch extends Transfer {
 
     @Override
     void start() {
-        requestPage(0);
+        requestPage();
     }
 
-    private void requestPage(long fetchedIndex) {
+    private void requestPage() {
         long afterIndex = Math.max(fetchedIndex, replica.getCommitIndex());
         var request = new TransferRequest.ReadEntries(
                 replica.getShard(),
@@ -60,13 +64,20 @@ final class EntryFetch extends Transfer {
     }
 
     private void continueAfter(TransferResponse.Entries page) {
-        long fetchedIndex = page.batch().getLastIndex();
+        fetchedIndex = page.batch().getLastIndex();
         replica.advanceCommitIndex(Math.min(page.commitIndex(), fetchedIndex));
         if (fetchedIndex >= Math.max(target.index(), page.appliedIndex())) {
             finish(TransferOutcome.COMPLETED);
         } else {
-            // Waiting for the disk keeps one page per transfer in the open group commit.
-            storage.getGroupCommit().runAfterSync(guardTask(() -> requestPage(fetchedIndex)));
+            // The next request overlaps this page's sync, or a catch-up could hardly gain on a busy owner.
+            if (++unsyncedPageCount < MAX_UNSYNCED_PAGES) {
+                requestPage();
+            }
+            storage.getGroupCommit().runAfterSync(guardTask(() -> {
+                if (unsyncedPageCount-- == MAX_UNSYNCED_PAGES) {
+                    requestPage();
+                }
+            }));
         }
     }
 }
