@@ -8,4 +8,4 @@ The same tester found that markup which a source also writes as plain text was p
 **Three smaller finds,** each with a test that failed first:
 - Ctrl+Shift+V of the editor's own copy stored `1^(st)`. An ordinal suffix after a digit now has no notation, in the text export too. Other notation stays, because `10⁶` became `106` without it.
 - A separate word that a page shifts by 3 px became a superscript. An offset now counts only with a font size, or directly after other text.
-- Descendant selectors were ignored. The browser now matches each rule's selector.
+- Descendant selectors were ignored. The browser now matches each rule's selector. A model tester then showed that `!important` and `@media screen` must count too, or visible text is dropped.

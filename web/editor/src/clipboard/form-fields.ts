@@ -1,10 +1,11 @@
 // The HTML that a browser copies has the initial values of form fields. Chromium's plain text has the displayed ones,
 // each on lines of its own. Firefox's has none.
 
-const FIELD_SELECTOR = "select, textarea, input:not([type=checkbox], [type=radio])";
+const FIELD_SELECTOR =
+  "select, textarea, input:is(:not([type]), [type=text], [type=number], [type=email], [type=tel], [type=url], [type=search])";
 
 /**
- * Replaces the fields in `body` by their values in `plainText`. Changes nothing unless all other text is equal in both.
+ * Gives the fields in `body` their values in `plainText`, if all other text is equal in both and the field of each is certain.
  *
  * @param isIgnored whether the plain text lacks an element
  */
@@ -13,13 +14,35 @@ export function replaceFormFields(
   plainText: string,
   isIgnored: (element: Element) => boolean,
 ): void {
-  if (body.querySelector(FIELD_SELECTOR) === null) return;
+  // Other controls add text of their own, such as "No file chosen".
+  const hasOtherControl = body.querySelector(
+    `input:not(${FIELD_SELECTOR}, [type=checkbox], [type=radio], [type=hidden])`,
+  );
+  if (hasOtherControl || !body.querySelector(FIELD_SELECTOR)) return;
   const { fieldGroups, texts } = splitAtFields(body, isIgnored);
   const values = findValues(plainText.split(/\r?\n/), texts);
-  if (values === null || values.every((value) => value === "")) return;
-  fieldGroups.forEach((fields, groupIndex) =>
-    fields.forEach((field, index) => field.replaceWith(index === 0 ? values[groupIndex]! : "")),
-  );
+  if (values === null || values.every((lines) => lines.length === 0)) return;
+  fieldGroups.forEach((fields, groupIndex) => {
+    const lines = values[groupIndex]!;
+    if (fields.length === 1) setFieldLines(fields[0]!, lines);
+    else if (
+      fields.length === lines.length &&
+      !fields.some((field) => field.matches("textarea, [multiple], select[size]"))
+    ) {
+      fields.forEach((field, index) => setFieldLines(field, [lines[index]!]));
+    }
+  });
+}
+
+function setFieldLines(field: Element, lines: readonly string[]): void {
+  // The plain text of an empty field is its placeholder, and that of a list box is all its options.
+  const isPlaceholder =
+    lines.length > 0 && compactText(lines.join("")) === compactText(field.getAttribute("placeholder") ?? "");
+  if (isPlaceholder || field.matches("select:is([multiple], [size])")) return;
+  const replacement = field.ownerDocument.createElement("textarea");
+  replacement.setAttribute("style", field.getAttribute("style") ?? "");
+  replacement.append(...lines.flatMap((line) => [field.ownerDocument.createElement("br"), line]).slice(1));
+  field.replaceWith(replacement);
 }
 
 /** The plain text also has the case that a style gives it. */
@@ -43,11 +66,11 @@ function splitAtFields(body: HTMLElement, isIgnored: (element: Element) => boole
 }
 
 /** Returns what `lines` has between `texts`, each of which is whole lines, or null if it lacks one. */
-function findValues(lines: readonly string[], texts: readonly string[]): string[] | null {
+function findValues(lines: readonly string[], texts: readonly string[]): string[][] | null {
   const lineIndexesByOffset = new Map([[0, 0]]);
   let compact = "";
   lines.forEach((line, index) => lineIndexesByOffset.set((compact += compactText(line)).length, index + 1));
-  const values: string[] = [];
+  const values: string[][] = [];
   let previousEnd = 0;
   for (const [index, text] of texts.entries()) {
     const minStart = index === texts.length - 1 ? Math.max(previousEnd, compact.length - text.length) : previousEnd;
@@ -56,7 +79,11 @@ function findValues(lines: readonly string[], texts: readonly string[]): string[
       start = compact.indexOf(text, start + 1);
     }
     if (start < 0 || (index === 0 && start > 0)) return null;
-    values.push(lines.slice(lineIndexesByOffset.get(previousEnd), lineIndexesByOffset.get(start)).join(" ").trim());
+    values.push(
+      lines
+        .slice(lineIndexesByOffset.get(previousEnd), lineIndexesByOffset.get(start))
+        .filter((line) => line.trim() !== ""),
+    );
     previousEnd = start + text.length;
   }
   return values.slice(1);

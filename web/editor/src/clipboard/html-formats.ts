@@ -24,6 +24,8 @@ const TAG_ATTRIBUTES = new Map<string, Attributes>([
 ]);
 const MIN_BOLD_WEIGHT = 600;
 const MIN_SCRIPT_RAISE_POINTS = 2;
+/** A smaller offset of a separate word of full size only aligns it. */
+const MIN_WORD_RAISE_POINTS = 3;
 /** About the width of a space. */
 const MIN_GAP_POINTS = 3;
 const POINTS_PER_INDENT = 36;
@@ -58,16 +60,11 @@ function readRaisePoints(element: Element, style: Style): number {
   const wordRaise = readPoints(style, "mso-text-raise");
   // The offset of a box is only layout.
   if (!element.matches("span, font, a, small") || (style.get("display") ?? "inline") !== "inline") return wordRaise;
-  // So is that of a separate word of full size.
-  if (
-    !style.has("font-size") &&
-    element.localName !== "small" &&
-    /\s$/.test(element.previousSibling?.textContent ?? "")
-  ) {
-    return wordRaise;
-  }
   const offset = style.get("position") === "relative" ? -readPoints(style, "top") || readPoints(style, "bottom") : 0;
-  return wordRaise || offset + readPoints(style, "vertical-align");
+  const raise = offset + readPoints(style, "vertical-align");
+  const isSeparateWord =
+    !style.has("font-size") && element.localName !== "small" && /\s$/.test(element.previousSibling?.textContent ?? "");
+  return wordRaise || (isSeparateWord && Math.abs(raise) < MIN_WORD_RAISE_POINTS ? 0 : raise);
 }
 
 /** Returns whether an inline element with `style` is displayed apart from the text on its `side`. */

@@ -9,6 +9,9 @@ interface Rule {
 
 /** The rules that underline links and tracked insertions, which is not a format that the author chose. */
 const AUTOMATIC_UNDERLINE_SELECTOR = /(^|[\s>])(a|ins)([.:[]\S*)?$|\.mso(ins|hyperlink)/i;
+const SCREEN_MEDIA_RULE = /^@media\s+(\w+\s*,\s*)*(only\s+)?(screen|all)\s*(,|$)/i;
+/** Exceeds that of any selector. */
+const IMPORTANT_SPECIFICITY = 1e6;
 /** Relative units assume a font of 12 points. */
 const POINTS_PER_UNIT = new Map([
   ["pt", 1],
@@ -42,30 +45,37 @@ function parseDeclarations(declarations: string): [name: string, value: string][
   );
 }
 
-/** Returns the rules that are outside any at-rule, one per selector, by ascending precedence. */
+/** Returns the rules that apply on every screen, by ascending precedence. */
 function parseStyleSheets(source: Document): Rule[] {
   const rules: Rule[] = [];
   const text = [...source.querySelectorAll("style")].map((sheet) => sheet.textContent).join("\n");
   const tokens = text.replace(/\/\*.*?(\*\/|$)|<!--|-->/gs, "").split(/([{}])/);
-  let depth = 0;
+  const preludes: string[] = [];
   tokens.forEach((token, index) => {
-    if (token === "}") depth = Math.max(0, depth - 1);
-    if (token !== "{" || depth++ > 0 || tokens[index + 2] !== "}") return;
-    const declarations = parseDeclarations(tokens[index + 1]!);
-    for (const part of tokens[index - 1]!.split(";")
-      .at(-1)!
-      .split(/,(?![^(]*\))/)) {
-      const selector = part.trim();
-      if (!CSS.supports(`selector(${selector})`)) continue;
-      const isAutomatic = (value: string) => value.includes("underline") && AUTOMATIC_UNDERLINE_SELECTOR.test(selector);
-      rules.push({
-        selector,
-        specificity: computeSpecificity(selector),
-        declarations: declarations.filter(([, value]) => !isAutomatic(value)),
-      });
+    if (token === "}") preludes.pop();
+    if (token !== "{") return;
+    const prelude = tokens[index - 1]!.split(";").at(-1)!.trim();
+    if (tokens[index + 2] === "}" && preludes.every((outer) => SCREEN_MEDIA_RULE.test(outer))) {
+      for (const selector of prelude.split(/,(?![^([]*[)\]])/))
+        rules.push(...createRules(selector.trim(), tokens[index + 1]!));
     }
+    preludes.push(prelude);
   });
   return rules.sort((first, second) => first.specificity - second.specificity);
+}
+
+/** Returns one rule for the normal declarations in `body`, and one for the important ones, if it has any. */
+function createRules(selector: string, body: string): Rule[] {
+  if (!CSS.supports(`selector(${selector})`)) return [];
+  const isAutomatic = (value: string) => value.includes("underline") && AUTOMATIC_UNDERLINE_SELECTOR.test(selector);
+  const importantPart = body.split(";").filter((declaration) => /!important/i.test(declaration));
+  return [body, importantPart.join(";")]
+    .map((text, index) => ({
+      selector,
+      specificity: computeSpecificity(selector) + index * IMPORTANT_SPECIFICITY,
+      declarations: parseDeclarations(text).filter(([, value]) => !isAutomatic(value)),
+    }))
+    .filter(({ declarations }) => declarations.length > 0);
 }
 
 /** Weighs IDs above classes, attributes and pseudo-classes, and those above tags. */

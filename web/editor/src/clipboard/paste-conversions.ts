@@ -94,7 +94,7 @@ const CONVERSIONS: readonly PasteConversion[] = [
     matches: (element) => element.localName === "math",
   },
   {
-    message: "Browsers copy the initial values of form fields, so check them.",
+    message: "Browsers may copy the initial values of form fields, so check them.",
     dropsContent: false,
     matches: (element) => element.matches("select, textarea, input:not([type=hidden], [type=password])"),
   },

@@ -14,7 +14,7 @@ test("a link whose # is percent-encoded opens its document", async ({ scenario }
   await scenario.createDocument("Pay 100.\n");
   const page = await (await scenario.createProfile()).newPage();
 
-  await page.goto(scenario.formatUrl().replace("#", "%23"));
+  await page.goto(decodeURIComponent(scenario.formatUrl()).replace("#", "%23"));
 
   expect(await page.locator(".lattice-document").textContent()).toBe("Pay 100.");
 });

@@ -156,6 +156,31 @@ test("changed, cleared and adjacent fields are pasted as displayed", async ({ sc
   await scenario.expectConvergence(editor, expected.insert(" days\nnot in full or in full\n"));
 });
 
+test("fields keep their cells, and a placeholder is not a value", async ({ scenario }) => {
+  const { editor } = await scenario.start("\n");
+
+  await pasteFromPage(
+    editor,
+    "<p id=first>Penalty <input placeholder=900> USD</p><table><tr><td><input value=Bolts><td><input value=10>" +
+      "<tr><td><input><td><input value=200></table><p id=last>End</p>",
+  );
+
+  await scenario.expectConvergence(editor, "Penalty USD\nBolts\t10\n\t200\nEnd\n");
+  expect(await editor.page.getByRole("alert").textContent()).toContain("form fields");
+});
+
+test("text that a style sheet hides and then shows again is pasted", async ({ scenario }) => {
+  const { editor } = await scenario.start("\n");
+
+  await editor.paste({
+    "text/html":
+      "<style>.a{display:inline!important} span.a,p .b{display:none} @media screen{p .b{display:inline}}</style>" +
+      "<p>Do <span class=a>not</span> pay <span class=b>late</span></p>",
+  });
+
+  await scenario.expectConvergence(editor, "Do not pay late\n");
+});
+
 test("a drop capital or a padded highlight splits no word or number", async ({ scenario }) => {
   const { editor } = await scenario.start("\n");
 

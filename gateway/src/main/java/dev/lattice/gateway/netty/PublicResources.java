@@ -61,7 +61,7 @@ final class PublicResources {
     private static ApiResponse redirectToFragment(String fragment) {
         try {
             return ApiResponse.createText(302, "")
-                    .withHeader("Location", new URI(null, null, "./", fragment).toASCIIString());
+                    .withHeader("Location", new URI(null, null, "/", fragment).toASCIIString());
         } catch (URISyntaxException exception) {
             throw new RefusalException(ErrorCode.NOT_FOUND, "The path is not a valid editor link");
         }
