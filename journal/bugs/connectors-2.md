@@ -17,6 +17,9 @@ With a write in `beforeunload` too, and a tab that closes as a user's does, 15 o
 
 **Failed attempt.** Recovery at first preferred the item in `localStorage`. A second model tester showed that Chromium commits its removal late, so that after a crash it replaced a newer record. An item is now also discarded if the record that it followed has been deleted.
 
+**Failed attempt.** A browser test once saved only `I` of `Indemnity`. By the code, the first key's item can precede its tab's lock, so another tab could recover it and then remove the later revision.
+A claim now leaves a record whose lock is requested, and a write removes only the item that it has seen. Unit tests show both; the race was not reproduced in a browser.
+
 **Test.** `web/editor/test/cluster/unloading.test.ts`, in both browsers, which closes the tab without `beforeunload`, and the SDK's `indexed-db-store.test.ts`. An endless transaction in another tab makes the loss of the last keys deterministic.
 
-**Cost.** One synchronous write for each keystroke. A record of over a million characters is written only at `close()`, `beforeunload` and `pagehide`, and one beyond the quota depends on IndexedDB.
+**Cost.** One synchronous write for each keystroke. At 900,000 pending characters a key took 34 ms instead of 13 on a loaded machine, so a record of over 250,000 is written only at `close()`, `beforeunload` and `pagehide`, and one beyond the quota depends on IndexedDB.

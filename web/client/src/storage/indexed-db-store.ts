@@ -43,7 +43,7 @@ export class IndexedDbStore implements EditStore {
         const storedEdits = await database.get(OBJECT_STORE, key);
         const unloadRecord = new UnloadRecord(this.#formatName(key));
         const edits = unloadRecord.readLatestEdits(storedEdits);
-        if (edits === undefined) release();
+        if (edits === undefined || (storedEdits === undefined && (await this.#hasLockRequest(key)))) release();
         else records.push({ lock: this.#createLock(key, unloadRecord, Promise.resolve(release)), edits });
       } catch (error) {
         release();
@@ -68,6 +68,12 @@ export class IndexedDbStore implements EditStore {
   #listUnloadKeys(...keyPrefix: string[]): RecordKey[] {
     const names = listUnloadRecordNames(`${this.#formatName(keyPrefix).slice(0, -1)},`);
     return names.map((name) => (JSON.parse(name) as string[]).slice(1) as RecordKey);
+  }
+
+  /** A tab writes its first key to localStorage before its lock is granted. */
+  async #hasLockRequest(key: RecordKey): Promise<boolean> {
+    const { pending = [] } = await navigator.locks.query();
+    return pending.some(({ name }) => name === this.#formatName(key));
   }
 
   /** Resolves with the function that releases the lock, or with null if it is not available. */

@@ -9,7 +9,7 @@ import type { EditStore, RecordLock, StoredEdits } from "./edit-store.js";
 import type { StoreMonitor } from "./store-monitor.js";
 
 /** Writing a larger record synchronously would delay each keystroke, so that waits until the page unloads. */
-const MAX_SYNC_RECORD_LENGTH = 1 << 20;
+const MAX_SYNC_RECORD_LENGTH = 250_000;
 /** The approximate JSON length of a component without its text, and of a byte. */
 const OP_LENGTH = 32;
 const BYTE_LENGTH = 4;

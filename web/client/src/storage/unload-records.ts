@@ -54,7 +54,13 @@ export class UnloadRecord {
   async supersedeEdits(writeLaterState: () => Promise<void>): Promise<void> {
     const value = this.#value;
     await writeLaterState();
-    if (value !== null && value === this.#value) this.#removeItem();
+    const currentValue = getStorage()?.getItem(this.#name) ?? null;
+    if (currentValue === null) return;
+    if (currentValue === value) this.#removeItem();
+    else if (currentValue !== this.#value) {
+      // The record's own tab wrote this item, and the recovery did not see it. The next one must take it.
+      this.writeEdits({ ...(JSON.parse(currentValue) as UnloadItem), followsStoredRecord: false });
+    }
   }
 
   #removeItem(): void {

@@ -3,12 +3,15 @@ import { setImmediate as yieldToEventLoop } from "node:timers/promises";
 import { beforeEach, expect, it, onTestFinished, vi } from "vitest";
 import type { StoredEdits } from "../../src/storage/edit-store.js";
 import { IndexedDbStore } from "../../src/storage/indexed-db-store.js";
+import { UnloadRecord } from "../../src/storage/unload-records.js";
 import { advanceTime, FakeCluster, insertAt } from "../support/fake-cluster.js";
 
 // Node.js 20 has no Web Locks. The editor's browser tests use the real ones.
 const heldLockNames = new Set<string>();
+const pendingLocks: { name: string }[] = [];
 vi.stubGlobal("navigator", {
   locks: {
+    query: () => Promise.resolve({ pending: pendingLocks }),
     async request(name: string, _: LockOptions, callback: (lock: object | null) => Promise<void>) {
       if (heldLockNames.has(name)) return callback(null);
       heldLockNames.add(name);
@@ -112,3 +115,23 @@ it.for([true, false])(
     expect(await store.hasRecords("deal")).toBe(!precedesDeletion);
   },
 );
+
+it("leaves the item of a tab that still waits for its lock", async () => {
+  const name = JSON.stringify(["waiting", "alice", "deal", "record"]);
+  new UnloadRecord(name).writeEdits(EDITS);
+  pendingLocks.push({ name });
+  expect(await new IndexedDbStore("waiting").claimAbandonedRecords("alice", "deal")).toEqual([]);
+});
+
+it("keeps an item that becomes visible during the recovery of its earlier revision", async () => {
+  const item = new UnloadRecord(JSON.stringify(["late", "alice", "deal", "record"]));
+  const store = new IndexedDbStore("late");
+  item.writeEdits({ ...EDITS, revision: 1 });
+  const [claim] = await store.claimAbandonedRecords("alice", "deal");
+  item.writeEdits({ ...EDITS, revision: 2, followsStoredRecord: true });
+  await claim!.lock.write(null);
+  claim!.lock.release();
+  await yieldToEventLoop();
+
+  expect(await store.claimAbandonedRecords("alice", "deal")).toMatchObject([{ edits: { revision: 2 } }]);
+});
