@@ -204,18 +204,16 @@ test("an undo whose text another user has deleted and restored leaves older typi
   await expectText(scenario, [alice, bob], "One. Keep.\nTwo. Remove.\nEnd!\n");
 });
 
-test("two sentences are no conflict if one is late and the other is still being typed", async ({ scenario }) => {
-  const { alice, bob, aliceLink } = await openWindows(scenario, "Pay the Buyer.\nEnd\n");
-  await goOffline(alice, aliceLink);
-  await typeAfter(alice, "Buyer.", " Taxes are extra.");
-  await typeAfter(bob, "Buyer.", " Notices go");
-  await expectText(scenario, [bob], "Pay the Buyer. Notices go\nEnd\n");
-  aliceLink.restore();
-  await expectText(scenario, [alice, bob], "Pay the Buyer. Notices go Taxes are extra.\nEnd\n");
+test("two sentences that are typed at one index over slow links are no conflict", async ({ scenario }) => {
+  const { alice, bob } = await openWindows(scenario, "Pay the Buyer.\nEnd\n", 2400);
+  const sentences = [" Taxes and duties are extra in every country.", " All notices under this agreement go by post."];
+  for (const editor of [alice, bob]) await editor.select("Pay the Buyer.".length);
 
-  await bob.type(" by post.");
+  await Promise.all([alice, bob].map(({ page }, index) => page.keyboard.type(sentences[index]!, { delay: 140 })));
 
-  await expectText(scenario, [alice, bob], "Pay the Buyer. Notices go by post. Taxes are extra.\nEnd\n");
+  for (const editor of [alice, bob]) await editor.waitForStatus("Saved");
+  const expected = [sentences, sentences.toReversed()].map((order) => `Pay the Buyer.${order.join("")}\nEnd\n`);
+  expect(expected).toContain(await scenario.readText());
   await expectNoConflict(scenario);
 });
 

@@ -151,21 +151,18 @@ test("words appended to the last line are marked if they land in a concurrently 
   for (const editor of [alice, bob]) await expectConflict(editor, [expect.stringContaining("Term and costs")]);
 });
 
-test.fails(
-  "an HTTP edit's line format stays with its text after a concurrent split, or is marked",
-  async ({ scenario }) => {
-    const { editor } = await scenario.start("Fees\n");
-    await runAction(editor, { selection: [4], keys: ["Enter"], text: "Pay" });
-    await scenario.expectConvergence(editor, "Fees\nPay\n");
-    const [client, path] = [scenario.createClient("bob"), `/v1/documents/${scenario.documentId}`];
+test("an HTTP edit's line format is marked if a concurrent split takes it to another line", async ({ scenario }) => {
+  const { editor } = await scenario.start("Fees\n");
+  await runAction(editor, { selection: [4], keys: ["Enter"], text: "Pay" });
+  await scenario.expectConvergence(editor, "Fees\nPay\n");
 
-    const body = { clientId: "script", clientSeq: 1, baseSeq: 1, delta: new Delta().retain(4).retain(1, HEADING) };
-    await client.requestJson(`${path}/edits`, { method: "POST", body });
+  const body = { clientId: "script", clientSeq: 1, baseSeq: 1, delta: new Delta().retain(4).retain(1, HEADING) };
+  await scenario
+    .createClient("bob")
+    .requestJson(`/v1/documents/${scenario.documentId}/edits`, { method: "POST", body });
 
-    const { conflicts } = await client.requestJson<{ conflicts: unknown[] }>(`${path}/conflicts`);
-    if (conflicts.length === 0) expect(await scenario.readContents()).toEqual(createLines(["Fees", HEADING], ["Pay"]));
-  },
-);
+  await expectConflict(editor, ["Fees"]);
+});
 
 test("undoing Enter returns the caret to where it was pressed", async ({ scenario }) => {
   const { editor } = await scenario.start("one\ntwo\nthree\n");

@@ -6,9 +6,9 @@ import type { Scenario } from "./scenario.js";
 export const ROUND_TRIP_MILLIS = 150;
 
 /** Opens `content` for alice and bob, each over a delayed link. */
-export async function openWindows(scenario: Scenario, content: string) {
+export async function openWindows(scenario: Scenario, content: string, roundTripMillis = ROUND_TRIP_MILLIS) {
   await scenario.createDocument(content);
-  const [aliceLink, bobLink] = [0, 1].map(() => new FaultyNetwork({ roundTripMillis: ROUND_TRIP_MILLIS }));
+  const [aliceLink, bobLink] = [0, 1].map(() => new FaultyNetwork({ roundTripMillis }));
   const [alice, bob] = await Promise.all([
     scenario.openWindow({ network: aliceLink }),
     scenario.openWindow({ user: "bob", network: bobLink }),

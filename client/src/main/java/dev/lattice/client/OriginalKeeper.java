@@ -3,6 +3,7 @@ package dev.lattice.client;
 import dev.lattice.ot.Delta;
 import dev.lattice.protocol.Limits;
 import dev.lattice.protocol.Original;
+import dev.lattice.protocol.Originals;
 import dev.lattice.protocol.codec.OutlineCodec;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -26,6 +27,7 @@ final class OriginalKeeper {
     private final LongSupplier clock;
     private @Nullable KeptOriginal kept;
     private long openedNanos;
+    private long checkRequestedNanos = Long.MIN_VALUE;
     private boolean isEnabled;
 
     OriginalKeeper(LongSupplier clock) {
@@ -39,6 +41,15 @@ final class OriginalKeeper {
 
     boolean isEnabled() {
         return isEnabled;
+    }
+
+    boolean hasOriginal() {
+        return kept != null;
+    }
+
+    /** Makes every pending edit late. */
+    void requestCheck() {
+        checkRequestedNanos = clock.getAsLong();
     }
 
     /** Copies {@code edits}, which apply to version {@code seq}, and marks them as covered, if an original is due. */
@@ -67,14 +78,17 @@ final class OriginalKeeper {
     byte @Nullable [] takeLateOriginal() {
         KeptOriginal original = kept;
         if (original == null
-                || (original.madeNanos() >= openedNanos && clock.getAsLong() - original.madeNanos() <= LATE_NANOS)) {
+                || (original.madeNanos() >= openedNanos
+                        && original.madeNanos() > checkRequestedNanos
+                        && clock.getAsLong() - original.madeNanos() <= LATE_NANOS)) {
             return null;
         }
         kept = null;
         byte[] encoded = encodeOriginal(original, UnaryOperator.identity());
-        return encoded.length > MAX_FORMATTED_BYTES
-                ? encodeOriginal(original, OutlineCodec::removeFormatChanges)
-                : encoded;
+        if (encoded.length > MAX_FORMATTED_BYTES) {
+            return encodeOriginal(original, OutlineCodec::removeFormatChanges);
+        }
+        return Originals.appendLineFormatRequest(encoded);
     }
 
     private static byte[] encodeOriginal(KeptOriginal original, UnaryOperator<Delta> convertDelta) {

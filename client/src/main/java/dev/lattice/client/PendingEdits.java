@@ -2,6 +2,7 @@ package dev.lattice.client;
 
 import dev.lattice.ot.Delta;
 import dev.lattice.ot.InvalidDeltaException;
+import dev.lattice.ot.LineEdits;
 import dev.lattice.ot.Schema;
 import dev.lattice.protocol.Feature;
 import dev.lattice.protocol.Limits;
@@ -159,11 +160,21 @@ final class PendingEdits {
 
     /** Transforms another client's entry, which follows {@code seq}, and each pending edit against each other, and returns the entry's result. */
     Delta transformEntry(long seq, Delta entry) {
+        for (int index = 0; index < edits.size(); index++) {
+            if ((!edits.get(index).isCovered || originals.hasOriginal())
+                    && LineEdits.mayMisplaceFormat(entry, edits.get(index).delta)) {
+                originals.requestCheck();
+                break;
+            }
+        }
         reportLateOriginal();
         originals.keepEdits(seq, edits);
         reportLateOriginal();
         Delta change = entry;
         for (int index = 0; index < edits.size(); index++) {
+            if (originals.hasOriginal() && LineEdits.mayDisplaceAppend(change, edits.get(index).delta)) {
+                originals.requestCheck();
+            }
             Edit edit = edits.get(index);
             Delta original = edit.delta;
             edit.delta = change.transformSubmitted(original, edit.continuation);

@@ -57,7 +57,8 @@ class OriginalReportTest {
 
         keeper.keepEdits(1, List.of(new PendingEdits.Edit(1, edit.build(), false, 0)));
 
-        assertThat(keeper.takeLateOriginal()).isEqualTo(encodeOriginal(insertAt(0, "0")));
+        assertThat(keeper.takeLateOriginal())
+                .isEqualTo(new Original(1, 1, List.of(Original.Edit.fromDelta(false, insertAt(0, "0")))).toBytes());
     }
 
     @Test
@@ -84,6 +85,22 @@ class OriginalReportTest {
         assertThat(acknowledgeAfter(100))
                 .extracting(ClientMessage.Submit::originalsBytes)
                 .containsExactly(0);
+    }
+
+    @Test
+    void reportsATimelyLineFormatThatASplitOvertakes() {
+        FakeTransport.FakeSocket socket = fixture.openDocument("Fees\n");
+        Delta format = Delta.builder()
+                .retain(4)
+                .retain(1, Attributes.of("block", "h1"))
+                .build();
+        fixture.submit(format);
+
+        deliverEntry(socket, 2, createRemoteEntry(insertAt(4, "\n")));
+
+        assertThat(socket.getMessages(ClientMessage.Submit.class))
+                .map(OriginalReportTest::getOriginals)
+                .containsExactly(new byte[0], encodeOriginal(format));
     }
 
     private FakeTransport.FakeSocket editOffline() {
@@ -116,7 +133,8 @@ class OriginalReportTest {
     }
 
     private static byte[] encodeOriginal(Delta edit) {
-        return new Original(1, 1, List.of(Original.Edit.fromDelta(false, edit))).toBytes();
+        return Originals.appendLineFormatRequest(
+                new Original(1, 1, List.of(Original.Edit.fromDelta(false, edit))).toBytes());
     }
 
     private static byte[] getOriginals(ClientMessage.Submit submit) {

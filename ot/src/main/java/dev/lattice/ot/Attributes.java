@@ -172,6 +172,16 @@ public final class Attributes {
         return setsLineAttribute;
     }
 
+    /** Returns whether it sets or removes a line attribute. */
+    boolean hasLineAttribute() {
+        for (AttributeKey key : AttributeKey.ALL) {
+            if (key.isLineAttribute && getCode(codes, key) != CODE_ABSENT) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     boolean setsInlineAttribute() {
         return setsInlineAttribute;
     }

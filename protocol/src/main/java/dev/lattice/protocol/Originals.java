@@ -23,6 +23,29 @@ public record Originals(byte[] encoded, long firstReadableSeq) {
     /** An original without edits. */
     private static final byte[] ANNOUNCEMENT = new Original(1, 0, List.of()).toBytes();
 
+    /** Follows the original of a client that does not repair line formats. An owner of 0.3.0 ignores it, because it has no edits. */
+    private static final byte[] LINE_FORMAT_REQUEST = new Original(1, 1, List.of()).toBytes();
+
+    /** Returns {@code original} with the request to check its line formats, or alone if both would exceed the limit. */
+    public static byte[] appendLineFormatRequest(byte[] original) {
+        return original.length + LINE_FORMAT_REQUEST.length > Limits.MAX_ORIGINALS_BYTES
+                ? original
+                : new ByteWriter()
+                        .writeRaw(original)
+                        .writeRaw(LINE_FORMAT_REQUEST)
+                        .toByteArray();
+    }
+
+    /** Returns whether that request was next in {@code encoded}. */
+    public static boolean skipLineFormatRequest(ByteReader encoded) {
+        int start = encoded.getPosition();
+        int length = Math.min(LINE_FORMAT_REQUEST.length, encoded.getRemainingBytes());
+        boolean isRequest = Arrays.equals(
+                encoded.getBuffer(), start, start + length, LINE_FORMAT_REQUEST, 0, LINE_FORMAT_REQUEST.length);
+        encoded.skipBytes(isRequest ? length : 0);
+        return isRequest;
+    }
+
     /** Returns {@code encoded} followed by {@code provisional}, or alone if both would exceed the limit. */
     public static byte[] appendProvisional(byte[] encoded, byte[] provisional) {
         return provisional.length == 0 || encoded.length + provisional.length >= Limits.MAX_ORIGINALS_BYTES
@@ -44,9 +67,10 @@ public record Originals(byte[] encoded, long firstReadableSeq) {
     /** Returns the original of an edit that its sender has not transformed. Only its format changes can exceed the limit, and are then omitted. */
     public static byte[] encodeEdit(long clientSeq, long baseSeq, Delta delta) {
         byte[] encoded = encodeOriginal(clientSeq, baseSeq, delta);
-        return encoded.length > Limits.MAX_ORIGINALS_BYTES
-                ? encodeOriginal(clientSeq, baseSeq, OutlineCodec.removeFormatChanges(delta))
-                : encoded;
+        if (encoded.length > Limits.MAX_ORIGINALS_BYTES) {
+            return encodeOriginal(clientSeq, baseSeq, OutlineCodec.removeFormatChanges(delta));
+        }
+        return appendLineFormatRequest(encoded);
     }
 
     private static byte[] encodeOriginal(long clientSeq, long baseSeq, Delta delta) {

@@ -2,6 +2,7 @@ package dev.lattice.sequencer.conflict;
 
 import dev.lattice.ot.Document;
 import dev.lattice.ot.InvalidDeltaException;
+import dev.lattice.ot.LineEdits;
 import dev.lattice.ot.Schema;
 import dev.lattice.protocol.Conflict;
 import dev.lattice.protocol.Original;
@@ -11,6 +12,7 @@ import dev.lattice.protocol.codec.DeltaCodec;
 import dev.lattice.protocol.codec.MalformedDataException;
 import dev.lattice.runtime.budget.CostMeter;
 import dev.lattice.sequencer.conflict.BatchReplay.Batch;
+import dev.lattice.sequencer.conflict.LineFormatComparison.Range;
 import dev.lattice.sequencer.conflict.WordComparison.Finding;
 import dev.lattice.sequencer.store.BufferedDocument;
 import dev.lattice.sequencer.store.ClientRecord;
@@ -78,6 +80,8 @@ public final class OriginalChecker {
                     isProvisional = true;
                 }
                 Optional<Original> original = readOriginal(originals);
+                boolean checksLineFormats = Originals.skipLineFormatRequest(originals);
+                int earlierMarkCount = marks.size();
                 if (isSkipped || (original.isPresent() && original.get().edits().isEmpty())) {
                     continue;
                 }
@@ -103,12 +107,47 @@ public final class OriginalChecker {
                                 countWordingBytes(marks)));
                     }
                 }
+                if (batch != null
+                        && checksLineFormats
+                        && (LineEdits.mayMisplaceFormat(batch.mine(), batch.theirs())
+                                || LineEdits.mayDisplaceAppend(batch.mine(), batch.theirs()))) {
+                    marks.addAll(markLineFormats(
+                            reader, batch, marks.subList(earlierMarkCount, marks.size()), random, meter));
+                }
                 meter.releaseBytes(meter.getByteCount() - heldBytes);
             }
         } catch (CostMeter.TooCostlyException exception) {
             marks.add(createUncheckedMark(check, random.nextLong()));
         }
         return new Result(marks, ignoredCount);
+    }
+
+    /** Omits the lines that one of {@code wordMarks} covers. */
+    private List<StoredMark> markLineFormats(
+            DocumentReader reader, Batch batch, List<StoredMark> wordMarks, SplittableRandom random, CostMeter meter) {
+        Document base = loadBase(reader, batch.baseSeq(), meter);
+        meter.addCost(reader.estimateLoadBytes());
+        Document merged = reader.readLaterContent(batch.lastSeq(), new DocumentVersion(batch.baseSeq(), base));
+        List<Range> ranges = new LineFormatComparison(batch, base, merged, meter)
+                .findWrongLines().stream()
+                        .filter(range -> wordMarks.stream()
+                                .noneMatch(mark -> mark.isOpen()
+                                        && mark.conflict().start() <= range.start()
+                                        && range.end() <= mark.conflict().end()))
+                        .toList();
+        if (ranges.size() > MarkTable.MAX_OPEN_COUNT) {
+            ranges = List.of(new Range(
+                    ranges.get(0).start(), ranges.get(ranges.size() - 1).end()));
+        }
+        return ranges.stream()
+                .map(range -> StoredMark.withoutText(new Conflict(
+                        createId(random),
+                        batch.lastSeq(),
+                        range.start(),
+                        range.end(),
+                        List.of(batch.client().user()),
+                        List.of())))
+                .toList();
     }
 
     private static boolean hasLaterEdit(DocumentReader reader, PendingCheck check) {
