@@ -5,6 +5,7 @@ import dev.lattice.runtime.EventLoop;
 import dev.lattice.runtime.budget.BudgetException;
 import dev.lattice.runtime.budget.CostMeter;
 import dev.lattice.runtime.budget.Job;
+import dev.lattice.sequencer.document.ActiveDocuments;
 import dev.lattice.sequencer.shard.DocumentLog;
 import dev.lattice.sequencer.shard.SequencerMetrics;
 import dev.lattice.sequencer.shard.TaskClass;
@@ -24,6 +25,7 @@ final class CheckRunner {
 
     private final DocumentLog document;
     private final EventLoop loop;
+    private final ActiveDocuments activeDocuments;
     private final CheckPacer pacer;
     private final SequencerMetrics metrics;
     private final BiConsumer<Long, List<StoredMark>> onChecked;
@@ -40,11 +42,13 @@ final class CheckRunner {
             EventLoop loop,
             CheckPacer pacer,
             SequencerMetrics metrics,
+            ActiveDocuments activeDocuments,
             BiConsumer<Long, List<StoredMark>> onChecked,
             Consumer<Failure> onFailure) {
         this.document = document;
         this.loop = loop;
         this.pacer = pacer;
+        this.activeDocuments = activeDocuments;
         this.metrics = metrics;
         this.onChecked = onChecked;
         this.onFailure = onFailure;
@@ -124,12 +128,24 @@ final class CheckRunner {
                         result -> {
                             job.close();
                             metrics.recordCheck(result.ignoredCount());
-                            finishCheck(check, result.marks());
+                            submitRepairs(check, result, 0, retry);
                         },
                         failure -> {
                             job.close();
                             retry.run();
                         });
+    }
+
+    /** The check stays pending until its repairs are committed, so a freeze waits for them and a new owner repeats them. */
+    private void submitRepairs(PendingCheck check, OriginalChecker.Result result, int firstIndex, Runnable retry) {
+        if (firstIndex == result.repairs().size()) {
+            finishCheck(check, result.marks());
+        } else if (!isStopped) {
+            var listener =
+                    new RepairSubmission(document, () -> submitRepairs(check, result, firstIndex + 1, retry), retry);
+            activeDocuments.submitEdit(
+                    document, listener.createSubmission(check, result.repairs().get(firstIndex)));
+        }
     }
 
     private void finishCheck(PendingCheck check, List<StoredMark> marks) {

@@ -1,5 +1,6 @@
 package dev.lattice.sequencer.conflict;
 
+import dev.lattice.ot.Delta;
 import dev.lattice.ot.Document;
 import dev.lattice.ot.InvalidDeltaException;
 import dev.lattice.ot.LineEdits;
@@ -18,6 +19,7 @@ import dev.lattice.sequencer.store.BufferedDocument;
 import dev.lattice.sequencer.store.ClientRecord;
 import dev.lattice.sequencer.store.DocumentReader;
 import dev.lattice.sequencer.store.DocumentVersion;
+import dev.lattice.sequencer.store.MarkHistory;
 import dev.lattice.sequencer.store.PendingCheck;
 import dev.lattice.sequencer.store.StoredMark;
 import java.util.ArrayList;
@@ -37,7 +39,7 @@ public final class OriginalChecker {
     private static final long MAX_CONFLICT_ID = 1_000_000_000_000_000_000L;
 
     /** The marks are each in the version after their batch. An original that fails verification is ignored. */
-    public record Result(List<StoredMark> marks, int ignoredCount) {}
+    public record Result(List<StoredMark> marks, List<ChoiceRepair.Repair> repairs, int ignoredCount) {}
 
     /** The checks after a failover have nearly the same base, so they share one load. */
     private @Nullable DocumentVersion lastBase;
@@ -56,6 +58,7 @@ public final class OriginalChecker {
     public Result checkOriginals(DocumentReader reader, PendingCheck check, long idSeed, CostMeter meter) {
         var random = new SplittableRandom(idSeed);
         List<StoredMark> marks = new ArrayList<>();
+        List<ChoiceRepair.Repair> repairs = new ArrayList<>();
         int ignoredCount = 0;
         try {
             byte[] encoded = check.originals().encoded();
@@ -90,6 +93,10 @@ public final class OriginalChecker {
                         : replayBatch(reader, check, original.get(), isProvisional, meter)
                                 .orElse(null);
                 isEditChecked |= batch != null && batch.lastSeq() == check.seq();
+                // A client that is still connected removes its own second copy, and reports no original.
+                Optional<ChoiceRepair.Repair> repair =
+                        batch == null ? Optional.empty() : findRepair(reader, check, batch, !isProvisional, meter);
+                repair.filter(found -> !found.delta().equals(Delta.EMPTY)).ifPresent(repairs::add);
                 if (batch == null) {
                     ignoredCount++;
                 } else if (WordComparison.hasNearChanges(batch)) {
@@ -98,6 +105,9 @@ public final class OriginalChecker {
                             new WordComparison(batch, loadBase(reader, batch.baseSeq(), meter), isRestricted, meter);
                     for (Finding finding :
                             limitFindings(comparison.findConflicts(reader, /* isTimely= */ separatorCount > 1))) {
+                        if (repair.isPresent() && repair.get().coversRange(finding.start(), finding.end())) {
+                            continue;
+                        }
                         marks.add(createMark(
                                 createId(random),
                                 batch,
@@ -119,7 +129,19 @@ public final class OriginalChecker {
         } catch (CostMeter.TooCostlyException exception) {
             marks.add(createUncheckedMark(check, random.nextLong()));
         }
-        return new Result(marks, ignoredCount);
+        return new Result(marks, repairs, ignoredCount);
+    }
+
+    private Optional<ChoiceRepair.Repair> findRepair(
+            DocumentReader reader, PendingCheck check, Batch batch, boolean removesCopies, CostMeter meter) {
+        boolean isRestricted = batch.baseSeq() < check.originals().firstReadableSeq();
+        return new ChoiceRepair(
+                        reader,
+                        batch,
+                        () -> new DocumentText(loadBase(reader, batch.baseSeq(), meter), meter),
+                        isRestricted,
+                        meter)
+                .findRepair(removesCopies);
     }
 
     /** Omits the lines that one of {@code wordMarks} covers. */
@@ -228,9 +250,18 @@ public final class OriginalChecker {
                         .filter(wording -> hasWordings)
                         .map(wording -> new Conflict.Wording(wording.user(), DeltaCodec.encode(wording.content())))
                         .toList());
+        // An ended finding has text of the base, which the first of both deletions has hidden.
+        var history =
+                new MarkHistory(batch.lastSeq(), finding.isOpen() ? batch.lastSeq() : batch.baseSeq(), 0, List.of());
         return new StoredMark(conflict, isRestricted, finding.isOpen(), finding.isOpen() ? text : null, text)
-                .withDetails(new StoredMark.Details(finding.readerCount(), isProvisional, false, batch.lastSeq(), null)
-                        .withSentenceEnds(finding.sentenceEnds()));
+                .withDetails(new StoredMark.Details(
+                        finding.readerCount(),
+                        isProvisional,
+                        false,
+                        batch.lastSeq(),
+                        null,
+                        history,
+                        finding.sentenceEnds()));
     }
 
     private static long countWordingBytes(List<StoredMark> marks) {
