@@ -10,7 +10,9 @@ the stamps 0, 100, 50 result both from a second entry that was stamped too late 
 **Fix.** No wrong stamp is written. Gateways already read every sequencer's clock, for tokens. They now send each sequencer the median, and `StampClock` uses it while
 the own clock differs by 1 s or more. It advances with the monotonic clock, so a step has no effect before the next report either. Earlier releases ignore the message.
 
-**Limits.** Stamps of 0.3.0, an error under 1 s, and a majority of wrong clocks.
+A model tester found that stamps then kept the old time for 5 s after all clocks had stepped. A gateway now asks at once when its own steps (`ClockSkewTest.followsStepOfAllClocksWithinOneTick`).
+
+**Limits.** Stamps of 0.3.0, about 100 ms after a step of all clocks, an error under 1 s, and a majority of wrong clocks.
 
 **Tests.** `HistoryTest.findsVersionByTimeAfterEntryStampedMinutesAhead`, `findsVersionByTimeNearClockThatIsDaysBehind` and
 `ClockSkewTest.tellsEachSequencerTheTrueTimeAlthoughOneHasWrongClock`. On real processes, with the owner's clock at +30 minutes, -2 days, +1 year and -2 hours, 6 of 6 queries were right.

@@ -51,6 +51,20 @@ class ClockSkewTest {
     }
 
     @Test
+    void followsStepOfAllClocksWithinOneTick() {
+        fixture.runMillis(1_000);
+        List.of(fixture.gatewayProcess, fixture.firstProcess, fixture.secondProcess)
+                .forEach(process -> process.stepWallClock(480 * MINUTE_MILLIS));
+
+        fixture.runMillis(150);
+
+        assertThat(GatewayFixture.selectByType(fixture.first.messages, GatewayMessage.ClockCorrection.class))
+                .last()
+                .satisfies(correction ->
+                        assertThat(correction.medianMillis()).isGreaterThan(nowMillis + 480 * MINUTE_MILLIS));
+    }
+
+    @Test
     void sequencerWithWrongClockChangesNothing() {
         fixture.firstProcess.stepWallClock(120 * MINUTE_MILLIS);
         fixture.runMillis(5_100);

@@ -38,6 +38,7 @@ final class GatewayFixture {
     final FakeStore store = new FakeStore();
     final SimulatedProcess gatewayProcess;
     final SimulatedProcess firstProcess;
+    final SimulatedProcess secondProcess;
     final FakeSequencer first;
     final FakeSequencer second;
     final GatewayCore core;
@@ -71,7 +72,7 @@ final class GatewayFixture {
         network = new SimulatedNetwork(simulation);
         firstProcess = new SimulatedProcess(simulation, "s1");
         first = new FakeSequencer(firstProcess, network.attachProcess(firstProcess), "s1", NODES, store);
-        var secondProcess = new SimulatedProcess(simulation, "s2");
+        secondProcess = new SimulatedProcess(simulation, "s2");
         second = new FakeSequencer(secondProcess, network.attachProcess(secondProcess), "s2", NODES, store);
         first.featureLevel = featureLevel;
         second.featureLevel = featureLevel;

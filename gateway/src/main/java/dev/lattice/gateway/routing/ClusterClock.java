@@ -39,6 +39,7 @@ public final class ClusterClock {
     private final Map<String, Sample> samplesByNode = new HashMap<>();
     private long[] sortedOffsetsMillis = {};
     private @Nullable Long announcedOffsetMillis;
+    private long lastOwnOffsetMillis;
     private long tickCount;
     private boolean skewed;
 
@@ -151,7 +152,11 @@ public final class ClusterClock {
 
         @Override
         public void onTick() {
-            if (++tickCount % QUERY_INTERVAL_TICKS == 0) {
+            // If every clock has stepped, as after a suspension, the samples are outdated.
+            long offsetMillis = loop.getWallClockMillis() - getMonotonicMillis();
+            boolean hasStepped = Math.abs(offsetMillis - lastOwnOffsetMillis) >= PRECISION_MILLIS;
+            lastOwnOffsetMillis = offsetMillis;
+            if (++tickCount % QUERY_INTERVAL_TICKS == 0 || hasStepped) {
                 queriedLinks.forEach(ClusterClock.this::sendQuery);
             }
         }
