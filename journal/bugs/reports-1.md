@@ -22,5 +22,7 @@ needed that: it starts the gateways after the restore.
 
 **Cost.** A gateway that outlives its cluster needs a restart. One that starts while half of its seeds are silent waits for their connection timeout of 3 s.
 If those seeds are spelled differently from their `--advertise`, it waits until most answer, and logs why.
+A model tester showed the same wait after one of two seeds had moved to another address. The gateway then sees exactly what it sees if one seed is down and the other is another cluster's,
+so it must wait. The runbook now asks for three seeds, and for their correction after a move.
 
 On real processes, with one foreign seed and two paused ones, a creation got 503 after 15 s. Once one of the two resumed, the gateway served production.
