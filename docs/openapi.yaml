@@ -271,6 +271,11 @@ paths:
       operationId: resolveConflict
       summary: Dismisses a conflict permanently. The text does not change.
       x-required-role: editor
+      parameters:
+        - name: reverted
+          in: query
+          description: An edit has reverted the passage. The conflict opens again if its first text returns.
+          schema: { type: boolean, default: false }
       responses:
         "200": { description: "The conflict is resolved. The body is `{id}`." }
         default: { $ref: "#/components/responses/Problem" }

@@ -26,6 +26,8 @@ export class ConflictExchange {
   readonly #closure = new AbortController();
   /** For each ID, the mark to store, or null to dismiss it. */
   readonly #writes = new Map<string, Mark | null>();
+  /** The dismissals that an undo or a restore can revert. */
+  readonly #revertedIds = new Set<string>();
   /** The changes that the stream has delivered during the current listing, which apply after the list. */
   #laterChanges: MarkChanges[] | null = null;
   #needsList = false;
@@ -65,7 +67,9 @@ export class ConflictExchange {
     this.scheduleRequests();
   }
 
-  dismissMark(id: string): void {
+  dismissMark(id: string, isReverted: boolean): void {
+    if (isReverted) this.#revertedIds.add(id);
+    else this.#revertedIds.delete(id);
     this.#writes.set(id, null);
     this.scheduleRequests();
   }
@@ -103,13 +107,18 @@ export class ConflictExchange {
   async #sendWrite(id: string, mark: Mark | null): Promise<void> {
     const body = mark && { seq: mark.seq, start: mark.start, end: mark.end, users: mark.users };
     try {
-      await this.#sendRequest(`/${id}`, body === null ? { method: "DELETE" } : { method: "PUT", body });
+      await this.#sendRequest(
+        `/${id}`,
+        body === null ? { method: "DELETE" } : { method: "PUT", body },
+        this.#revertedIds.has(id) ? "&reverted=true" : "",
+      );
     } catch (error) {
       if (!PERMANENT_ERROR_CODES.includes((error as LatticeError).code)) throw error;
       // The list shows a conflict again whose dismissal was refused.
       this.#needsList ||= mark === null;
     }
     if (this.#writes.get(id) === mark) this.#writes.delete(id);
+    this.#revertedIds.delete(id);
     if (mark !== null) this.#onMarkSettled();
   }
 
@@ -128,8 +137,8 @@ export class ConflictExchange {
     }
   }
 
-  #sendRequest<Body>(subpath: string, options: RequestOptions): Promise<Body> {
-    const path = `${this.#path}${subpath}?generation=${this.#state.generation}`;
+  #sendRequest<Body>(subpath: string, options: RequestOptions, query = ""): Promise<Body> {
+    const path = `${this.#path}${subpath}?generation=${this.#state.generation}${query}`;
     return this.#client.requestJson<Body>(path, { ...options, signal: this.#closure.signal });
   }
 }

@@ -131,9 +131,9 @@ export class ConflictList {
     this.#listener.handleUnsentMarksChange();
   }
 
-  dismissConflict(id: string): void {
+  dismissConflict(id: string, isReverted = false): void {
     this.#marks.delete(id);
-    if (!this.#localIds.delete(id)) this.#exchange.dismissMark(id);
+    if (!this.#localIds.delete(id)) this.#exchange.dismissMark(id, isReverted);
     this.#reportChange();
   }
 
@@ -278,7 +278,7 @@ export class ConflictList {
     if (this.#marks.get(id)?.users.some((other) => other !== user && other !== this.#state.user)) return;
     const index = this.#collisions.findIndex((collision) => collision.id === id);
     if (index >= 0) this.#collisions.splice(index, 1);
-    else if (this.#state.featureLevel >= FEATURE_LEVELS.marks || this.#localIds.has(id)) this.dismissConflict(id);
+    else if (this.#state.featureLevel >= FEATURE_LEVELS.marks || this.#localIds.has(id)) this.dismissConflict(id, true);
     this.#listener.handleUnsentMarksChange();
   }
 

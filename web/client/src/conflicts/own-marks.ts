@@ -54,11 +54,17 @@ export class OwnMarks {
     return this.#marks.some((mark) => mark.id === id && isRetracted(mark));
   }
 
-  /** Removes and returns the retracted marks of `step`. */
+  /** Returns the passages of the retracted marks of `step`. The first mark of each counts as open, as it may on the owner. */
   takeRetractedMarks(step: Step): Overlap[] {
-    const taken = this.#marks.filter((mark) => mark.step === step && isRetracted(mark));
-    this.#marks = this.#marks.filter((mark) => !taken.includes(mark));
-    return taken;
+    const retracted = this.#marks.filter((mark) => mark.step === step && isRetracted(mark));
+    const firstMarks = retracted.filter(
+      (mark) => mark === retracted.find(({ start, end }) => start === mark.start && end === mark.end),
+    );
+    this.#marks = this.#marks.filter((mark) => !retracted.includes(mark) || firstMarks.includes(mark));
+    for (const mark of firstMarks) {
+      Object.assign(mark, { text: this.#readText(mark), retractionClientSeq: null, isDismissed: false });
+    }
+    return firstMarks;
   }
 
   /** Returns each retracted mark once, when the edit that retracts it is saved. */

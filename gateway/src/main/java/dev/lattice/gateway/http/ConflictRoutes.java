@@ -27,11 +27,15 @@ final class ConflictRoutes {
                     .withQueryParameters("all"),
             createRoute("PUT", ITEM_PATH, Role.EDITOR, MAX_BODY_BYTES, ConflictRoutes::storeConflict),
             createRoute(
-                    "DELETE",
-                    ITEM_PATH,
-                    Role.EDITOR,
-                    0,
-                    call -> commitChange(call, new DocumentRequest.ResolveConflict(parseConflictId(call)))));
+                            "DELETE",
+                            ITEM_PATH,
+                            Role.EDITOR,
+                            0,
+                            call -> commitChange(
+                                    call,
+                                    new DocumentRequest.ResolveConflict(
+                                            parseConflictId(call), call.getQueryFlag("reverted"))))
+                    .withQueryParameters("reverted"));
 
     private ConflictRoutes() {}
 

@@ -63,7 +63,8 @@ public sealed interface DocumentRequest extends TypedMessage {
             case ReadFreeze.TYPE -> new ReadFreeze();
             case StoreConflict.TYPE ->
                 new StoreConflict(Conflict.readFrom(fields).readUsers(fields));
-            case ResolveConflict.TYPE -> new ResolveConflict(fields.readVarint());
+            case ResolveConflict.TYPE ->
+                new ResolveConflict(fields.readVarint(), fields.hasRemaining() && fields.readBoolean());
             case ListConflicts.TYPE -> new ListConflicts(fields.readString());
             case Delete.TYPE -> new Delete();
             case Revoke.TYPE ->
@@ -472,8 +473,12 @@ public sealed interface DocumentRequest extends TypedMessage {
     }
 
     /** Resolves a conflict permanently. Answered by {@code Committed} with {@code seq} 0. */
-    record ResolveConflict(long conflictId) implements DocumentRequest {
+    record ResolveConflict(long conflictId, boolean isReverted) implements DocumentRequest {
         public static final int TYPE = 49;
+
+        public ResolveConflict(long conflictId) {
+            this(conflictId, false);
+        }
 
         @Override
         public int getType() {
@@ -482,7 +487,7 @@ public sealed interface DocumentRequest extends TypedMessage {
 
         @Override
         public void writeFields(ByteWriter writer) {
-            writer.writeVarint(conflictId);
+            writer.writeVarint(conflictId).writeBoolean(isReverted);
         }
     }
 

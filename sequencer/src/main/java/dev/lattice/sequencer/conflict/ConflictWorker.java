@@ -39,6 +39,7 @@ public final class ConflictWorker implements DocumentLog.Listener {
     private static final class Inbox {
         final List<StoredMark> additions = new ArrayList<>();
         final List<Long> dismissedIds = new ArrayList<>();
+        final List<Long> revertedIds = new ArrayList<>();
         final List<Long> checkedSeqs = new ArrayList<>();
         final List<Query> queries = new ArrayList<>();
     }
@@ -81,8 +82,8 @@ public final class ConflictWorker implements DocumentLog.Listener {
     }
 
     /** Removes a mark for good, in the round of the next {@link #queryMarks}. */
-    public void dismissMark(long conflictId) {
-        inbox.dismissedIds.add(conflictId);
+    public void dismissMark(long conflictId, boolean isReverted) {
+        (isReverted ? inbox.revertedIds : inbox.dismissedIds).add(conflictId);
     }
 
     /** Passes the committed marks to {@code tryAnswer} after each round that starts from now on, until it returns true. */
@@ -178,7 +179,8 @@ public final class ConflictWorker implements DocumentLog.Listener {
 
     /** Returns the rest of the round, for the event loop. Blocks. */
     private Runnable updateTable(DocumentReader reader, long seq, Inbox round) {
-        MarkTable.Update update = table.updateMarks(reader, seq, round.additions, round.dismissedIds);
+        MarkTable.Update update =
+                table.updateMarks(reader, seq, round.additions, round.dismissedIds, round.revertedIds);
         return () -> logUpdate(update, round);
     }
 

@@ -383,7 +383,9 @@ final class Mark {
         if (isTouched) {
             updateState(entry.user, knownText, openText, hasInsert);
         }
-        if (intactText != null && !isIntact() && readsContent) {
+        // An insert replaces the marked text, and tryEndAsReverted needs the first.
+        boolean replacesFirstText = hasInsert && periods.listPeriods().isEmpty();
+        if (intactText != null && (!isIntact() || replacesFirstText) && readsContent) {
             periods.addPeriod(entry, openedSeq, earlierStart, intactText);
         }
         if (isTouched && (intactText == null || !isIntact())) {
@@ -518,6 +520,23 @@ final class Mark {
         } catch (CostMeter.TooCostlyException exception) {
             withdrawWordings();
         }
+    }
+
+    /** Ends the conflict until its first text returns. Returns false if the passage still has that text. */
+    boolean tryEndAsReverted() {
+        if (isOpen) {
+            String firstText = periods.listPeriods().stream()
+                    .findFirst()
+                    .map(MarkHistory.Period::text)
+                    .filter(periodText -> !periodText.isEmpty())
+                    .orElse(markedText);
+            if (Objects.equals(text, firstText)) {
+                return false;
+            }
+            markedText = firstText;
+            setOpen(false);
+        }
+        return true;
     }
 
     private void withdrawWordings() {

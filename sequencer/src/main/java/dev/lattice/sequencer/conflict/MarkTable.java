@@ -144,6 +144,16 @@ public final class MarkTable {
 
     /** Advances to version {@code newSeq}, which none of {@code additions} may follow. Blocks. */
     Update updateMarks(DocumentReader reader, long newSeq, List<StoredMark> additions, List<Long> dismissedIds) {
+        return updateMarks(reader, newSeq, additions, dismissedIds, List.of());
+    }
+
+    /** Also ends the marks of {@code revertedIds}, which can open again. */
+    Update updateMarks(
+            DocumentReader reader,
+            long newSeq,
+            List<StoredMark> additions,
+            List<Long> dismissedIds,
+            List<Long> revertedIds) {
         ConflictReader stored = reader.getConflicts();
         var update = new Update(new ArrayList<>(), new LinkedHashSet<>(), new ArrayList<>(), new ArrayList<>());
         seq = newSeq;
@@ -173,7 +183,14 @@ public final class MarkTable {
                 }
             }
         }
-        for (long id : dismissedIds) {
+        List<Long> removedIds = new ArrayList<>(dismissedIds);
+        for (long id : revertedIds) {
+            Mark mark = marks.get(id);
+            if (mark == null || !mark.tryEndAsReverted()) {
+                removedIds.add(id);
+            }
+        }
+        for (long id : removedIds) {
             Mark mark = marks.get(id);
             if (mark != null) {
                 deleteMark(mark, update);

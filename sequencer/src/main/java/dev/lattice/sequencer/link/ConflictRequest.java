@@ -52,8 +52,8 @@ record ConflictRequest(ServiceContext context, DocumentLog document, Responder r
         }
     }
 
-    void dismissConflict(long conflictId) {
-        commitChange(worker -> worker.dismissMark(conflictId));
+    void dismissConflict(long conflictId, boolean isReverted) {
+        commitChange(worker -> worker.dismissMark(conflictId, isReverted));
     }
 
     /** Waits for the checks of the edits that are saved now, so that their authors see the result. */

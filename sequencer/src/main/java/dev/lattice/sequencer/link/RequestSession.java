@@ -135,7 +135,10 @@ public final class RequestSession implements LinkListener {
                     context, documentId, respond, conflicts -> conflicts.storeMark(store.conflict()));
         } else if (request instanceof DocumentRequest.ResolveConflict resolve) {
             ConflictRequest.handleRequest(
-                    context, documentId, respond, conflicts -> conflicts.dismissConflict(resolve.conflictId()));
+                    context,
+                    documentId,
+                    respond,
+                    conflicts -> conflicts.dismissConflict(resolve.conflictId(), resolve.isReverted()));
         } else if (request instanceof DocumentRequest.ListConflicts list) {
             ConflictRequest.handleRequest(
                     context, documentId, respond, conflicts -> conflicts.listConflicts(list.user()));

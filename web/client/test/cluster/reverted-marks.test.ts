@@ -1,0 +1,62 @@
+import { randomUUID } from "node:crypto";
+import { afterAll, beforeAll, expect, it, onTestFinished } from "vitest";
+import { startLocalCluster, type LocalCluster } from "../../../test-support/local-cluster.js";
+import { LatticeClient } from "../../src/node.js";
+import { applyChange } from "../support/conflict-pairs.js";
+
+let cluster: LocalCluster;
+
+beforeAll(async () => {
+  cluster = await startLocalCluster();
+});
+afterAll(() => cluster.stop());
+
+async function createClient(user: string): Promise<LatticeClient> {
+  const client = new LatticeClient({
+    urls: cluster.gatewayUrls,
+    token: await cluster.createToken(user, { role: "admin" }),
+  });
+  onTestFinished(() => client.close());
+  return client;
+}
+
+it.for([
+  { own: "[250|300]", other: "[300|400]", merged: "400250" },
+  { own: "valid[| for all goods]", other: "all [|finished ]", merged: "validfinished" },
+])(
+  "a mark on $merged that a redo has ended returns with an undo and with a restore",
+  async ({ own, other, merged }) => {
+    const id = randomUUID();
+    const client = await createClient("alice");
+    await client.createDocument(id, "Pay 250 now.\nIt is valid.\n");
+    const [alice, bob] = [await client.openDocument(id), await (await createClient("bob")).openDocument(id)];
+    const waitForMarks = async (expected: string[]) => {
+      await alice.waitUntilSaved();
+      for (const copy of [alice, bob]) {
+        await expect.poll(() => copy.getConflicts().map(({ text }) => text.trim())).toEqual(expected);
+      }
+    };
+    for (const [copy, change] of [
+      [alice, own],
+      [bob, other],
+    ] as const) {
+      applyChange(copy, change);
+      await copy.waitUntilSaved();
+      await expect.poll(() => alice.seq === bob.seq).toBe(true);
+    }
+    const mergedSeq = alice.seq + 1;
+    for (let count = 0; count < 2; count++) {
+      alice.undo();
+      await waitForMarks([merged]);
+      alice.redo();
+      await waitForMarks([]);
+    }
+
+    await client.requestJson(`/v1/documents/${id}/restore`, {
+      method: "POST",
+      body: { seq: mergedSeq, baseSeq: alice.seq },
+    });
+
+    await waitForMarks([merged]);
+  },
+);
