@@ -60,3 +60,18 @@ it.for([
     await waitForMarks([merged]);
   },
 );
+
+it.fails("the mark of an undo ends when a restore removes only the doubled text", async () => {
+  const id = randomUUID();
+  const client = await createClient("alice");
+  await client.createDocument(id, "Pay 24 months.\n");
+  const alice = await client.openDocument(id);
+  applyChange(alice, "Pay [|24 ]");
+  await alice.waitUntilSaved();
+  const mark = { seq: 2, start: 4, end: 16, users: ["bob"] };
+  await client.requestJson(`/v1/documents/${id}/conflicts/1`, { method: "PUT", body: mark });
+
+  await client.requestJson(`/v1/documents/${id}/restore`, { method: "POST", body: { seq: 1, baseSeq: 2 } });
+
+  expect(await client.requestJson(`/v1/documents/${id}/conflicts`)).toMatchObject({ conflicts: [] });
+});
