@@ -280,7 +280,7 @@ final class Mark {
      * then confirm a guess. Blocks.
      */
     private @Nullable String getKnownText(EntryChanges entry) {
-        return isIntact() || isReader(entry.user) || !entry.isHidden(markedSeq) ? markedText : null;
+        return isIntact() || isReader(entry.user) || !periods.isHidden(entry, markedSeq) ? markedText : null;
     }
 
     /** Returns whether the conflict is open on all of its marked text. */
@@ -490,6 +490,43 @@ final class Mark {
         }
     }
 
+    /** Follows a paste of text that was cut from this conflict without ending it. Blocks. */
+    void followOpenCut(EntryChanges entry) {
+        if (!isOpen || text == null || markedText == null) {
+            return;
+        }
+        try {
+            Match part = periods.findCutPart(entry, markedText, text);
+            if (part != null) {
+                start = Math.min(start, part.start());
+                end = Math.max(end, part.end());
+                withdrawWordings();
+            } else if (isRestricted && start == end) {
+                followRestrictedCut(entry);
+            }
+        } catch (CostMeter.TooCostlyException exception) {
+            withdrawWordings();
+        }
+    }
+
+    /** A restricted check marks only the position of a cut. Each side may read the other side's wording of it. */
+    private void followRestrictedCut(EntryChanges entry) {
+        int userIndex = users.indexOf(entry.user);
+        for (int index = 0; index < wordings.size() && userIndex >= 0 && userIndex < readerCount; index++) {
+            String wording = wordingTexts.get(index);
+            String prefix = wording.substring(0, Math.min(wording.length(), SPARE_TEXT_LENGTH));
+            for (TextChange insert : entry.inserts) {
+                if (!wordings.get(index).user().equals(entry.user)
+                        && new RestoredText(entry, List.of(insert), false).resemblesText(prefix)) {
+                    start = entry.getResultIndex(insert);
+                    end = start + insert.text().length();
+                    withdrawWordings();
+                    return;
+                }
+            }
+        }
+    }
+
     /** Makes this the last copy if it has just returned and the other one is deleted. */
     void replaceLastCopy(Collection<Mark> marks) {
         if (isOpen && openedSeq == seq && isMovedCopy()) {
@@ -585,7 +622,9 @@ final class Mark {
     void followPassage(PassageSearch search, @Nullable TextChange deletion, Predicate<Match> isUnmarked) {
         CutPassage passage = search.cut();
         String marked = getKnownText(search.entry());
-        if (search.entry().isHidden(passage.baseSeq()) && !isReader(search.entry().user)) {
+        if (!search.entry().knowsContext(passage)
+                && periods.isHidden(search.entry(), passage.baseSeq())
+                && !isReader(search.entry().user)) {
             return;
         }
         Match match;

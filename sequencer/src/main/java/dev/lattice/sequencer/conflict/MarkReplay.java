@@ -96,6 +96,7 @@ final class MarkReplay {
         for (Mark mark : pastedMarks) {
             mark.reopenInContext(entry, marks);
             mark.endOnPastedCopy(entry);
+            mark.followOpenCut(entry);
         }
         pastedMarks.forEach(mark -> mark.replaceLastCopy(marks));
     }

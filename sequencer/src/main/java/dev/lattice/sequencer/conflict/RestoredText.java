@@ -73,6 +73,11 @@ record RestoredText(EntryChanges entry, List<TextChange> inserts, boolean isRest
         String deleted = cut.before()
                 + cut.text().substring(0, Math.min(PART_LENGTH, cut.text().length()))
                 + cut.after();
+        return resemblesText(deleted);
+    }
+
+    /** Returns whether the inserts have enough parts of {@code deleted} to be a revision of it. Throws like the meter. */
+    boolean resemblesText(String deleted) {
         int partCount = 0;
         int foundCount = 0;
         for (int end = PART_LENGTH; end <= deleted.length(); end += PART_STRIDE, partCount++) {

@@ -18,15 +18,18 @@ public record MarkHistory(long openedSeq, long markedSeq, long twinRemovalSeq, L
     /**
      * The versions from {@code firstSeq} through {@code lastSeq}. The strings are from the last.
      *
+     * @param user whose entry ended the period, and who therefore had the last version
      * @param text the passage, or empty for the marked text
      * @param before the characters that precede the passage, up to a limit
      * @param after those that follow it
      */
-    public record Period(long firstSeq, long lastSeq, String text, String before, String after) implements Encodable {
+    public record Period(long firstSeq, long lastSeq, String user, String text, String before, String after)
+            implements Encodable {
         static Period readFrom(ByteReader reader) {
             return new Period(
                     reader.readVarint(),
                     reader.readVarint(),
+                    reader.readString(),
                     reader.readString(),
                     reader.readString(),
                     reader.readString());
@@ -38,7 +41,7 @@ public record MarkHistory(long openedSeq, long markedSeq, long twinRemovalSeq, L
 
         @Override
         public void writeTo(ByteWriter writer) {
-            writer.writeVarint(firstSeq).writeVarint(lastSeq);
+            writer.writeVarint(firstSeq).writeVarint(lastSeq).writeString(user);
             writer.writeString(text).writeString(before).writeString(after);
         }
     }

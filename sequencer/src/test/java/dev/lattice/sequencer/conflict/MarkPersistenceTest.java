@@ -367,6 +367,38 @@ class MarkPersistenceTest {
         assertThat(listRanges()).containsExactly("31-37");
     }
 
+    @ParameterizedTest
+    @CsvSource({"[Pay 300500 now>], [>Pay 300500 now]", "Pay [300500>300], Pay [300>300500]"})
+    void reopensForAUserWhoseDeletionPrecedesItsLoggedAccess(String deletion, String insertion) {
+        addMarks(List.of(createMark(7, 4, 10)));
+        fixture.logEdit("backend", parseEdit(deletion));
+        fixture.logReadAccess("backend", 2);
+        fixture.logEdit("backend", parseEdit(insertion));
+
+        assertThat(listRanges()).containsExactly("4-10");
+    }
+
+    /** Bob is the late author, whose base is unproven. */
+    @ParameterizedTest
+    @CsvSource({"alice, 0-38", "bob, 42-42", "guest, 42-42"})
+    void movesARestrictedEmptyMarkToThePasteOfItsCut(String user, String expectedRange) {
+        var wordings = List.of(createWording("alice", ""), createWording("bob", "The Seller is liable for any loss."));
+        addMarks(List.of(new StoredMark(new Conflict(7, 1, 4, 4, USERS, wordings), true, true, "", "")));
+        fixture.logEdit(user, Delta.insertAt(0, "The Seller is not liable for any loss\n"));
+
+        assertThat(listRanges()).containsExactly(expectedRange);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"'300500 now\n', 0-15", "'Order 300500 is late. ', 22-26"})
+    void coversAPartOfItsPassageThatIsMoved(String pastedText, String expectedRange) {
+        addMarks(List.of(createMark(7, 0, 10)));
+        fixture.logEdit("carol", parseEdit("Pay [300500 now>]"));
+        fixture.logEdit("carol", Delta.insertAt(0, pastedText));
+
+        assertThat(listRanges()).containsExactly(expectedRange);
+    }
+
     private List<String> listRangesAfterGuess(int deletionIndex, int deletionLength, int guessIndex, String guess) {
         fixture = new MarkFixture("Pay 300500 now\nThe second clause is long.\n\n");
         addMarks(List.of(createMark(7, 4, 10)));
