@@ -34,6 +34,36 @@ class ReplicaLagTest {
         assertThat(follower.getLog().getCommitIndex(0)).isEqualTo(owner.getLog().getCommitIndex(0));
     }
 
+    /** Each entry fills a page, and they arrive faster than a round trip and a sync in sequence could fetch them. */
+    @Test
+    void catchUpGainsOnBusyOwnerDespiteSlowLinkAndDisk() {
+        var settings = LogSettings.DEFAULT;
+        var slowCluster = LogCluster.startCluster(
+                3,
+                1,
+                settings.withCompaction(
+                        settings.applyIntervalNanos(),
+                        settings.checkpointIntervalNanos(),
+                        settings.retentionNanos(),
+                        512));
+        TestNode source = slowCluster.getNode(0);
+        TestNode lagging = slowCluster.getNode(2);
+        lagging.stopAndWait();
+        slowCluster.getNetwork().setDelayRange(Duration.ofMillis(25), Duration.ofMillis(25));
+        lagging.getDisk().setMaxDelay(Duration.ofMillis(50));
+
+        for (int count = 0; count < 1000; count++) {
+            if (count == 50) {
+                lagging.start();
+            }
+            assertThat(source.getUser().tryAppend(0, 600)).isPresent();
+            slowCluster.runFor(Duration.ofMillis(70));
+        }
+
+        assertThat(source.getLog().getCommitIndex(0) - lagging.getLog().getCommitIndex(0))
+                .isLessThan(25);
+    }
+
     @Test
     void bothEndsReportCutLinkOfIdleShardUntilItHeals() {
         cluster.partitionNodes(owner, follower);
