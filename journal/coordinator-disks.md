@@ -54,7 +54,7 @@ member serves: a marker written by a member that started on an unproven disk wou
 `/dev/shm` at every deploy, so a clean shutdown also sends a final position, which replaces the marker until the next start withdraws it.
 
 The proof is used only while some member does not answer. If all answer, the bare majority must stay bare, or a proven member and an old one could elect each other without the running one.
-A race of that kind remains, in which the missing member starts with an old disk during the other's 2 s poll and the running one misses the election.
+A race of that kind remained until the proof was [removed](bugs/storage-6.md), in which the missing member starts with an old disk during the other's 2 s poll and the running one misses the election.
 
 `CoordinatorRestartTest` covers both outcomes, and `RestartClusterTest` kills real processes machine by machine. A resumed coordinator process is not checked: ZooKeeper votes before a poll could stop it.
 

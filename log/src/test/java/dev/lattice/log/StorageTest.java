@@ -85,6 +85,24 @@ class StorageTest {
     }
 
     @Test
+    void copyThatOutlastsRetentionIsNotRepeatedAfterOwnerChange() {
+        cluster.commitEntries(0, 2000);
+        cluster.runFor(Duration.ofSeconds(6));
+        cluster.getNetwork().setDelayRange(Duration.ofMillis(10), Duration.ofMillis(10));
+        cluster.startLoad(Duration.ofMillis(200));
+        TestNode follower = cluster.getNode(2);
+        follower.eraseDisk();
+        follower.start();
+        cluster.waitUntil("a part of the copy", () -> follower.getCount("copy.bytes") > 20_000);
+
+        cluster.setPlan(0, cluster.getNode(1), cluster.getNodes());
+        cluster.waitUntil("the verification", follower::isVerified);
+
+        assertThat(follower.getCount("copies")).isEqualTo(1);
+        cluster.assertReplicasConverge();
+    }
+
+    @Test
     void copyIsThrottled() {
         for (int count = 0; count < 8; count++) {
             assertThat(cluster.getNode(0).getUser().tryAppend(0, 2 * MEBIBYTE)).isPresent();
@@ -239,6 +257,30 @@ class StorageTest {
         cluster.getNetwork().healPartitions();
         cluster.waitUntil("the verification", follower::isVerified);
         cluster.assertReplicasConverge();
+    }
+
+    @Test
+    void shardWaitsForLastCopyOfEntryThatRepairHasDiscarded() {
+        cluster = LogCluster.startCluster(3, 1, LogSettings.DEFAULT);
+        TestNode owner = cluster.getNode(0);
+        TestNode follower = cluster.getNode(1);
+        cluster.commitEntries(0, 5);
+        cluster.runFor(Duration.ofSeconds(5));
+        cluster.isolateNode(cluster.getNode(2));
+        cluster.commitEntries(0, 1);
+        follower.getLog().reportCorruption(0);
+        assertThat(cluster.getSimulation().runUntil(() -> follower.getCount("copies") == 1, Duration.ofSeconds(5)))
+                .isTrue();
+
+        owner.kill();
+        cluster.getNetwork().resetConnections(owner.getNodeId(), 1);
+        cluster.getNetwork().healPartitions();
+        cluster.runFor(Duration.ofSeconds(15));
+        assertThat(cluster.isServed(0)).isFalse();
+
+        owner.start();
+        cluster.assertReplicasConverge();
+        assertThat(cluster.getHistory(0).getEntryCount()).isEqualTo(7);
     }
 
     @Test

@@ -1,6 +1,7 @@
 package dev.lattice.log.shard;
 
 import dev.lattice.log.NodeContext;
+import dev.lattice.log.cluster.MoveAbort;
 import dev.lattice.log.storage.Replica;
 import dev.lattice.log.storage.ReplicaSummary;
 import dev.lattice.log.transport.PeerRequest;

@@ -1,5 +1,6 @@
 package dev.lattice.log.shard;
 
+import dev.lattice.log.cluster.MoveAbort;
 import dev.lattice.log.storage.Replica;
 import dev.lattice.log.storage.ReplicaState;
 import dev.lattice.log.storage.ReplicaSummary;

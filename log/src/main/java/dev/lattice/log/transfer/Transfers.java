@@ -2,6 +2,7 @@ package dev.lattice.log.transfer;
 
 import dev.lattice.log.LogCounter;
 import dev.lattice.log.NodeContext;
+import dev.lattice.log.storage.CopyCursor;
 import dev.lattice.log.storage.LogPosition;
 import dev.lattice.log.storage.NodeStorage;
 import dev.lattice.log.storage.Replica;
@@ -143,12 +144,20 @@ public final class Transfers {
     private void startCopy(Replica replica, String sourceId, Runnable onCompleted) {
         int shard = replica.getShard();
         divergedShards.clear(shard);
+        CopyCursor cursor = replica.getCopyCursor();
+        String copySourceId =
+                cursor != null && client.isReachable(cursor.sourceNodeId()) ? cursor.sourceNodeId() : sourceId;
         var copy = new ShardCopy(storage, client, throttle, replica, sourceId, outcome -> {
             cancelTransfer(shard);
             if (outcome == TransferOutcome.COMPLETED) {
                 LOGGER.info("Copied shard={} through index={}", shard, replica.getCommitIndex());
                 context.incrementCounter(LogCounter.COPIES, 1);
-                onCompleted.run();
+                if (!copySourceId.equals(replica.getState().promisedOwner())) {
+                    // Only the source of the copy has retained the entries that follow it.
+                    startCatchUp(replica, copySourceId, onCompleted);
+                } else {
+                    onCompleted.run();
+                }
             }
         });
         transfers[shard] = copy;

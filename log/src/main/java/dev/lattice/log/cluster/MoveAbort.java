@@ -1,4 +1,4 @@
-package dev.lattice.log.shard;
+package dev.lattice.log.cluster;
 
 import dev.lattice.log.storage.Replica;
 import dev.lattice.log.storage.ReplicaState;
@@ -8,25 +8,25 @@ import dev.lattice.protocol.cluster.ShardRecord;
  * A claim of a joint record aborts its move. The coordinators may have lost the next record, which finished that move, so
  * the next replicas first promise its epoch to nobody, and the claim skips it.
  */
-final class MoveAbort {
+public final class MoveAbort {
     /** A node ID is a key of the coordinators, so it contains no slash. */
     private static final String NO_OWNER = "/";
 
     private MoveAbort() {}
 
     /** Keeps {@code replica} of {@code nodeId} from finishing the move of {@code record}, if there is one. */
-    static void promiseAbort(ShardRecord record, String nodeId, Replica replica) {
+    public static void promiseAbort(ShardRecord record, String nodeId, Replica replica) {
         if (record.nextReplicas().contains(nodeId)) {
             replica.promiseEpoch(record.epoch() + 1, NO_OWNER);
         }
     }
 
-    static long getClaimEpoch(ShardRecord record) {
+    public static long getClaimEpoch(ShardRecord record) {
         return record.epoch() + (record.nextReplicas().isEmpty() ? 1 : 2);
     }
 
     /** Returns whether {@code state} shows that a record has followed {@code record}. */
-    static boolean hasSeenLaterRecord(ReplicaState state, ShardRecord record) {
+    public static boolean hasSeenLaterRecord(ReplicaState state, ShardRecord record) {
         return state.promisedEpoch() > record.epoch() + (state.promisedOwner().equals(NO_OWNER) ? 1 : 0);
     }
 }
