@@ -160,14 +160,16 @@ public final class MarkTable {
         if (!isLoaded) {
             loadMarks(stored, update.deletedIds());
         }
-        List<Mark> added = additions.stream().map(Mark::new).toList();
+        LongPredicate isUnknown =
+                id -> !marks.containsKey(id) && !update.deletedIds().contains(id) && !stored.isRemoved(id);
+        List<Mark> added = limitAdditions(reader, additions, dismissedIds, update).stream()
+                .map(Mark::new)
+                .toList();
         MarkReplay.advanceMarks(
                 reader,
                 versions,
                 Stream.concat(marks.values().stream(), added.stream()).toList(),
                 seq);
-        LongPredicate isUnknown =
-                id -> !marks.containsKey(id) && !update.deletedIds().contains(id) && !stored.isRemoved(id);
         for (Mark mark : added) {
             Mark known = marks.get(mark.id);
             if (known != null) {
@@ -208,6 +210,35 @@ public final class MarkTable {
         MarkReplay.advanceMarks(reader, versions, marks.values(), seq);
         collectChanges(update);
         return update;
+    }
+
+    /**
+     * Applies the quotas to a backlog of {@code additions} in their own versions, as timely rounds would have. Otherwise a round
+     * costs their number times the entries since, and its duration increases both for the next round.
+     */
+    private List<StoredMark> limitAdditions(
+            DocumentReader reader, List<StoredMark> additions, List<Long> dismissedIds, Update update) {
+        if (additions.size() <= MAX_OPEN_COUNT + MAX_CUT_COUNT + MAX_ENDED_COUNT) {
+            return additions;
+        }
+        List<StoredMark> limited = new ArrayList<>();
+        List<StoredMark> backlog = new ArrayList<>();
+        for (StoredMark mark : additions) {
+            long id = mark.conflict().id();
+            (marks.containsKey(id) || dismissedIds.contains(id) ? limited : backlog).add(mark);
+        }
+        backlog.sort(Comparator.comparingLong(mark -> mark.conflict().seq()));
+        var table = new MarkTable();
+        table.isLoaded = true;
+        for (int index = 0; index < backlog.size(); index += MAX_OPEN_COUNT) {
+            List<StoredMark> batch = backlog.subList(index, Math.min(backlog.size(), index + MAX_OPEN_COUNT));
+            long batchSeq = batch.get(batch.size() - 1).conflict().seq();
+            update.deletedIds()
+                    .addAll(table.updateMarks(reader, batchSeq, batch, List.of())
+                            .deletedIds());
+        }
+        table.marks.values().forEach(mark -> limited.add(mark.toStoredMark()));
+        return limited;
     }
 
     private void loadMarks(ConflictReader stored, Set<Long> deletedIds) {

@@ -15,7 +15,6 @@ import dev.lattice.runtime.budget.CostMeter;
 import dev.lattice.sequencer.conflict.BatchReplay.Batch;
 import dev.lattice.sequencer.conflict.LineFormatComparison.Range;
 import dev.lattice.sequencer.conflict.WordComparison.Finding;
-import dev.lattice.sequencer.store.BufferedDocument;
 import dev.lattice.sequencer.store.ClientRecord;
 import dev.lattice.sequencer.store.DocumentReader;
 import dev.lattice.sequencer.store.DocumentVersion;
@@ -26,7 +25,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.SplittableRandom;
-import org.jspecify.annotations.Nullable;
 
 /** Checks the originals of one document, one at a time, on any thread. Its methods block. */
 public final class OriginalChecker {
@@ -41,8 +39,7 @@ public final class OriginalChecker {
     /** The marks are each in the version after their batch. An original that fails verification is ignored. */
     public record Result(List<StoredMark> marks, List<ChoiceRepair.Repair> repairs, int ignoredCount) {}
 
-    /** The checks after a failover have nearly the same base, so they share one load. */
-    private @Nullable DocumentVersion lastBase;
+    private final BaseVersions bases = new BaseVersions();
 
     /** Returns a mark over the whole of the version that {@code check} is logged in, for a check that cannot be made. */
     static StoredMark createUncheckedMark(PendingCheck check, long idSeed) {
@@ -101,8 +98,8 @@ public final class OriginalChecker {
                     ignoredCount++;
                 } else if (WordComparison.hasNearChanges(batch)) {
                     boolean isRestricted = batch.baseSeq() < check.originals().firstReadableSeq();
-                    var comparison =
-                            new WordComparison(batch, loadBase(reader, batch.baseSeq(), meter), isRestricted, meter);
+                    var comparison = new WordComparison(
+                            batch, bases.readVersion(reader, batch.baseSeq(), meter), isRestricted, meter);
                     for (Finding finding :
                             limitFindings(comparison.findConflicts(reader, /* isTimely= */ separatorCount > 1))) {
                         if (repair.isPresent() && repair.get().coversRange(finding.start(), finding.end())) {
@@ -138,7 +135,7 @@ public final class OriginalChecker {
         return new ChoiceRepair(
                         reader,
                         batch,
-                        () -> new DocumentText(loadBase(reader, batch.baseSeq(), meter), meter),
+                        () -> new DocumentText(bases.readVersion(reader, batch.baseSeq(), meter), meter),
                         isRestricted,
                         meter)
                 .findRepair(removesCopies);
@@ -147,7 +144,7 @@ public final class OriginalChecker {
     /** Omits the lines that one of {@code wordMarks} covers. */
     private List<StoredMark> markLineFormats(
             DocumentReader reader, Batch batch, List<StoredMark> wordMarks, SplittableRandom random, CostMeter meter) {
-        Document base = loadBase(reader, batch.baseSeq(), meter);
+        Document base = bases.readVersion(reader, batch.baseSeq(), meter);
         meter.addCost(reader.estimateLoadBytes());
         Document merged = reader.readLaterContent(batch.lastSeq(), new DocumentVersion(batch.baseSeq(), base));
         List<Range> ranges = new LineFormatComparison(batch, base, merged, meter)
@@ -195,23 +192,6 @@ public final class OriginalChecker {
             return Optional.empty();
         }
         return replay.replayEntries(reader, check.seq(), isProvisional);
-    }
-
-    private Document loadBase(DocumentReader reader, long seq, CostMeter meter) {
-        DocumentVersion earlier = lastBase;
-        if (earlier == null || earlier.seq() != seq) {
-            meter.addCost(reader.estimateLoadBytes());
-        }
-        DocumentVersion nearest =
-                reader.readNearestVersion(seq, earlier == null || earlier.seq() > seq ? null : earlier);
-        var content = new BufferedDocument(nearest.content().createSnapshot());
-        reader.visitEntries(nearest.seq(), seq, (entrySeq, entry) -> {
-            meter.addCost(entry.delta().length);
-            DeltaCosts.replayDelta(content, DeltaCodec.decode(entry.delta()), meter);
-            return true;
-        });
-        lastBase = new DocumentVersion(seq, content.createSnapshot());
-        return lastBase.content();
     }
 
     /** Joins the findings for which a document has no marks into one. */
