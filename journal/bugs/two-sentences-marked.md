@@ -9,3 +9,5 @@ A model tester found it in the fix of [api-8](api-8.md), before any release. Ano
 **Test.** `TwoTypistsTest`, which fails without the fix.
 
 **Directly before a word**, two unfinished sentences cannot be told from `No Each Buyer` at the time of the check, so they are marked. The mark now stores where each insert ends (`SentenceEnds`), and ends once a sentence ends at each. Exempting long inserts was rejected, because `No other Each such Buyer` would stay unmarked. The test is `endsTheMarkOfTypistsBeforeAParagraphWhenBothSentencesAreComplete`.
+
+On a slow link that was not enough: a later original had the fused beginnings in its base, and completed both sentences itself. The check now applies the same test before it marks (`marksNoInsertsThatCompleteTwoFusedBeginnings`).

@@ -40,6 +40,8 @@ public enum Feature {
     MARK_DETAILS(4),
     /** Every owner publishes each commit that a replica lacks, so a replica may count right after a crash. */
     WITNESSED_COMMITS(4),
+    /** The owner logs the cost of replaying a large format, by which replicas schedule snapshots. */
+    FORMAT_COSTS(4),
     /** An edit may carry provisional originals. */
     PROVISIONAL_ORIGINALS(4);
 

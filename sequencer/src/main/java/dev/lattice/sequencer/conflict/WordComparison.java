@@ -314,10 +314,16 @@ final class WordComparison {
                     && !myText.equals(theirText)
                     && !passage.hasSeparateLines(base, text);
         }
-        return passage.hasOnlyInserts()
-                ? !compareInserts(reader, passage)
-                        .areCompatible(text, List.of(myText, theirText, passage.getText(theirs)))
-                : !passage.hasSeparateLines(base, text);
+        if (!passage.hasOnlyInserts()) {
+            return !passage.hasSeparateLines(base, text);
+        }
+        InsertComparison inserts = compareInserts(reader, passage);
+        if (inserts.areCompatible(text, List.of(myText, theirText, passage.getText(theirs)))) {
+            return false;
+        }
+        // The base may have the fused beginnings of two sentences that these inserts complete.
+        List<Integer> sentenceEnds = inserts.listSentenceEnds();
+        return sentenceEnds.isEmpty() || !new SentenceEnds(sentenceEnds).areComplete(merged);
     }
 
     private InsertComparison compareInserts(DocumentReader reader, Passage passage) {

@@ -1,7 +1,9 @@
 package dev.lattice.sequencer.document;
 
 import dev.lattice.ot.Document;
+import dev.lattice.ot.Schema;
 import dev.lattice.protocol.ErrorCode;
+import dev.lattice.protocol.Feature;
 import dev.lattice.protocol.Limits;
 import dev.lattice.protocol.Originals;
 import dev.lattice.protocol.RestoreClientId;
@@ -41,10 +43,12 @@ final class DocumentSequencer {
 
     private static final long MAX_UNCOMMITTED_BYTES = 32 << 20;
     private static final int REFUSAL_COST = 16;
+    private static final int MIN_LOGGED_REWRITTEN_BYTES = 4096;
 
     private final DocumentLog log;
     private final EventLoop loop;
     private final SequencerSettings settings;
+    private final ClusterLevel clusterLevel;
     private final SubmissionQueue queue;
     private final LateEditRebaser rebaser;
     private final LoopShares loopShares;
@@ -74,6 +78,7 @@ final class DocumentSequencer {
         this.log = log;
         this.loop = loop;
         this.settings = settings;
+        this.clusterLevel = clusterLevel;
         this.queue = new SubmissionQueue(waitingBytes, log.getBudget(), settings);
         this.rebaser = new LateEditRebaser(log, loop, queue, settings);
         this.loopShares = loopShares;
@@ -331,6 +336,7 @@ final class DocumentSequencer {
             long seq = log.getAssignedSeq() + 1;
             log.appendAuthorName(
                     submission.client().user(), submission.listener().getAuthorName());
+            appendFormatCost(accepted);
             provenance.appendRecords(submission, client, accepted.delta());
             Originals originals =
                     provisionalOriginals.selectOriginals(submission, client, accepted, loop.getNanoTime());
@@ -354,6 +360,16 @@ final class DocumentSequencer {
             closeClient(submission, client, invalid.rejection());
         } else {
             handleLateEdit(submission, client);
+        }
+    }
+
+    private void appendFormatCost(EditPreparation.Accepted accepted) {
+        // A run has at least one character.
+        long rewrittenBytes = Math.min(
+                accepted.content().getFormatBytes(),
+                2L * Schema.FORMAT_BYTES_PER_RUN * accepted.delta().getFormattedLength());
+        if (rewrittenBytes >= MIN_LOGGED_REWRITTEN_BYTES && clusterLevel.isEnabled(Feature.FORMAT_COSTS)) {
+            log.appendRecord(new LogRecord.FormatCost(log.getDocumentId(), rewrittenBytes));
         }
     }
 

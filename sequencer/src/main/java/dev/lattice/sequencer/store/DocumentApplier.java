@@ -281,6 +281,8 @@ public final class DocumentApplier implements EntryApplier {
                 batch.put(
                         keys.createBaseKey(base.seq()),
                         StoredFormat.encodeValue(writer -> writer.writeVarint(base.baseSeq())));
+            } else if (record instanceof LogRecord.FormatCost cost) {
+                schedule = schedule.addRewrittenBytes(cost.rewrittenBytes());
             } else if (record instanceof LogRecord.CheckCompletion completion) {
                 head = head.applyRecord(record);
                 batch.delete(keys.createCheckKey(completion.seq()));

@@ -73,6 +73,7 @@ public sealed interface LogRecord {
             case ReadAccess.KIND ->
                 new ReadAccess(documentId, reader.readVarint(), reader.readString(), reader.readVarint());
             case EditBase.KIND -> new EditBase(documentId, reader.readVarint(), reader.readVarint());
+            case FormatCost.KIND -> new FormatCost(documentId, reader.readVarint());
             case CheckCompletion.KIND -> new CheckCompletion(documentId, reader.readVarint());
             case ConflictResolution.KIND -> new ConflictResolution(documentId, reader.readVarint());
             case Freeze.KIND -> new Freeze(documentId, FreezeStamp.readFrom(reader));
@@ -232,6 +233,16 @@ public sealed interface LogRecord {
                     .writeVarint(seq)
                     .writeVarint(baseSeq)
                     .toByteArray();
+        }
+    }
+
+    /** The next entry rewrites existing runs that have up to {@code rewrittenBytes} of formats, which only its content shows. */
+    record FormatCost(String documentId, long rewrittenBytes) implements LogRecord {
+        private static final int KIND = 27;
+
+        @Override
+        public byte[] encode() {
+            return startRecord(KIND, documentId, 0).writeVarint(rewrittenBytes).toByteArray();
         }
     }
 

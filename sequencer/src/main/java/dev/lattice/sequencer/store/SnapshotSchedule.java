@@ -25,6 +25,9 @@ record SnapshotSchedule(long latestSeq, long latestBytes, long tailWeight, long 
     private static final int ENTRY_BASE_WEIGHT = 24;
     private static final int FORMATTED_LENGTH_PER_WEIGHT = 64;
 
+    /** Below the cost of the replay, or a few small edits would make a replica retain a snapshot. */
+    private static final int REWRITTEN_BYTES_PER_WEIGHT = 64;
+
     /** A count, a retain, and a list of one attribute with the shortest key. Keystrokes are shorter, and are not decoded. */
     private static final int MIN_FORMAT_DELTA_BYTES = 9;
 
@@ -50,6 +53,11 @@ record SnapshotSchedule(long latestSeq, long latestBytes, long tailWeight, long 
                 : DeltaCodec.decode(delta).getFormattedLength();
         long weight = ENTRY_BASE_WEIGHT + (long) delta.length + formattedLength / FORMATTED_LENGTH_PER_WEIGHT;
         return new SnapshotSchedule(latestSeq, latestBytes, tailWeight + weight, unretainedWeight);
+    }
+
+    SnapshotSchedule addRewrittenBytes(long byteCount) {
+        return new SnapshotSchedule(
+                latestSeq, latestBytes, tailWeight + byteCount / REWRITTEN_BYTES_PER_WEIGHT, unretainedWeight);
     }
 
     /** {@code nonce} varies the interval by 25% either way, so that documents with equal load are not all due at once. */

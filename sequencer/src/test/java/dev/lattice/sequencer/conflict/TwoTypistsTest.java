@@ -39,6 +39,18 @@ class TwoTypistsTest {
     }
 
     @Test
+    void marksNoInsertsThatCompleteTwoFusedBeginnings() {
+        var scenario = new BatchScenario("The price is due.\n");
+        scenario.logBaseEdit("them", Delta.insertAt(0, "La"));
+        scenario.logBaseEdit("me", Delta.insertAt(2, "No"));
+        scenario.addLocalEdit(Delta.insertAt(4, " set-off is allowed. "));
+        scenario.logRemoteEdit("them", Delta.insertAt(2, "te fees apply. "));
+        scenario.logLocalEdit();
+
+        assertThat(scenario.findMarks()).isEmpty();
+    }
+
+    @Test
     void marksWholeEditsThatEachPrefixTheNextSentence() {
         assertThat(BatchScenario.mergeEdits("Due.[> No] Buyer may sue.\n", "Due.[> Each] Buyer may sue.\n")
                         .findMarks())

@@ -24,6 +24,7 @@ final class ConflictCheck {
     private final List<PendingCheck> checks = new ArrayList<>();
     private final Set<Long> completedSeqs = new HashSet<>();
     private final Map<Long, StoredMark> latestMarks = new HashMap<>();
+    private final List<StoredMark> storedMarks = new ArrayList<>();
 
     ConflictCheck(String documentId) {
         this.documentId = documentId;
@@ -42,6 +43,7 @@ final class ConflictCheck {
         if (record instanceof LogRecord.CheckCompletion completion) {
             completedSeqs.add(completion.seq());
         } else if (record instanceof LogRecord.ConflictReport report) {
+            storedMarks.add(report.mark());
             latestMarks.merge(
                     report.mark().conflict().id(),
                     report.mark(),
@@ -83,14 +85,38 @@ final class ConflictCheck {
                 Conflict expected = mark.conflict();
                 if (mark.isOpen()
                         && logged.stream()
-                                .noneMatch(
-                                        other -> other.start() <= expected.end() && expected.start() <= other.end())) {
+                                .noneMatch(other -> other.start() <= expected.end() && expected.start() <= other.end())
+                        && !endsWithinLargerMark(reader, found)) {
                     throw createViolation("has no mark for " + expected + " of seq=" + check.seq());
                 }
                 conflictCount++;
             }
         }
         return conflictCount;
+    }
+
+    /**
+     * Returns whether the passage of {@code found} was marked until it ended, as a part of a larger conflict. By itself it could
+     * reopen on equal text, but the owner follows only the conflict that it has joined.
+     */
+    private boolean endsWithinLargerMark(DocumentReader reader, StoredMark found) {
+        StoredMark mark = found;
+        while (mark.isOpen() && mark.conflict().seq() < entries.size()) {
+            Conflict part = mark.conflict();
+            mark = MarkTable.advanceMark(reader, found, part.seq() + 1);
+            if (!mark.isOpen()) {
+                return storedMarks.stream()
+                        .filter(stored -> stored.conflict().seq() <= part.seq())
+                        .map(stored -> MarkTable.advanceMark(reader, stored, part.seq()))
+                        .filter(StoredMark::isOpen)
+                        .map(StoredMark::conflict)
+                        .anyMatch(whole -> whole.start() <= part.start()
+                                && part.end() <= whole.end()
+                                && whole.end() - whole.start() > part.end() - part.start()
+                                && whole.users().containsAll(part.users()));
+            }
+        }
+        return false;
     }
 
     private AssertionError createViolation(String problem) {

@@ -1,0 +1,47 @@
+package dev.lattice.sequencer;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.lattice.ot.Attributes;
+import dev.lattice.ot.Delta;
+import dev.lattice.sequencer.store.DocumentReader;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** An edit of a few bytes can rewrite every run of a document, so its size does not bound the cost of a replay. */
+class FormatCostTest {
+    private static final String DOCUMENT_ID = "contract";
+    private static final int LENGTH = 2000;
+    private static final int FORMAT_COUNT = 80;
+
+    @ParameterizedTest
+    @CsvSource({"4, true, true", "4, false, false", "3, true, false"})
+    void writesASnapshotAfterFormatsOfManyRuns(int level, boolean hasRuns, boolean expectsSnapshot) {
+        var fixture = new SequencerFixture();
+        fixture.clusterLevel.raiseTo(level);
+        fixture.gateway.createDocument(DOCUMENT_ID, "\n");
+        fixture.gateway.subscribe(DOCUMENT_ID);
+        var text = Delta.builder();
+        for (int index = 0; index < LENGTH; index++) {
+            text.insert("x", hasRuns && index % 2 == 0 ? Attributes.of("bold", true) : Attributes.NONE);
+        }
+        fixture.gateway.submitEdit("a", 1, 1, text.build());
+        for (int index = 0; index < FORMAT_COUNT; index++) {
+            fixture.runForMillis(100);
+            Attributes italic = Attributes.of("italic", index % 2 == 0 ? true : null);
+            fixture.gateway.submitEdit(
+                    "a",
+                    index + 2,
+                    index + 2,
+                    Delta.builder().retain(LENGTH, italic).build());
+        }
+        fixture.runForMillis(5000);
+
+        var reader = new DocumentReader(fixture.disk.getStore(), 0, DOCUMENT_ID, List.of());
+        long headSeq = reader.readHead().seq();
+        assertThat(headSeq).isEqualTo(FORMAT_COUNT + 2);
+        assertThat(reader.readNearestVersion(headSeq, null).seq() > FORMAT_COUNT / 2)
+                .isEqualTo(expectsSnapshot);
+    }
+}
