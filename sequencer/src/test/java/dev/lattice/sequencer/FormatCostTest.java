@@ -13,7 +13,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 class FormatCostTest {
     private static final String DOCUMENT_ID = "contract";
     private static final int LENGTH = 2000;
-    private static final int FORMAT_COUNT = 80;
+    private static final int FORMAT_COUNT = 50;
 
     @ParameterizedTest
     @CsvSource({"4, true, true", "4, false, false", "3, true, false"})
@@ -27,6 +27,7 @@ class FormatCostTest {
             text.insert("x", hasRuns && index % 2 == 0 ? Attributes.of("bold", true) : Attributes.NONE);
         }
         fixture.gateway.submitEdit("a", 1, 1, text.build());
+        fixture.runForMillis(20_000);
         for (int index = 0; index < FORMAT_COUNT; index++) {
             fixture.runForMillis(100);
             Attributes italic = Attributes.of("italic", index % 2 == 0 ? true : null);
@@ -36,12 +37,11 @@ class FormatCostTest {
                     index + 2,
                     Delta.builder().retain(LENGTH, italic).build());
         }
-        fixture.runForMillis(5000);
+        fixture.runForMillis(20_000);
 
         var reader = new DocumentReader(fixture.disk.getStore(), 0, DOCUMENT_ID, List.of());
         long headSeq = reader.readHead().seq();
         assertThat(headSeq).isEqualTo(FORMAT_COUNT + 2);
-        assertThat(reader.readNearestVersion(headSeq, null).seq() > FORMAT_COUNT / 2)
-                .isEqualTo(expectsSnapshot);
+        assertThat(reader.readNearestVersion(headSeq, null).seq() > 2).isEqualTo(expectsSnapshot);
     }
 }

@@ -283,6 +283,31 @@ class ProvisionalOriginalTest {
         assertThat(fixture.getMetric("conflict.checks")).isZero();
     }
 
+    @Test
+    void marksNoNumbersThatTwoTypistsBeginAtOneIndex() {
+        fixture.clusterLevel.raiseTo(FeatureLevel.HIGHEST);
+        gateway.submitEdit("a", 1, 1, Delta.insertAt(0, "1"));
+        gateway.submitEdit("b", 1, 1, Delta.insertAt(0, "7"));
+        fixture.runForMillis(100);
+
+        assertThat(listConflicts()).isEmpty();
+    }
+
+    @Test
+    void freezesAlthoughOtherClientsKeepChangingAdjacentWords() {
+        fixture.clusterLevel.raiseTo(FeatureLevel.HIGHEST);
+        gateway.submitEdit("a", 1, 1, Delta.insertAt(0, "a "));
+        gateway.submitEdit("b", 1, 1, Delta.insertAt(0, "b "));
+        fixture.runForMillis(100);
+        long freezeId = gateway.sendRequest(DOCUMENT_ID, new DocumentRequest.Freeze("admin", 0));
+        for (int index = 0; index < 20; index++) {
+            fixture.runForMillis(1000);
+            gateway.submitEdit("c" + index, 1, 3 + index, Delta.insertAt(0, "c "));
+        }
+
+        assertThat(gateway.awaitResponse(freezeId)).isInstanceOf(DocumentResponse.Frozen.class);
+    }
+
     private void assertRefusesFreeze(int start, int end) {
         fixture.runForMillis(100);
         assertThat(FakeGateway.getErrorCode(gateway.call(DOCUMENT_ID, new DocumentRequest.Freeze("admin", 0))))

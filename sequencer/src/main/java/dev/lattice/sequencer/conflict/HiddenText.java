@@ -54,6 +54,8 @@ final class HiddenText {
         int length = change.sideEnd() - change.sideStart();
         return cutLength == WordAlignment.MIN_MOVED_LENGTH
                 ? length >= cutLength
-                : change.start() == change.end() && Math.abs(length - cutLength) <= 1;
+                : change.start() == change.end()
+                        && Math.abs(length - cutLength) <= 1
+                        && change.getText().codePoints().anyMatch(Character::isLetterOrDigit);
     }
 }

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 
 /**
@@ -34,6 +35,9 @@ record InsertComparison(
 
     /** Shows whether the passage starts and ends between sentences. */
     private static final int CONTEXT_LENGTH = 8;
+
+    private static final int MAX_LABEL_LENGTH = 24;
+    private static final Pattern LABEL = Pattern.compile("\\h*((\\S+\\h)?\\p{Nd}[\\p{Nd}.]*|\\p{L}{1,4})\\.\\h*");
 
     private static final String CLOSING_PUNCTUATION = "\"'”’»)]」";
 
@@ -76,6 +80,15 @@ record InsertComparison(
                         && (text.charAt(index - 1) > 0x7F
                                 || DocumentText.isSpace(text.charAt(index - 1))
                                 || DocumentText.isSpace(text.charAt(index))));
+    }
+
+    /** Returns whether both inserts end in a period but are no sentences, as {@code 4.} and {@code Section 5.} */
+    boolean areLabels() {
+        return isLabel(joinInserts(mine)) && isLabel(joinInserts(theirs));
+    }
+
+    private static boolean isLabel(String text) {
+        return text.length() <= MAX_LABEL_LENGTH && LABEL.matcher(text).matches();
     }
 
     private boolean repeatsText() {

@@ -10,7 +10,9 @@ import dev.lattice.sequencer.store.DocumentReader;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,9 +22,9 @@ import org.jspecify.annotations.Nullable;
  * <p>Both times are on the clock of the entries, which need not be this node's.
  *
  * @param headTimeMillis the time of the last entry
- * @param reportDeadlineMillis when the last such report is due. If there is none, it is {@code headTimeMillis}
+ * @param reportDeadlineMillis for each such client, when its last report is due
  */
-public record RecentCollisions(long headTimeMillis, long reportDeadlineMillis) {
+public record RecentCollisions(long headTimeMillis, Map<ClientKey, Long> reportDeadlineMillis) {
     /** A client reports within this time of the last change to a word. */
     private static final long REPORT_TIMEOUT_MILLIS = 4000;
 
@@ -46,15 +48,12 @@ public record RecentCollisions(long headTimeMillis, long reportDeadlineMillis) {
     public static RecentCollisions scanLog(
             DocumentReader reader, long headSeq, long announcedSeq, @Nullable Document head, CostMeter meter) {
         if (headSeq <= 2) {
-            return new RecentCollisions(0, 0);
+            return new RecentCollisions(0, Map.of());
         }
         long headTimeMillis = readTimeMillis(reader, headSeq);
-        long collisionMillis = headTimeMillis - REPORT_TIMEOUT_MILLIS;
+        Map<ClientKey, Long> deadlines = new HashMap<>();
         if (announcedSeq > 0) {
-            long announcedMillis = readTimeMillis(reader, announcedSeq);
-            if (isInWindow(announcedMillis, headTimeMillis)) {
-                collisionMillis = Math.max(collisionMillis, announcedMillis);
-            }
+            addDeadline(deadlines, readEntry(reader, announcedSeq));
         }
         try {
             List<Segment> entries = readWindow(reader, headSeq, headTimeMillis, meter);
@@ -62,20 +61,31 @@ public record RecentCollisions(long headTimeMillis, long reportDeadlineMillis) {
                 List<Endpoint> endpoints = joinSegments(entries, meter).endpoints();
                 var text = new DocumentText(head == null ? reader.readContent(headSeq) : head, meter);
                 endpoints.sort(Comparator.comparingInt(Endpoint::index));
-                collisionMillis = findLatestCollision(endpoints, text, collisionMillis);
+                addCollisions(deadlines, endpoints, text);
                 Collections.reverse(endpoints);
-                collisionMillis = findLatestCollision(endpoints, text, collisionMillis);
+                addCollisions(deadlines, endpoints, text);
             }
         } catch (CostMeter.TooCostlyException exception) {
-            collisionMillis = headTimeMillis;
+            addDeadline(deadlines, readEntry(reader, headSeq));
         }
-        return new RecentCollisions(headTimeMillis, Math.min(collisionMillis, headTimeMillis) + REPORT_TIMEOUT_MILLIS);
+        deadlines.values().removeIf(millis -> !isInWindow(millis - REPORT_TIMEOUT_MILLIS, headTimeMillis));
+        deadlines.replaceAll((client, millis) -> Math.min(millis, headTimeMillis + REPORT_TIMEOUT_MILLIS));
+        return new RecentCollisions(headTimeMillis, deadlines);
+    }
+
+    private static void addDeadline(Map<ClientKey, Long> deadlines, Entry entry) {
+        deadlines.merge(
+                new ClientKey(entry.user(), entry.clientId()), entry.timeMillis() + REPORT_TIMEOUT_MILLIS, Math::max);
     }
 
     private static long readTimeMillis(DocumentReader reader, long seq) {
+        return readEntry(reader, seq).timeMillis();
+    }
+
+    private static Entry readEntry(DocumentReader reader, long seq) {
         List<Entry> entries = new ArrayList<>(1);
         reader.visitEntries(seq - 1, seq, (entrySeq, entry) -> entries.add(entry));
-        return entries.get(0).timeMillis();
+        return entries.get(0);
     }
 
     /** An owner with a wrong clock can have stamped earlier entries with later times. */
@@ -138,21 +148,21 @@ public record RecentCollisions(long headTimeMillis, long reportDeadlineMillis) {
         return new Segment(DeltaCosts.composeDeltas(earlier.delta(), later.delta(), meter), endpoints);
     }
 
-    /** Returns the latest time of an endpoint that adjoins one of another client before it in {@code endpoints}, or {@code minMillis}. */
-    private static long findLatestCollision(List<Endpoint> endpoints, DocumentText text, long minMillis) {
-        long latestMillis = minMillis;
+    /** Adds both clients wherever an endpoint adjoins one of another client before it in {@code endpoints}. */
+    private static void addCollisions(Map<ClientKey, Long> deadlines, List<Endpoint> endpoints, DocumentText text) {
         Endpoint previous = endpoints.get(0);
         Endpoint other = null;
         for (Endpoint endpoint : endpoints) {
             if (!endpoint.client().equals(previous.client())) {
                 other = previous;
             }
-            if (other != null && endpoint.timeMillis() > latestMillis && areAdjacent(text, other, endpoint)) {
-                latestMillis = endpoint.timeMillis();
+            if (other != null && areAdjacent(text, other, endpoint)) {
+                long deadlineMillis = endpoint.timeMillis() + REPORT_TIMEOUT_MILLIS;
+                deadlines.merge(endpoint.client(), deadlineMillis, Math::max);
+                deadlines.merge(other.client(), deadlineMillis, Math::max);
             }
             previous = endpoint;
         }
-        return latestMillis;
     }
 
     private static boolean areAdjacent(DocumentText text, Endpoint first, Endpoint second) {

@@ -45,13 +45,9 @@ final class Side {
             return !hasInsert() && getText().codePoints().anyMatch(Character::isLetterOrDigit);
         }
 
-        /** Returns whether the text before or after this change is one word that starts with a digit. */
+        /** Returns whether the text before this change is one word that starts with a digit. */
         boolean changesNumber(DocumentText base) {
-            return isNumber(base, start, end) || isNumber(side.text, sideStart, sideEnd);
-        }
-
-        private static boolean isNumber(DocumentText text, int start, int end) {
-            return start < end && Character.isDigit(text.charAt(start)) && text.findBoundary(start + 1, end) == end;
+            return start < end && Character.isDigit(base.charAt(start)) && base.findBoundary(start + 1, end) == end;
         }
 
         boolean isDeletion() {

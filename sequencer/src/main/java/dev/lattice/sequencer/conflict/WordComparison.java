@@ -143,6 +143,10 @@ final class WordComparison {
         finder.alignSide(mine, passages);
         finder.alignSide(theirs, passages);
         for (Passage passage : shared) {
+            if (isTimely && isBeingTyped(reader, passage)) {
+                // Two typists' first digits are one number until their next keys separate them.
+                continue;
+            }
             long heldBytes = meter.getByteCount();
             int firstIndex = findings.size();
             comparePassage(reader, passage);
@@ -155,7 +159,7 @@ final class WordComparison {
         return findings;
     }
 
-    /** Returns whether both sides changed one number, or wrote numbers that touch. */
+    /** Returns whether both sides changed one number of the base. */
     private boolean hasSharedNumber(Passage passage) {
         Map<Side, Integer> numberEnds = new HashMap<>();
         for (WordChange change : passage.changes()) {
@@ -167,6 +171,14 @@ final class WordComparison {
             }
         }
         return false;
+    }
+
+    private boolean isBeingTyped(DocumentReader reader, Passage passage) {
+        return passage.hasOnlyInserts()
+                && passage.changes().stream().anyMatch(change -> {
+                    int index = change.parts().get(0).start();
+                    return index > change.start() && loadCarets(reader).skipRunsBefore(index) <= change.start();
+                });
     }
 
     private void comparePassage(DocumentReader reader, Passage passage) {
@@ -318,6 +330,9 @@ final class WordComparison {
             return !passage.hasSeparateLines(base, text);
         }
         InsertComparison inserts = compareInserts(reader, passage);
+        if (inserts.areLabels()) {
+            return true;
+        }
         if (inserts.areCompatible(text, List.of(myText, theirText, passage.getText(theirs)))) {
             return false;
         }

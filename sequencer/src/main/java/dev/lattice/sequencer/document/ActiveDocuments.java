@@ -6,11 +6,13 @@ import dev.lattice.runtime.EventLoop;
 import dev.lattice.sequencer.SequencerSettings;
 import dev.lattice.sequencer.shard.DocumentLog;
 import dev.lattice.sequencer.shard.Failures;
+import dev.lattice.sequencer.store.ClientKey;
 import dev.lattice.sequencer.store.DocumentVersion;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -102,6 +104,12 @@ public final class ActiveDocuments {
     public Runnable holdEdits(DocumentLog log, long maxNanos) {
         ActiveDocument document = documents.get(log);
         return document == null ? () -> {} : document.sequencer.holdQueue(maxNanos);
+    }
+
+    /** Refuses the edits of all but {@code clients}, retryably, until the result is run, or for {@code maxNanos}. */
+    public Runnable restrictEdits(DocumentLog log, Set<ClientKey> clients, long maxNanos) {
+        ActiveDocument document = documents.get(log);
+        return document == null ? () -> {} : document.sequencer.restrictClients(clients, maxNanos);
     }
 
     /** Visits each document that was edited since the last call. */

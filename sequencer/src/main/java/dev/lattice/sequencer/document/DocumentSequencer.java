@@ -26,6 +26,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -58,6 +59,7 @@ final class DocumentSequencer {
     private final ProvisionalOriginals provisionalOriginals;
     private final EditProvenance provenance;
     private final List<Object> holds = new ArrayList<>(0);
+    private final Map<Object, Set<ClientKey>> restrictions = new LinkedHashMap<>(0);
     private @Nullable BufferedDocument content;
     private boolean paused = true;
     private boolean draining;
@@ -92,6 +94,20 @@ final class DocumentSequencer {
     /** See {@link ProvisionalOriginals#getAnnouncedSeq}. */
     long getAnnouncedSeq() {
         return provisionalOriginals.getAnnouncedSeq();
+    }
+
+    /** See {@link ActiveDocuments#restrictEdits}. */
+    Runnable restrictClients(Set<ClientKey> admittedClients, long maxNanos) {
+        var key = new Object();
+        restrictions.put(key, admittedClients);
+        Runnable release = () -> restrictions.remove(key);
+        loop.schedule(maxNanos, release);
+        return release;
+    }
+
+    private boolean isExcluded(ClientKey client) {
+        return !restrictions.isEmpty()
+                && restrictions.values().stream().noneMatch(admitted -> admitted.contains(client));
     }
 
     /** Takes no further submission from the queue until the result is run, or for {@code maxNanos}. */
@@ -263,6 +279,9 @@ final class DocumentSequencer {
             refuseForBacklog(submission);
         } else if (log.isFreezeAppended()) {
             closeClient(submission, client, createFrozenRejection());
+        } else if (isExcluded(submission.client())) {
+            queue.releaseSubmission(submission)
+                    .onFailure(Failures.createOverloaded("a freeze is waiting for conflict reports"));
         } else if (clientSeq < 1 || baseSeq < 1) {
             String message = "clientSeq=" + clientSeq + " and baseSeq=" + baseSeq + " must be positive";
             closeClient(submission, client, new ClientRecord.Rejection(ErrorCode.MALFORMED_REQUEST, message));

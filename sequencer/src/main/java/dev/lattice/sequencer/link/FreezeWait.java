@@ -9,6 +9,11 @@ import dev.lattice.sequencer.conflict.RecentCollisions;
 import dev.lattice.sequencer.shard.DocumentLog;
 import dev.lattice.sequencer.shard.Failures;
 import dev.lattice.sequencer.shard.TaskClass;
+import dev.lattice.sequencer.store.ClientKey;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +35,7 @@ final class FreezeWait {
     private final long deadlineNanos;
     private Runnable releaseEdits = () -> {};
     private long holdDeadlineNanos = Long.MAX_VALUE;
+    private @Nullable Set<ClientKey> admittedClients;
     private long scannedSeq;
     private long reportDeadlineNanos;
 
@@ -123,14 +129,30 @@ final class FreezeWait {
         scannedSeq = seq;
         long startMillis = TimeUnit.NANOSECONDS.toMillis(startNanos);
         clockOffsetMillis = Math.max(clockOffsetMillis, collisions.headTimeMillis() - startMillis);
-        long waitMillis = collisions.reportDeadlineMillis() - clockOffsetMillis - startMillis;
-        if (waitMillis > 0) {
-            reportDeadlineNanos = startNanos + TimeUnit.MILLISECONDS.toNanos(waitMillis);
-            // A client reports only words whose edits are acknowledged, and an original travels with an edit.
-            holdDeadlineNanos = Long.MAX_VALUE;
-            releaseEdits.run();
+        long nowMillis = startMillis + clockOffsetMillis;
+        Map<ClientKey, Long> deadlines = new HashMap<>(collisions.reportDeadlineMillis());
+        deadlines.values().removeIf(millis -> millis <= nowMillis);
+        if (!deadlines.isEmpty()) {
+            reportDeadlineNanos =
+                    startNanos + TimeUnit.MILLISECONDS.toNanos(Collections.max(deadlines.values()) - nowMillis);
+            admitClients(deadlines.keySet());
         }
         awaitMarks();
+    }
+
+    /**
+     * A client reports only words whose edits are acknowledged, and an original travels with an edit, so {@code reporters} may
+     * continue. No client is admitted again once it was excluded, or the new collisions of a busy document would never end.
+     */
+    private void admitClients(Set<ClientKey> reporters) {
+        if (admittedClients != null) {
+            reporters.retainAll(admittedClients);
+        }
+        admittedClients = reporters;
+        holdDeadlineNanos = Long.MAX_VALUE;
+        Runnable releaseHold = releaseEdits;
+        releaseEdits = context.activeDocuments().restrictEdits(document, reporters, TIMEOUT_NANOS);
+        releaseHold.run();
     }
 
     private void failFreeze(Failure failure) {

@@ -95,6 +95,14 @@ class CommonPhraseTest {
     }
 
     @Test
+    void takesNoCommaForAShortMoveOfHiddenText() {
+        var scenario = BatchScenario.mergeEdits("[x>]It shall pay[>,] now.\n", "[x>]It shall pay now.\n");
+
+        assertThat(DeletedWordPropertyTest.findMarks(scenario, Originals.NO_READABLE_SEQ))
+                .isEmpty();
+    }
+
+    @Test
     void marksAShortMoveOfHiddenTextByItsLength() {
         var scenario = BatchScenario.mergeEdits(
                 "It shall [promptly >]pay the price today.\n",

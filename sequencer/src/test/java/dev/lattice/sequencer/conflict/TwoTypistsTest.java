@@ -50,6 +50,16 @@ class TwoTypistsTest {
         assertThat(scenario.findMarks()).isEmpty();
     }
 
+    @ParameterizedTest
+    @CsvSource({"4.,5.", "4.1.,4.2.", "Section 4.,Section 5.", "Mr.,Dr."})
+    void marksTwoLabelsAtOneIndex(String theirs, String mine) {
+        String template = "Fees\n[>%s ]The Buyer pays.\n";
+
+        assertThat(BatchScenario.mergeEdits(template.formatted(theirs), template.formatted(mine))
+                        .findMarks())
+                .hasSize(1);
+    }
+
     @Test
     void marksWholeEditsThatEachPrefixTheNextSentence() {
         assertThat(BatchScenario.mergeEdits("Due.[> No] Buyer may sue.\n", "Due.[> Each] Buyer may sue.\n")
