@@ -10,4 +10,6 @@ A model noted it as a limit of the fix of [api-2](api-2.md). One user deletes a 
 
 **Cost.** One false mark where a user deletes or replaces a word in a clause that another deletes, while that other user writes the word in a sentence with one more word in common. It offers no wording, so no choice changes the unrelated clause.
 
+A model tester measured it with real clauses: 21 of 60 such histories got a mark, often on `the` or `to`, and a replace-all against a replaced section got 18 instead of 4. On an unproven base every added comma matched a deleted letter; such an insert now needs a letter or a digit.
+
 **Tests.** `OriginalCheckerTest.marksADeletedWordThatAShortMoveReinserts` and `marksADeletedWordThatAHeavilyRevisedMoveReinserts`, which were expected failures, and `CommonPhraseTest`.

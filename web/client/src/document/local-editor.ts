@@ -24,6 +24,8 @@ const MIN_CUT_LENGTH = 8;
 interface EditOrigin extends Pick<SubmitOptions, "startsEntry" | "insertsFirst"> {
   /** Whether the edit is an undo, a redo or a choice of wording, whose text another user may restore too. */
   readonly isRestoring?: boolean;
+  /** Whether the caller marks a conflict that the edit causes. */
+  readonly precedesMark?: boolean;
   readonly overlaps?: readonly Overlap[];
 }
 
@@ -90,7 +92,10 @@ export class LocalEditor {
     const { step, edit, overlaps, substitutes } = application;
     const { ownMarks } = this.#conflicts;
     const unchangedMarks = ownMarks.listUnchangedMarks();
-    if (!edit.isEmpty) void this.#publishEdit(edit, { isRestoring: true });
+    if (!edit.isEmpty) {
+      const precedesMark = overlaps.length > 0;
+      void this.#publishEdit(edit, { isRestoring: true, precedesMark });
+    }
     for (const overlap of edit.isEmpty ? [] : [...overlaps, ...ownMarks.takeRetractedMarks(step)]) {
       this.watcher.reportCollision(overlap, step);
     }
@@ -190,11 +195,15 @@ export class LocalEditor {
     this.#conflicts.transformCollisions(edit);
   }
 
-  #publishEdit(edit: Edit, { startsEntry, insertsFirst, isRestoring, overlaps = [] }: EditOrigin): Promise<number> {
+  #publishEdit(
+    edit: Edit,
+    { startsEntry, insertsFirst, isRestoring, precedesMark, overlaps = [] }: EditOrigin,
+  ): Promise<number> {
     const queueEdit = () => this.#state.addLocalEdit(edit, !startsEntry, !isRestoring, insertsFirst).clientSeq;
     const needsCheck = deletesNewline(edit, this.#copy.readRange);
     this.watcher.trackLocalEdit(edit, () => this.#conflicts.trackLocalEdit(edit, isRestoring === true, queueEdit));
     if (needsCheck) this.#state.originals.requestCheck();
+    if (precedesMark || overlaps.length > 0) this.#state.originals.announceMark();
     const { clientSeq, saved } = this.#state.pendingEdits.at(-1)!;
     this.#restored.transformRanges(edit);
     if (isRestoring) this.#restored.addEdit(edit, clientSeq);

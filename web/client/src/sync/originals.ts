@@ -11,12 +11,14 @@ export const WATCH_MILLIS = 2000;
 const MAX_CARRIER_COUNT = 8;
 const MAX_ORIGINALS_BYTES = 4 << 20;
 const PROVISIONAL_SEPARATOR = 0;
+const ANNOUNCEMENT = encodeOriginal({ baseSeq: 1, firstClientSeq: 0, edits: [] }, "");
 
 /** Copies the pending edits before remote entries transform them, by the rules under "Originals" in docs/protocol.md. */
 export class Originals {
   /** False in a recovery, which must make no new edit under its client ID. Another ID may then report the original. */
   mayAddEdit = true;
   readonly #state: SyncState;
+  readonly #announcingEdits = new WeakSet<PendingEdit>();
   #held: (Original & { lateAtMillis: number }) | null = null;
 
   constructor(state: SyncState) {
@@ -28,6 +30,11 @@ export class Originals {
     for (const pendingEdit of this.#state.pendingEdits) pendingEdit.createdAtMillis = -Infinity;
     if (this.#held !== null) this.#held.lateAtMillis = -Infinity;
     this.#reportIfLate();
+  }
+
+  /** Makes a freeze wait for the mark that follows the last pending edit, which must not have been sent. */
+  announceMark(): void {
+    this.#announcingEdits.add(this.#state.pendingEdits.at(-1)!);
   }
 
   prepareRemoteEntry(): void {
@@ -62,7 +69,10 @@ export class Originals {
       writer.writeRaw(originals);
       remainingBytes -= originals.length;
     }
-    return writer?.toBytes() ?? pendingEdit.originals;
+    const originals = writer?.toBytes() ?? pendingEdit.originals;
+    return this.#announcingEdits.has(pendingEdit) && ANNOUNCEMENT.length + originals.length <= MAX_ORIGINALS_BYTES
+      ? new ByteWriter().writeRaw(ANNOUNCEMENT).writeRaw(originals).toBytes()
+      : originals;
   }
 
   /** Call when the pending edits are renumbered or lost. */

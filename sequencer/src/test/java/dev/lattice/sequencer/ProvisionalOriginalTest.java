@@ -283,11 +283,14 @@ class ProvisionalOriginalTest {
         assertThat(fixture.getMetric("conflict.checks")).isZero();
     }
 
-    @Test
-    void marksNoNumbersThatTwoTypistsBeginAtOneIndex() {
+    @ParameterizedTest
+    @ValueSource(strings = {"(a) ", "6. "})
+    void marksNoNumbersThatTwoTypistsBeginAtOneIndex(String label) {
         fixture.clusterLevel.raiseTo(FeatureLevel.HIGHEST);
-        gateway.submitEdit("a", 1, 1, Delta.insertAt(0, "1"));
-        gateway.submitEdit("b", 1, 1, Delta.insertAt(0, "7"));
+        gateway.submitEdit("c", 1, 1, Delta.insertAt(0, label));
+        fixture.runForMillis(100);
+        gateway.submitEdit("a", 1, 2, Delta.insertAt(0, "1"));
+        gateway.submitEdit("b", 1, 2, Delta.insertAt(0, "7"));
         fixture.runForMillis(100);
 
         assertThat(listConflicts()).isEmpty();

@@ -177,7 +177,10 @@ final class WordComparison {
         return passage.hasOnlyInserts()
                 && passage.changes().stream().anyMatch(change -> {
                     int index = change.parts().get(0).start();
-                    return index > change.start() && loadCarets(reader).skipRunsBefore(index) <= change.start();
+                    // A digit before a clause's number begins a new clause.
+                    return index == change.start()
+                            ? base.isLineStart(index)
+                            : loadCarets(reader).skipRunsBefore(index) <= change.start();
                 });
     }
 
