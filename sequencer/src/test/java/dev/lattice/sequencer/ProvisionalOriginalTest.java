@@ -16,6 +16,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A stream's edits are logged, and their client reports no original before the freeze. */
 class ProvisionalOriginalTest {
@@ -309,6 +310,20 @@ class ProvisionalOriginalTest {
         }
 
         assertThat(gateway.awaitResponse(freezeId)).isInstanceOf(DocumentResponse.Frozen.class);
+    }
+
+    @Test
+    @ExpectedToFail(value = "The first keys equal two prefixes of an amount", withExceptions = AssertionError.class)
+    void marksNoListItemsThatTwoTypistsAddBeforeANumber() {
+        fixture.clusterLevel.raiseTo(FeatureLevel.HIGHEST);
+        gateway.submitEdit("a", 1, 1, Delta.insertAt(4, "1"));
+        gateway.submitEdit("b", 1, 1, Delta.insertAt(4, "7"));
+        fixture.runForMillis(200);
+        gateway.submitEdit("a", 2, 3, Delta.insertAt(5, ", "));
+        gateway.submitEdit("b", 2, 3, Delta.insertAt(6, ", "));
+        fixture.runForMillis(1000);
+
+        assertThat(listConflicts()).isEmpty();
     }
 
     private void assertRefusesFreeze(int start, int end) {

@@ -342,6 +342,11 @@ public final class DocumentApplier implements EntryApplier {
         }
 
         private boolean tryAddToHistory(LogRecord.Numbered record) {
+            if (record.seq() <= head.seq()) {
+                // The owner has lost entries that this store has, so a copy of the owner would erase them.
+                stopCause = "its owner has reused seq=" + record.seq();
+                return false;
+            }
             if (record.seq() != head.seq() + 1) {
                 throw new MalformedDataException(
                         "Document %s has seq=%d after headSeq=%d".formatted(documentId, record.seq(), head.seq()));

@@ -175,6 +175,23 @@ class DocumentApplierTest {
         assertThatThrownBy(() -> createReader().readHead()).hasMessageContaining("format version=9");
     }
 
+    /** Corruption would make this replica copy the owner, which is the one that has lost the document. */
+    @Test
+    void keepsHistoryAndStopsDocumentWhenOwnerReusesSeq() {
+        createDocument(10);
+        LogRecord creation = unappliedRecords.get(0);
+        typeEdits(2);
+        applyRecords();
+
+        unappliedRecords.add(creation);
+        applyRecords();
+
+        assertThat(createReader().readHead())
+                .extracting(DocumentHead::seq, DocumentHead::stopped)
+                .containsExactly(3L, true);
+        assertThat(createReader().readContent(3).getChecksum()).isEqualTo(checksums.get(2));
+    }
+
     @Test
     void holdsEditWithUnknownAttributeAndLaterRecordsThroughCopyUntilDeletion() {
         createDocument(10);

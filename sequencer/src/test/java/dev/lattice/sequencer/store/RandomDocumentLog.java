@@ -147,7 +147,10 @@ final class RandomDocumentLog {
             case 7 -> new LogRecord.VersionName(documentId, versionSeq, "Keyed", new RequestKey(0, random.nextLong()));
             case 8 -> new LogRecord.NonceReset(documentId);
             case 10 -> new LogRecord.ReadAccess(documentId, seq + 1, "user", versionSeq);
-            case 11 -> new LogRecord.EditBase(documentId, seq + 1, versionSeq);
+            case 11 ->
+                seq % 2 == 0
+                        ? new LogRecord.EditBase(documentId, seq + 1, versionSeq)
+                        : new LogRecord.FormatCost(documentId, 1 << 16);
             default ->
                 new LogRecord.ClientClosure(
                         documentId,
