@@ -13,7 +13,66 @@ A model that wrote none of the changes read every changed line of the tests of 0
 | `BackupTest`, `RollbackSchedule`, `ModelCluster`, `paste-meaning.test.ts`, the fakes | More conditions | As strict or stricter |
 
 After that review, the new test in `unloading.test.ts` failed in a loaded Firefox, which lost keys when its tab was closed by force. The SDK now also writes in `beforeunload`, and the test closes the tab as a user does.
-Another model read that change: it is less strict, so the forced close is a known issue.
+Another model read that change: it was less strict. The forced close returned with the fix.
 
-The same reader found three sentences of the docs that described an open bug as intended behavior. The promises were restored, and the bugs are known issues.
-The sleep of 2.5 s in the editor's `conflicts.test.ts` remains, and an expected failure shows the false mark that it hides. The SDK's frozen-gateway test already checks that a copy used that gateway.
+The same reader found three sentences of the docs that described an open bug as intended behavior. The promises were restored, and the bugs became known issues.
+The SDK's frozen-gateway test already checks that a copy used that gateway.
+
+## Changes after `a3ae0c29`
+
+Another model, which wrote none of them, read the changed tests, oracles and limits. A verdict is from reading unless it reports a run.
+
+| Test or limit | Change | Verdict |
+|---|---|---|
+| `ClusterRun`, conflict checks | 2 s, or [a time per pending check](simulation.md#the-limit-for-conflict-checks) | Looser, but the old limit contradicted `CheckPacer` and was no promise. A stall of 2 s still fails |
+| `ClusterRun`, routes | 65 s, or the doubled return delay | The old limit contradicted the protocol of 0.3.0. Of about 10,400 seeds, 36 got the longer limit and none needed it. It would now also accept [return-delay-after-faults](bugs/return-delay-after-faults.md), which only the selectors' tests detect |
+| `ConflictCheck` | Accepts [a conflict that ended within a larger mark](bugs/oracle-follows-joined-mark.md) | Narrow: the passage must have been marked when it ended. An owner that drops the marks of every fourth `seq` fails 35 of 300 seeds with either oracle |
+| `GatewayLinkTest` | A true rolling restart, on slower links | The old one stopped all sequencers at once. The bound is the same |
+| `RollbackTest.resumedOwnerThatCrashes…` | Rewritten with its fix | Stricter. The old body was run too, and passes |
+| `VerificationTest.crashMarker…` | A crashed replica counts | That is the promise of 0.3.0. The old assertion remains for level 3 |
+| `DamagedReplicasTest.noReplicaIsDiscarded…` | No forced recovery | Right: in a run with it, the shard had an owner and nothing to recover |
+| `ClusterIdentityTest`, `TokenChangeTest`, `DocumentExportTest`, both selector tests, three pastes of `<del>` | Other input or expectations | Each had asserted a bug |
+| `HistoryTest`, `ProvisionalOriginalTest`, `MarkPersistenceTest`, `OpenAndResumeTest`, the undo in `ConflictTest` | The setup supplies what the fix needs: a median time, an announcement, read access or the cluster's key | The same outcomes are required. They say nothing about a cluster without that input |
+| Two expected failures of choices | Replaced by `ConcurrentChoiceTest` and the SDK's cluster tests | The same final content, now after the owner's check. A doubled wording is visible until then |
+| `CommonPhraseTest` | Expects a mark that it had forbidden | Less strict, for [the safer of two promises](bugs/unrecognized-move.md) |
+| `TwoTypistsTest` | The mark must end with the sentences, instead of never existing | Less strict, but the old one contradicted the test of `No Each Buyer` |
+| The SDK's test of a redo | Freezes only once the mark has ended | A freeze may be refused until then. The other copy is now checked too |
+| The editor's test of two undos | No sleep; polls for an empty panel | **Could pass before a mark arrived.** It now also requires a freeze. That was not seen to fail: an attempt to block dismissals still passed |
+| `proxies.test.ts`, `token-renewal.test.ts` | The setup is repeated on a slow machine | The final assertions are unchanged. A client that opens while its best gateway is unlisted stays on another of its cell, which breaks no promise |
+| `slow-transfers.test.ts` | A failing download ends in 250 s instead of 130 s | A cost: the gateway's limit of 120 s is gone, so the call is repeated once |
+| `FanOutTest`, `short-partition.test.ts`, `resumed-selection.test.ts`, `restored-text.test.ts`, `unloading.test.ts`, `damaged-links.test.ts`, `http-streams.test.ts`, `SequencerDiskTest`, the fakes | Shorter intervals or more cases | As strict or stricter |
+
+Seed 8817 failed because `DocumentHistory` rejected the owner's documented `repair:` entry. This reader changed that: it accepts one per merge, by that merge's author, if it changes no text.
+Seed 3509 of `8a238c0f` missed the limit for 20 checks by one check. They progressed steadily, but the limit allows for neither a planned handover nor the last commit. It was not loosened again.
+Seed 268520 of `5b9805f5` fails with "has no mark". The passage was marked until its deletion, and the oracle reopened it 162 entries later on the `xxxx` padding of another paste; the owner did not.
+The stored mark had the same range, so the exemption for larger marks does not apply. It was not widened, because it would then hide a mark that fails to reopen.
+
+## Checks that were loosened before release 0.3.0
+
+| Check | Verdict |
+|---|---|
+| A lost zone at level 1: 8 s instead of 4 s | **Restored** to 4 s, which the idle heartbeat of 1.8 s permits. 3,000 seeds of that fault pass |
+| A paused gateway: 10 s instead of 3 s | **Tightened** to 3.5 s. 3 s contradict the 3.3 s for which an idle reader waits, but 10 s did not check those. 3,000 seeds of that fault keep the bound |
+| HTTP edits get 2 s more | Right: that is the simulated caller's own retry timeout. Without it 11 of 1,100 seeds fail, all with a fault of a gateway |
+| The HTTP caller avoids the zone that failed it | Right: a random caller can pick silent gateways any number of times, as the Limits say. Without it 11 of 3,252 zone seeds fail |
+| The time to reach a cell starts after the last probation | Right: a gateway on probation must refuse clients |
+| Conformance exempts direct HTTP senders at a slow gateway, and waits for probations | Only callers that cannot be moved are exempt, and only from that fault's p99. The wait follows the documented doubling |
+| The token tests type `R ` instead of `R` | Right: the old input fused two words |
+| The browser benchmark pauses around its forced collection | Right: the benchmark causes that pause itself, and natural collections are still timed |
+| The SDK's work per entry may double | Looser, but no promise. The absolute limit and the 1.25 times for CPU remain |
+| 500 clients without relays; `FakeSequencer` converts off its loop; a longer timeout for property tests | The same assertions |
+
+The gaps in coverage were not closed by this reading: the rules that only scripted tests cover, the conflict drivers that were not kept, Safari, mobile keyboards and real Word markup, and the benchmarks that were not repeated.
+
+## Fixes of release 0.3.0 that had no second reader
+
+They are listed in [promise-check](promise-check.md), and were only read.
+
+| Commits | Verdict |
+|---|---|
+| `b2d77e21` | **Was wrong:** it answered another delta with the same inserted text, or one too costly to compare, as saved. `ResendComparison` has since replaced it |
+| `70915971`, `93673d9d`, `d07e33d3`, `11b20fde`, `f157fdbf` | No defect found. Routes are advice, so equal keys cost only time. Only the simulator tests `11b20fde` |
+| `34a457ec`, `08320ee9`, `493e4156`, `63c238d0`, `50ab79ca` | No defect found |
+| `12c24353` | ZooKeeper 3.9.6 reads that property. No test detects its removal |
+| `95e73006` | Incomplete: 30 s between losses do not prove a return. [Since fixed](bugs/return-delay-after-faults.md) |
+| `49c7fe8e`, `768b1de3` | The first is stricter. The second is right: the old fault cut off two zones |

@@ -104,6 +104,9 @@ test.for(["at once", "in turn"])("two undos of one deletion, %s, restore it once
   aliceLink.restore();
 
   for (const editor of [alice, bob]) await scenario.expectConvergence(editor, "For 24 months only.!\n");
+  // A panel is also empty before a mark arrives. A freeze waits for late marks, and is refused while one is open.
+  const history = scenario.createClient("operator").getHistory(scenario.documentId);
+  await expect.poll(() => history.freezeDocument("latest"), POLL_OPTIONS).toBeDefined();
   await Promise.all([expectConflict(alice, []), expectConflict(bob, [])]);
 });
 

@@ -1,6 +1,5 @@
 package dev.lattice.simulation;
 
-import dev.lattice.protocol.FeatureLevel;
 import dev.lattice.simulation.fault.Fault;
 import dev.lattice.simulation.workload.Editor;
 import java.time.Duration;
@@ -9,7 +8,6 @@ import java.util.List;
 /** One fault on an owner of a healthy cluster. Besides safety, it bounds the delay of every edit at every editor. */
 final class SingleFaultSchedule {
     private static final Duration STEADY_DELAY = Duration.ofMillis(200);
-    private static final Duration ZONE_READER_DELAY = Duration.ofSeconds(8);
     private static final Duration RECOVERY_TIME = Duration.ofSeconds(10);
     private static final Duration CHECK_INTERVAL = Duration.ofMillis(20);
 
@@ -59,17 +57,11 @@ final class SingleFaultSchedule {
         }
     }
 
-    /** At level 1 a typist cannot ping, and may notice a silent zone as late as an idle reader. */
-    private Duration getFaultDelay() {
-        boolean isZoneWithoutPings = fault == Fault.ZONE_ISOLATION
-                && run.cluster.getSettings().deployment().featureLevel() == FeatureLevel.INITIAL;
-        return isZoneWithoutPings ? ZONE_READER_DELAY : fault.getMaxDelay();
-    }
-
     private void checkDelay(Editor editor) {
         long sinceNanos = editor.getOutstandingSinceNanos();
         long nowNanos = run.context.getNanoTime();
-        Duration maxDelay = nowNanos > faultStartNanos && sinceNanos < steadyFromNanos ? getFaultDelay() : STEADY_DELAY;
+        Duration maxDelay =
+                nowNanos > faultStartNanos && sinceNanos < steadyFromNanos ? fault.getMaxDelay() : STEADY_DELAY;
         if (nowNanos - sinceNanos > maxDelay.toNanos()) {
             throw new AssertionError("An edit was delayed for over %d ms with fault=%s: %s"
                     .formatted(maxDelay.toMillis(), fault.getName(), editor.describeState()));

@@ -60,7 +60,8 @@ public enum Fault {
     CLUSTER_SPLIT(Damage.NONE, 10_000, NetworkFaults::splitCluster),
     BLOCKED_SERVER_ROUTE(Damage.NONE, 10_000, NetworkFaults::blockServerRoute),
     BLOCKED_EDITOR_ROUTE(Damage.NONE, 10_000, NetworkFaults::blockEditorRoute),
-    GATEWAY_PAUSE(Damage.NONE, 10_000, target -> ProcessFaults.pauseHost(target.gateway())),
+    /** An idle reader leaves within 3.3 s, and then resumes. */
+    GATEWAY_PAUSE(Damage.NONE, 3_500, target -> ProcessFaults.pauseHost(target.gateway())),
     GATEWAY_PARTITION(Damage.NONE, 10_000, NetworkFaults::partitionGatewayFromSequencers),
     CELL_GATEWAYS_POWER_LOSS(Damage.NONE, 10_000, CellFaults::cutGatewayPower),
     CELL_GATEWAYS_PARTITION(Damage.NONE, 10_000, CellFaults::partitionGatewaysFromSequencers),
