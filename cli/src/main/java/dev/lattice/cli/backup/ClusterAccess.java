@@ -38,6 +38,15 @@ final class ClusterAccess implements AutoCloseable {
         T processShard(int shard) throws IOException, InterruptedException;
     }
 
+    /** A task has failed for the whole retry timeout. */
+    static final class RetryTimeoutException extends IllegalStateException {
+        private static final long serialVersionUID = 1;
+
+        RetryTimeoutException(int shard, RetryableException cause) {
+            super("Giving up on shard=" + shard + ". " + cause.getMessage(), cause);
+        }
+    }
+
     private record Topology(
             Map<String, Versioned<ShardRecord>> shards, Map<String, Versioned<NodeRecord>> nodes, long readNanos) {}
 
@@ -125,8 +134,7 @@ final class ClusterAccess implements AutoCloseable {
                 } catch (RetryableException failure) {
                     waitTime = waitTime.plus(failure.getWaitTime());
                     if (waitTime.compareTo(timeout) >= 0) {
-                        throw new IllegalStateException(
-                                "Giving up on shard=" + shard + ". " + failure.getMessage(), failure);
+                        throw new RetryTimeoutException(shard, failure);
                     }
                     Thread.sleep(RETRY_DELAY.toMillis());
                     waitTime = waitTime.plus(RETRY_DELAY);

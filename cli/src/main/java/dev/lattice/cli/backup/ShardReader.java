@@ -3,6 +3,8 @@ package dev.lattice.cli.backup;
 import dev.lattice.protocol.cluster.ShardRecord;
 import dev.lattice.sequencer.store.DocumentValue;
 import java.io.IOException;
+import java.time.Duration;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -11,7 +13,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.stream.Stream;
 
 /**
  * Reads a shard's documents from its owner, and from another replica wherever an earlier pass has met a bad block. All
@@ -27,6 +28,12 @@ final class ShardReader {
 
     /** The first IDs of the sections that no replica can read. */
     private final Set<String> lostSections = new TreeSet<>();
+
+    /** The replicas that have failed to open a snapshot. The others are asked first. */
+    private final Set<String> failedNodeIds = new TreeSet<>();
+
+    /** The replicas that could not open a snapshot for the whole retry timeout. */
+    private final Set<String> unavailableNodeIds = new TreeSet<>();
 
     ShardReader(ClusterAccess cluster, int shard, long minIndex) {
         this.cluster = cluster;
@@ -73,7 +80,10 @@ final class ShardReader {
                     String end = endId == null
                             ? ""
                             : (endId.endsWith("\1") ? " through " : " and before ") + quoteBound(endId);
-                    return "No replica of shard " + shard + " can read its document IDs " + start + end;
+                    return "No replica of shard " + shard + " can read its document IDs " + start + end
+                            + (unavailableNodeIds.isEmpty()
+                                    ? ""
+                                    : "; the unavailable sequencers " + unavailableNodeIds + " may hold them");
                 })
                 .toList();
     }
@@ -82,11 +92,15 @@ final class ShardReader {
         return '"' + documentId.replace("\1", "").replaceAll("\\P{Graph}", "?") + '"';
     }
 
-    private String selectSource(String startId, Map<String, String> errorsByNode) throws InterruptedException {
+    private String selectSource(String startId, Map<String, String> errorsByNode)
+            throws IOException, InterruptedException {
         ShardRecord record = cluster.getRecord(shard);
-        Optional<String> sourceId = Stream.concat(Stream.of(record.owner()), record.replicas().stream())
+        if (!errorsByNode.containsKey(record.owner())) {
+            return record.owner();
+        }
+        Optional<String> sourceId = waitForReplica(record.replicas().stream()
                 .filter(nodeId -> !errorsByNode.containsKey(nodeId))
-                .findFirst();
+                .toList());
         if (sourceId.isPresent()) {
             return sourceId.get();
         }
@@ -95,7 +109,41 @@ final class ShardReader {
         throw new RetryableException(message);
     }
 
-    /** Shortens a section on which every replica has failed, until one of them can read all of it or none any of it. */
+    /** Returns one of {@code nodeIds} that can open a snapshot, or nothing if none could for the retry timeout. */
+    private Optional<String> waitForReplica(List<String> nodeIds) throws IOException, InterruptedException {
+        List<String> candidateIds = nodeIds.stream()
+                .filter(nodeId -> !unavailableNodeIds.contains(nodeId))
+                .sorted(Comparator.comparing(failedNodeIds::contains))
+                .toList();
+        if (candidateIds.isEmpty()) {
+            return Optional.empty();
+        }
+        try {
+            return Optional.of(
+                    cluster.retryTask(unused -> probeReplicas(candidateIds)).processShard(shard));
+        } catch (ClusterAccess.RetryTimeoutException timeout) {
+            System.err.println("Continuing shard=" + shard + " without the unavailable sequencers " + candidateIds);
+            unavailableNodeIds.addAll(candidateIds);
+            return Optional.empty();
+        }
+    }
+
+    private String probeReplicas(List<String> nodeIds) throws InterruptedException {
+        Duration waitTime = Duration.ZERO;
+        for (String nodeId : nodeIds) {
+            try (SequencerConnection source = cluster.connectToNode(nodeId)) {
+                return new ReplicaReader(source, shard, minIndex).getNodeId();
+            } catch (RetryableException failure) {
+                failedNodeIds.add(nodeId);
+                waitTime = waitTime.plus(failure.getWaitTime());
+            } catch (UnreadableReplicaException failure) {
+                failedNodeIds.add(nodeId);
+            }
+        }
+        throw new RetryableException("None of nodeIds=" + nodeIds + " can open a snapshot", waitTime);
+    }
+
+    /** Shortens a section on which every available replica has failed, until one of them can read all of it or none any of it. */
     private void splitSection(String startId, Map<String, String> errorsByNode) throws InterruptedException {
         for (String nodeId : List.copyOf(errorsByNode.keySet())) {
             List<String> bounds;

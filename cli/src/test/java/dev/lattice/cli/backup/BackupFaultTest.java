@@ -102,6 +102,40 @@ class BackupFaultTest {
     }
 
     @Test
+    void backupWithLostReplicaHasEveryReadableDocument() throws Exception {
+        try (var source = new TestCluster(directory.resolve("source"), 1, 1)) {
+            for (int index = 0; index < 8; index++) {
+                source.createDocument("contract-" + index, "{\"text\":\"" + createText(index) + "\"}");
+            }
+            for (int number = 1; number <= 3; number++) {
+                flipStoredBit(source, "sequencer-" + number, createText(5));
+            }
+            // A salvage at the start keeps a later compaction from halting the sequencer.
+            for (String nodeId : List.of("sequencer-1", "sequencer-2", "sequencer-3")) {
+                source.getCluster().stopNode(nodeId);
+                Files.writeString(
+                        source.getCluster().getDataDirectory().resolve(nodeId + "/replicas/store/DAMAGED"), "");
+            }
+            List.of("sequencer-1", "sequencer-2", "sequencer-3").forEach(source.getCluster()::startNode);
+            assertThat(source.submitEdit("contract-0", "client", 1, 1, "[{\"insert\":\"a\"}]")
+                            .status())
+                    .isEqualTo(200);
+            // This backup waits until every replica has applied that edit.
+            source.runAdmin("backup", directory.resolve("first").toString()).assertFailure("No replica of shard 0");
+            source.getCluster().stopNode("sequencer-3");
+            assertThat(source.submitEdit("contract-7", "client", 1, 1, "[{\"insert\":\"a\"}]")
+                            .status())
+                    .isEqualTo(200);
+
+            CommandResult result =
+                    source.runAdmin("backup", directory.resolve("second").toString(), "--retry-timeout=20s");
+
+            result.assertFailure("the unavailable sequencers [sequencer-3] may hold them");
+            assertThat(result.output()).contains("Backed up 6 documents");
+        }
+    }
+
+    @Test
     void restoredRevocationStaysInQuotaOfItsRequester() throws Exception {
         var revocation = new StoredRevocation("alice", "contract", 1, "bob");
         String backup = directory.resolve("backup").toString();
