@@ -54,8 +54,22 @@ public final class DocumentApplier implements EntryApplier {
                 batch.put(keys.createMetadataKey(), DocumentMetadata.createDamageMarker());
                 records.forEach(
                         decoded -> batch.put(keys.createUnappliedRecordKey(decoded.logIndex()), decoded.payload()));
+                records.forEach(decoded -> indexUnappliedRecord(shard, decoded, batch));
             }
         });
+    }
+
+    /** The {@link UploadIndex} is another partition, which the repair of the document does not replace. */
+    private static void indexUnappliedRecord(int shard, DecodedRecord decoded, WriteBatch batch) {
+        LogRecord record = decoded.record();
+        if (record instanceof LogRecord.ContentPart) {
+            new UploadIndex(shard).putUpload(batch, record.documentId(), decoded.logIndex());
+        } else if (record instanceof LogRecord.Creation
+                || record instanceof LogRecord.UploadExpiry
+                || record instanceof LogRecord.Deletion
+                || record instanceof LogRecord.Restoration) {
+            new UploadIndex(shard).deleteUpload(batch, record.documentId());
+        }
     }
 
     @Override
