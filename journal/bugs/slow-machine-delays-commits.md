@@ -8,6 +8,8 @@ A slow follower does the same to the owners whose sessions it holds.
 **Fix.** The commit rule is unchanged, and a slow coordinator now loses its work like any other role. `MemberMonitor` times each member's report, with the `OutlierDetector` of the other roles. A member that a serving majority finds slow closes and refuses client
 connections, and resigns if it leads. It keeps its vote, so a wrong verdict costs one election and no redundancy.
 
+**First attempt.** Only a report that named one slow member counted. A model tester slowed two of five, and the leader among them did not resign. The majority now has to agree on the set.
+
 **Rejected, not built.** A recorded exclusion of the slow replica would spare each commit its write. But no third machine would then know how far the log has come, so the excluded replica could not count in a takeover, nor be readmitted without both others.
 A crash of either during the exclusion would stop the shard until that node returned. Moving the replicas away needs a fourth machine.
 

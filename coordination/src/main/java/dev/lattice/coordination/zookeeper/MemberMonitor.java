@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
@@ -66,16 +67,19 @@ final class MemberMonitor {
         return slowMembers;
     }
 
-    /** Returns whether the others include a serving majority that finds only this member slow. */
+    /** Returns whether a serving majority agrees on the slow members, which include this one and none of that majority. */
     synchronized boolean isDegraded() {
-        long voteCount = probes.entrySet().stream()
-                .filter(entry -> !entry.getKey().equals(self))
-                .map(entry -> entry.getValue().report)
-                .filter(report -> report != null
-                        && report.state().isServing()
-                        && report.slowMembers().equals(List.of(self)))
-                .count();
-        return 2 * voteCount > probes.size();
+        Map<Set<MemberAddress>, Integer> voteCounts = new HashMap<>();
+        probes.forEach((member, probe) -> {
+            MemberReport report = probe.report;
+            if (report != null
+                    && report.state().isServing()
+                    && report.slowMembers().contains(self)
+                    && !report.slowMembers().contains(member)) {
+                voteCounts.merge(Set.copyOf(report.slowMembers()), 1, Integer::sum);
+            }
+        });
+        return voteCounts.values().stream().anyMatch(voteCount -> 2 * voteCount > probes.size());
     }
 
     private synchronized void finishProbe(Probe probe, Optional<MemberReport> report) {

@@ -16,17 +16,9 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class MemberMonitorTest {
-    private static final List<MemberAddress> MEMBERS =
-            Ensemble.parse("a:1,b:1,c:1", null).members();
-
     private final Simulation simulation = new Simulation(1);
-    private final List<MemberMonitor> monitors = IntStream.range(0, 3)
-            .mapToObj(index -> new MemberMonitor(
-                    MEMBERS.get(index),
-                    member -> requestReport(index, MEMBERS.indexOf(member)),
-                    simulation::getNanoTime))
-            .toList();
-
+    private List<MemberAddress> members = Ensemble.parse("a:1,b:1,c:1", null).members();
+    private List<MemberMonitor> monitors = createMonitors();
     private IntBinaryOperator getLatencyMillis = (source, target) -> source == 0 || target == 0 ? 900 : 1;
     private int stoppedIndex = -1;
 
@@ -56,13 +48,33 @@ class MemberMonitorTest {
         assertThat(findDegradedAfter(20)).isEmpty();
     }
 
+    @Test
+    void twoSlowMembersOfFiveAreDegradedWhileOthersAreMajority() {
+        members = Ensemble.parse("a:1,b:1,c:1,d:1,e:1", null).members();
+        monitors = createMonitors();
+        getLatencyMillis = (source, target) -> source < 2 || target < 2 ? 900 : 1;
+        assertThat(findDegradedAfter(5)).containsExactly(0, 1);
+
+        stoppedIndex = 2;
+        assertThat(findDegradedAfter(2)).isEmpty();
+    }
+
+    private List<MemberMonitor> createMonitors() {
+        return IntStream.range(0, members.size())
+                .mapToObj(index -> new MemberMonitor(
+                        members.get(index),
+                        member -> requestReport(index, members.indexOf(member)),
+                        simulation::getNanoTime))
+                .toList();
+    }
+
     private List<Integer> findDegradedAfter(int seconds) {
         long endNanos = simulation.getNanoTime() + TimeUnit.SECONDS.toNanos(seconds);
         while (simulation.getNanoTime() < endNanos) {
-            monitors.forEach(monitor -> monitor.sampleMembers(MEMBERS));
+            monitors.forEach(monitor -> monitor.sampleMembers(members));
             simulation.runFor(Duration.ofNanos(OutlierDetector.SAMPLE_INTERVAL_NANOS));
         }
-        return IntStream.range(0, 3)
+        return IntStream.range(0, monitors.size())
                 .filter(index -> monitors.get(index).isDegraded())
                 .boxed()
                 .toList();
@@ -73,7 +85,7 @@ class MemberMonitorTest {
         simulation.schedule(
                 TimeUnit.MILLISECONDS.toNanos(getLatencyMillis.applyAsInt(sourceIndex, targetIndex)), () -> {
                     var report = new MemberReport(
-                            MEMBERS,
+                            members,
                             State.FOLLOWING,
                             null,
                             "",
