@@ -159,6 +159,24 @@ final class MemberSupervisor implements AutoCloseable {
         Map<MemberAddress, MemberReport> reports = controlClient.fetchReports(ensemble.members().stream()
                 .filter(member -> !member.equals(self))
                 .toList());
+        for (Map.Entry<MemberAddress, MemberReport> peer : reports.entrySet()) {
+            // Lists of different lengths have majorities that do not intersect.
+            int memberCount = peer.getValue().members().size();
+            if (peer.getValue().state() != State.WAITING
+                    && memberCount != ensemble.members().size()) {
+                synchronized (this) {
+                    setReport(
+                            State.WAITING,
+                            report.position(),
+                            "coordinator %s runs with memberCount=%d, not memberCount=%d; the number of coordinators is fixed"
+                                    .formatted(
+                                            peer.getKey(),
+                                            memberCount,
+                                            ensemble.members().size()));
+                }
+                return;
+            }
+        }
         Optional<Long> quorumClusterId =
                 reports.values().stream().anyMatch(peer -> peer.state().isServing())
                         ? writeThroughPeers()

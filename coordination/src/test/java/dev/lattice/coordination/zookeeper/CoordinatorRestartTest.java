@@ -34,6 +34,27 @@ class CoordinatorRestartTest {
         }
     }
 
+    /** Members 0 and 1 are a majority of three, and members 2 to 4 would be one of five. */
+    @Test
+    void membersWithLongerListDoNotJoinQuorum() {
+        try (var ensemble = new TestEnsemble(directory, 3, null).createQuorum()) {
+            ensemble.stopMembers(2);
+            ensemble.writeNode("saved");
+            ensemble.addMember();
+            ensemble.addMember();
+
+            ensemble.startMembers(2, 3, 4);
+
+            for (int index : new int[] {2, 3, 4}) {
+                TestEnsemble.waitUntil(
+                        () -> ensemble.fetchReport(index).state() != State.WAITING
+                                || ensemble.fetchReport(index).detail().contains("memberCount=3"),
+                        "the member has contacted its peers");
+                assertThat(ensemble.fetchReport(index).state()).isEqualTo(State.WAITING);
+            }
+        }
+    }
+
     /** ZooKeeper on its own loses the write here: members 1 and 2 form a quorum in which neither has it. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})

@@ -60,6 +60,11 @@ final class TestEnsemble implements AutoCloseable {
         members.set(index, allocateAddress());
     }
 
+    /** Extends the member list that later starts and connections use. */
+    void addMember() {
+        members.add(allocateAddress());
+    }
+
     void startAllMembers() {
         startMembers(IntStream.range(0, members.size()).toArray());
     }
