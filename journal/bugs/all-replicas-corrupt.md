@@ -33,8 +33,7 @@ On real processes, one shard had 26 documents of 200 kB, each with an edit just 
 | The same, with all stores salvaged at their start | 1 | 10 s | 26 correct, `VERIFIED` |
 | Also one block on all three | 2 | 11 and 13 s | 24 correct, and backed up |
 
-**Open.** A shard with a document that no replica can read is not copied, so a lost replica of it is not rebuilt until a restore. A copy with gaps was not built:
-a move would then delete a replica that may hold the only readable version of another document.
+**Limits.** A shard with a document that no replica can read is [copied with gaps](damaged-shard-not-copied.md).
 A sequencer still exits once when a compaction meets the bad block.
 
 **Cost.** A copy into a damaged replica transfers a shard of more than one chunk twice. Each pass of a repair in place reads the local shard, at intervals that grow from 3 s to 5 minutes.

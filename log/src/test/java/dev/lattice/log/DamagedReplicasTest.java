@@ -6,17 +6,18 @@ import dev.lattice.log.harness.LogCluster;
 import dev.lattice.log.harness.TestNode;
 import dev.lattice.runtime.storage.KeyValueReader;
 import dev.lattice.runtime.storage.KeyValueStore;
+import dev.lattice.runtime.storage.LostRanges;
 import dev.lattice.runtime.storage.StorageException;
 import dev.lattice.runtime.storage.WriteBatch;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Bad blocks that a copy meets, or that a store knows of at its start. */
 class DamagedReplicasTest {
@@ -93,9 +94,6 @@ class DamagedReplicasTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "A shard with a key that no replica can read is not copied",
-            withExceptions = AssertionError.class)
     void emptyReplicaCopiesShardWhoseOtherReplicasStayDamaged() {
         restartWithBadBlock(nodes.get(0), false);
         restartWithBadBlock(nodes.get(1), false);
@@ -120,17 +118,18 @@ class DamagedReplicasTest {
         store.scanRange(
                 EntryApplier.createKeyPrefix(0), EntryApplier.createKeyPrefix(1), value -> keys.add(value.key()));
         byte[] badKey = keys.get(keys.size() - 1 - nodes.indexOf(node));
-        node.replaceStorage(node.getDisk().getJournal(), new DamagedStore(store, store, badKey, isKnown));
+        node.replaceStorage(
+                node.getDisk().getJournal(), new DamagedStore(store, store, badKey, new AtomicBoolean(isKnown)));
         node.start();
         cluster.runFor(Duration.ofSeconds(15));
     }
 
     /** Its snapshots, from which peers copy, cannot scan {@code badKey}. {@code reader} is {@code store} or a snapshot of it. */
-    private record DamagedStore(KeyValueStore store, KeyValueReader reader, byte[] badKey, boolean isKnown)
+    private record DamagedStore(KeyValueStore store, KeyValueReader reader, byte[] badKey, AtomicBoolean isKnown)
             implements KeyValueStore, KeyValueStore.Snapshot {
         @Override
         public boolean hasLostKeys(byte[] startKey, byte[] endKey) {
-            return isKnown;
+            return isKnown.get();
         }
 
         @Override
@@ -161,6 +160,12 @@ class DamagedReplicasTest {
         @Override
         public void write(WriteBatch batch, boolean sync) {
             store.write(batch, sync);
+            if (new LostRanges(List.of(LostRanges.Range.fromKey(badKey)))
+                    .applyBatch(batch)
+                    .ranges()
+                    .isEmpty()) {
+                isKnown.set(false);
+            }
         }
 
         @Override

@@ -42,6 +42,8 @@ public enum Feature {
     WITNESSED_COMMITS(4),
     /** The owner logs the cost of replaying a large format, by which replicas schedule snapshots. */
     FORMAT_COSTS(4),
+    /** An empty replica copies a damaged shard, and stores the ranges that its source cannot read. */
+    COPY_GAPS(4),
     /** An edit may carry provisional originals. */
     PROVISIONAL_ORIGINALS(4);
 

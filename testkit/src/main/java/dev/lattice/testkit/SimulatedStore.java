@@ -1,6 +1,7 @@
 package dev.lattice.testkit;
 
 import dev.lattice.runtime.storage.KeyValueStore;
+import dev.lattice.runtime.storage.LostRanges;
 import dev.lattice.runtime.storage.WriteBatch;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -38,6 +39,13 @@ final class SimulatedStore extends SortedMapSnapshot implements KeyValueStore {
     }
 
     @Override
+    public boolean hasLostKeys(byte[] startKey, byte[] endKey) {
+        return !readLostRanges()
+                .listOverlaps(new LostRanges.Range(startKey, endKey))
+                .isEmpty();
+    }
+
+    @Override
     public void write(WriteBatch batch, boolean sync) {
         requireFreeSpace.run();
         var undoLog = new ArrayDeque<PreviousValue>();
@@ -52,6 +60,11 @@ final class SimulatedStore extends SortedMapSnapshot implements KeyValueStore {
                     undoLog.push(replaceValue(key, null));
                 }
             }
+        }
+        LostRanges previousRanges = readLostRanges();
+        LostRanges lostRanges = previousRanges.applyBatch(batch);
+        if (!lostRanges.equals(previousRanges)) {
+            undoLog.push(replaceValue(LostRanges.createKey(), lostRanges.encode()));
         }
         unsyncedBatches.push(undoLog);
         if (sync) {
@@ -72,8 +85,10 @@ final class SimulatedStore extends SortedMapSnapshot implements KeyValueStore {
     }
 
     void corruptValue(RandomGenerator random) {
-        if (!values.isEmpty()) {
-            replaceValue(new ArrayList<>(values.keySet()).get(random.nextInt(values.size())), CORRUPT_VALUE);
+        List<byte[]> keys =
+                new ArrayList<>(values.headMap(LostRanges.createKey()).keySet());
+        if (!keys.isEmpty()) {
+            replaceValue(keys.get(random.nextInt(keys.size())), CORRUPT_VALUE);
         }
     }
 

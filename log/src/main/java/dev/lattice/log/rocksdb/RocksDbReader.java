@@ -1,7 +1,8 @@
 package dev.lattice.log.rocksdb;
 
-import dev.lattice.log.rocksdb.LostRanges.Range;
 import dev.lattice.runtime.storage.KeyValueReader;
+import dev.lattice.runtime.storage.LostRanges;
+import dev.lattice.runtime.storage.LostRanges.Range;
 import dev.lattice.runtime.storage.StorageException;
 import java.util.Arrays;
 import java.util.List;

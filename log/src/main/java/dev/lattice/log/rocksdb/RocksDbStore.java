@@ -1,8 +1,9 @@
 package dev.lattice.log.rocksdb;
 
-import dev.lattice.log.rocksdb.LostRanges.Range;
 import dev.lattice.runtime.RestartRequiredException;
 import dev.lattice.runtime.storage.KeyValueStore;
+import dev.lattice.runtime.storage.LostRanges;
+import dev.lattice.runtime.storage.LostRanges.Range;
 import dev.lattice.runtime.storage.StorageException;
 import dev.lattice.runtime.storage.WriteBatch;
 import java.io.IOException;
@@ -55,7 +56,7 @@ public final class RocksDbStore extends RocksDbReader implements KeyValueStore, 
         this.directory = directory;
         this.options = options;
         try {
-            lostRanges = LostRanges.decode(get(LostRanges.KEY));
+            lostRanges = LostRanges.decode(get(LostRanges.createKey()));
         } catch (StorageException exception) {
             close();
             throw exception;
@@ -153,8 +154,15 @@ public final class RocksDbStore extends RocksDbReader implements KeyValueStore, 
 
     @Override
     public Snapshot openSnapshot() {
-        // The ranges are read first, because they shrink only after the write that covers them.
-        return new RocksDbSnapshot(database, lostRanges, database.getSnapshot());
+        // The ranges grow before a write and shrink after it, so a snapshot needs those from before and after its
+        // creation.
+        LostRanges earlierRanges = lostRanges;
+        org.rocksdb.Snapshot snapshot = database.getSnapshot();
+        LostRanges laterRanges = lostRanges;
+        return new RocksDbSnapshot(
+                database,
+                laterRanges.equals(earlierRanges) ? earlierRanges : earlierRanges.addRanges(laterRanges.ranges()),
+                snapshot);
     }
 
     @Override
@@ -165,21 +173,20 @@ public final class RocksDbStore extends RocksDbReader implements KeyValueStore, 
     @Override
     public void write(WriteBatch batch, boolean sync) {
         try (var nativeBatch = new org.rocksdb.WriteBatch()) {
-            LostRanges remainingRanges = lostRanges;
+            LostRanges remainingRanges = lostRanges.applyBatch(batch);
             for (WriteBatch.Mutation mutation : batch.getMutations()) {
                 if (mutation instanceof WriteBatch.Put put) {
                     nativeBatch.put(put.key(), put.value());
                 } else if (mutation instanceof WriteBatch.Delete delete) {
                     nativeBatch.delete(delete.key());
-                    remainingRanges = remainingRanges.subtractRange(Range.fromKey(delete.key()));
                 } else if (mutation instanceof WriteBatch.DeleteRange range) {
                     nativeBatch.deleteRange(range.startKey(), range.endKey());
-                    remainingRanges = remainingRanges.subtractRange(new Range(range.startKey(), range.endKey()));
                 }
             }
             if (!remainingRanges.equals(lostRanges)) {
-                nativeBatch.put(LostRanges.KEY, remainingRanges.encode());
+                nativeBatch.put(LostRanges.createKey(), remainingRanges.encode());
             }
+            lostRanges = lostRanges.addRanges(batch.getLostRanges());
             database.write(writeOptions, nativeBatch);
             lostRanges = remainingRanges;
             if (sync) {

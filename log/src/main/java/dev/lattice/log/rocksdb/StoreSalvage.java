@@ -1,11 +1,12 @@
 package dev.lattice.log.rocksdb;
 
 import dev.lattice.log.EntryApplier;
-import dev.lattice.log.rocksdb.LostRanges.Range;
 import dev.lattice.log.storage.DamageLocator;
 import dev.lattice.log.storage.StoreFormat;
 import dev.lattice.runtime.storage.KeyValueReader;
 import dev.lattice.runtime.storage.KeyValueStore;
+import dev.lattice.runtime.storage.LostRanges;
+import dev.lattice.runtime.storage.LostRanges.Range;
 import dev.lattice.runtime.storage.WriteBatch;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -57,7 +58,7 @@ public final class StoreSalvage {
             }
         }
         lostRanges.sort(Comparator.comparing(Range::startKey, Arrays::compareUnsigned));
-        target.write(batch.put(LostRanges.KEY, new LostRanges(lostRanges).encode()), true);
+        target.write(batch.put(LostRanges.createKey(), new LostRanges(lostRanges).encode()), true);
     }
 
     private void copyKey(byte[] key) {

@@ -51,7 +51,12 @@ final class Follower {
             markCaughtUp();
         }
         var vote = new PeerResponse.Vote(
-                shard, record.epoch(), granted, vacant && behind, ReplicaSummary.createAnswer(replica));
+                shard,
+                record.epoch(),
+                granted,
+                vacant && behind,
+                ReplicaSummary.createAnswer(replica),
+                replica.isDamageTolerated());
         if (granted && !record.nextReplicas().isEmpty() && record.replicas().contains(link.getNodeId())) {
             MoveAbort.promiseAbort(record, services.context().getNodeId(), replica);
             link.sendAfterSync(vote);

@@ -16,7 +16,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Deletes a replica that has moved away, once a quorum of its successors has shown that they hold its entries. The record
+ * Deletes a replica that has moved away, once all its successors have shown that they hold its entries and know of no damage.
+ * A quorum is not enough, because after restarts only a successor that was copied with gaps may know of them. The record
  * alone proves nothing, because the coordinators can lose writes. The promised epoch stays, so the node never accepts an
  * earlier owner.
  */
@@ -53,6 +54,7 @@ final class ReplicaRemoval {
     void handleVote(String nodeId, PeerResponse.Vote vote) {
         ReplicaSummary successor = vote.summary();
         if (successor.isIntact()
+                && !vote.damaged()
                 && !replica.getTail().getLastPosition().isAfter(successor.committed())
                 && replica.getCommitIndex() <= successor.committed().index()) {
             provenSuccessors.add(nodeId);
@@ -85,7 +87,7 @@ final class ReplicaRemoval {
             logRetention();
             return false;
         }
-        if (Quorum.isReached(getRecord(), provenSuccessors::contains)) {
+        if (provenSuccessors.containsAll(Quorum.listMembers(getRecord()))) {
             deleteReplica();
         } else if (services.getNanos() >= nextPollNanos) {
             pollSuccessors();

@@ -86,7 +86,8 @@ public final class ShardHost {
                 storage,
                 services.transfers(),
                 shard -> Quorum.listMembers(directory.getRecord(shard)),
-                shard -> shards.get(shard).handleDamage());
+                shard -> shards.get(shard).handleDamage(),
+                transferServer::handleRepair);
         for (Replica replica : storage.getReplicas()) {
             shards.add(new Shard(services, replica));
         }

@@ -24,6 +24,17 @@ public record PartitionReader(KeyValueReader source, EntryApplier applier) {
 
     /** Like {@link KeyValueReader#scanRange}, but returns the damaged partitions at which the scan has ended. Blocks. */
     public Optional<KeyRange> scanUntilDamage(byte[] startKey, byte[] endKey, Predicate<KeyValue> visitor) {
+        return scanUntilGap(startKey, endKey, visitor).map(gap -> {
+            byte[] readableKey = gap.endKey();
+            if (!Arrays.equals(readableKey, getPartitionStart(applier, readableKey))) {
+                readableKey = getPartitionEnd(applier, readableKey);
+            }
+            return new KeyRange(getPartitionStart(applier, gap.startKey()), selectMinKey(readableKey, endKey));
+        });
+    }
+
+    /** Like {@link #scanUntilDamage}, but does not round the unreadable keys to partitions. */
+    public Optional<KeyRange> scanUntilGap(byte[] startKey, byte[] endKey, Predicate<KeyValue> visitor) {
         byte[][] nextKey = {startKey};
         byte[][] lastKey = {startKey};
         boolean[] isStopped = {false};
@@ -48,10 +59,7 @@ public record PartitionReader(KeyValueReader source, EntryApplier applier) {
             nextKey[0] = partitionEndKey;
         }
         byte[] readableKey = new DamageLocator(source, applier::checkValue).findReadableKey(nextKey[0], endKey);
-        if (!Arrays.equals(readableKey, getPartitionStart(applier, readableKey))) {
-            readableKey = getPartitionEnd(applier, readableKey);
-        }
-        return Optional.of(new KeyRange(getPartitionStart(applier, nextKey[0]), selectMinKey(readableKey, endKey)));
+        return Optional.of(new KeyRange(nextKey[0], selectMinKey(readableKey, endKey)));
     }
 
     private static byte[] selectMinKey(byte[] firstKey, byte[] secondKey) {

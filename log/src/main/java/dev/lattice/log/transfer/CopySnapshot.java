@@ -9,6 +9,7 @@ import dev.lattice.runtime.storage.KeyValueStore;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Optional;
+import java.util.function.Predicate;
 
 /** The state of one shard as a peer is copying it. It outlives links, so that an interrupted copy resumes. */
 final class CopySnapshot {
@@ -25,6 +26,10 @@ final class CopySnapshot {
         this.shard = shard;
         this.resetCount = resetCount;
         this.snapshot = snapshot;
+    }
+
+    int getShard() {
+        return shard;
     }
 
     long getId() {
@@ -59,15 +64,20 @@ final class CopySnapshot {
                 id, StoreFormat.readAppliedPrefix(snapshot, shard), items, remainingBytes[0] > 0);
     }
 
-    /** Like {@link #readChunk}, but ends the page at damage instead of failing. */
-    TransferResponse.RangePage readRange(EntryApplier applier, byte[] startKey, byte[] endKey, int maxBytes) {
+    /** Like {@link #readChunk}, but ends the page at damage instead of failing. With {@code roundsGap}, it skips whole partitions. */
+    TransferResponse.RangePage readRange(
+            EntryApplier applier, byte[] startKey, byte[] endKey, int maxBytes, boolean roundsGap) {
         var items = new ArrayList<KeyValue>();
         var remainingBytes = new long[] {maxBytes};
-        Optional<KeyRange> damage = new PartitionReader(snapshot, applier).scanUntilDamage(startKey, endKey, item -> {
+        Predicate<KeyValue> addItem = item -> {
             items.add(item);
             remainingBytes[0] -= item.key().length + (long) item.value().length;
             return remainingBytes[0] > 0;
-        });
+        };
+        var reader = new PartitionReader(snapshot, applier);
+        Optional<KeyRange> damage = roundsGap
+                ? reader.scanUntilDamage(startKey, endKey, addItem)
+                : reader.scanUntilGap(startKey, endKey, addItem);
         byte[] readEndKey = endKey;
         if (remainingBytes[0] <= 0) {
             byte[] lastKey = items.get(items.size() - 1).key();

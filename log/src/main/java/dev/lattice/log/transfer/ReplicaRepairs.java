@@ -38,6 +38,7 @@ public final class ReplicaRepairs {
     private final Transfers transfers;
     private final IntFunction<List<String>> listMembers;
     private final IntConsumer onResumed;
+    private final IntConsumer onRepaired;
     private final long[] delayStartNanos;
     private final int[] passCounts;
     private final int[] readablePassCounts;
@@ -49,12 +50,14 @@ public final class ReplicaRepairs {
             NodeStorage storage,
             Transfers transfers,
             IntFunction<List<String>> listMembers,
-            IntConsumer onResumed) {
+            IntConsumer onResumed,
+            IntConsumer onRepaired) {
         this.context = context;
         this.storage = storage;
         this.transfers = transfers;
         this.listMembers = listMembers;
         this.onResumed = onResumed;
+        this.onRepaired = onRepaired;
         this.delayStartNanos = new long[storage.getReplicas().size()];
         this.passCounts = new int[delayStartNanos.length];
         this.readablePassCounts = new int[delayStartNanos.length];
@@ -119,6 +122,7 @@ public final class ReplicaRepairs {
                                 if (replica.isDamageTolerated()) {
                                     LOGGER.info("Repaired shard={} in place", shard);
                                     replica.setDamageTolerated(false);
+                                    onRepaired.accept(shard);
                                 }
                                 finishPass(shard);
                             } else if (readablePassCounts[shard] >= MAX_READABLE_PASSES) {

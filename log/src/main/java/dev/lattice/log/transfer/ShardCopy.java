@@ -1,19 +1,23 @@
 package dev.lattice.log.transfer;
 
 import dev.lattice.log.EntryApplier;
+import dev.lattice.log.NodeContext;
 import dev.lattice.log.storage.CopyCursor;
 import dev.lattice.log.storage.LogPrefix;
 import dev.lattice.log.storage.NodeStorage;
 import dev.lattice.log.storage.Replica;
 import dev.lattice.log.storage.StoreFormat;
+import dev.lattice.protocol.Feature;
 import dev.lattice.runtime.storage.WriteBatch;
 import java.util.Arrays;
 import java.util.Objects;
 import java.util.function.Consumer;
 
 /** Replaces a replica's stored state with a peer's snapshot, one chunk at a time. A damaged replica first reads the
- * whole snapshot without storing it, because its own state may be needed if the peer is damaged too. */
+ * whole snapshot without storing it, because its own state may be needed if the peer is damaged too. For the same
+ * reason, only an empty replica accepts a snapshot with gaps, which its store then reports as corruption. */
 final class ShardCopy extends Transfer {
+    private final NodeContext context;
     private final NodeStorage storage;
     private final TransferClient client;
     private final CopyThrottle throttle;
@@ -21,6 +25,7 @@ final class ShardCopy extends Transfer {
     private long checkedSnapshotId;
 
     ShardCopy(
+            NodeContext context,
             NodeStorage storage,
             TransferClient client,
             CopyThrottle throttle,
@@ -28,6 +33,7 @@ final class ShardCopy extends Transfer {
             String defaultSourceId,
             Consumer<TransferOutcome> onFinished) {
         super(replica, onFinished);
+        this.context = context;
         this.storage = storage;
         this.client = client;
         this.throttle = throttle;
@@ -47,21 +53,48 @@ final class ShardCopy extends Transfer {
     }
 
     private void requestChunk(CopyCursor cursor) {
-        var request = new TransferRequest.ReadChunk(replica.getShard(), cursor.snapshotId(), cursor.nextKey());
+        boolean acceptsGaps = replica.getTail().getLastIndex() == 0
+                && context.environment().getClusterLevel().isEnabled(Feature.COPY_GAPS);
+        var request =
+                new TransferRequest.ReadChunk(replica.getShard(), cursor.snapshotId(), cursor.nextKey(), acceptsGaps);
         throttle.runWhenAllowed(guardTask(() -> client.sendRequest(
                 cursor.sourceNodeId(), request, guardHandler(response -> handleResponse(cursor, response)))));
     }
 
     private void handleResponse(CopyCursor cursor, TransferResponse response) {
-        String sourceId = cursor.sourceNodeId();
-        if (!(response instanceof TransferResponse.Chunk chunk)) {
-            if (sourceId.equals(defaultSourceId)) {
-                finish(TransferOutcome.FAILED);
-            } else {
-                requestChunk(createInitialCursor());
-            }
+        if (response instanceof TransferResponse.Chunk chunk) {
+            byte[] nextKey = getNextKey(chunk);
+            handlePage(cursor, new TransferResponse.RangePage(nextKey, nextKey, chunk));
+        } else if (response instanceof TransferResponse.RangePage page) {
+            handleDamagedSource(cursor, page);
+        } else if (cursor.sourceNodeId().equals(defaultSourceId)) {
+            finish(TransferOutcome.FAILED);
+        } else {
+            requestChunk(createInitialCursor());
+        }
+    }
+
+    /** A replica that has lost only its applied position has an empty log too, but may hold the keys in the source's gaps. */
+    private void handleDamagedSource(CopyCursor cursor, TransferResponse.RangePage page) {
+        if (replica.getCopyCursor() != null) {
+            handlePage(cursor, page);
             return;
         }
+        Runnable acceptPage = guardTask(() -> handlePage(cursor, page));
+        Runnable refusePage = guardTask(() -> finish(TransferOutcome.FAILED));
+        storage.getStoreWriter()
+                .submitTask(
+                        store -> store.findLast(
+                                        EntryApplier.createKeyPrefix(replica.getShard()),
+                                        StoreFormat.createStateEndKey(replica.getShard()))
+                                == null,
+                        isEmpty -> (isEmpty ? acceptPage : refusePage).run(),
+                        failure -> refusePage.run());
+    }
+
+    private void handlePage(CopyCursor cursor, TransferResponse.RangePage page) {
+        String sourceId = cursor.sourceNodeId();
+        TransferResponse.Chunk chunk = page.chunk();
         var batch = new WriteBatch();
         boolean isFirst = chunk.snapshotId() != cursor.snapshotId();
         boolean hasDamagedState =
@@ -71,7 +104,7 @@ final class ShardCopy extends Transfer {
             return;
         }
         if (!isFirst && !hasDamagedState) {
-            writeChunk(sourceId, chunk, batch);
+            writeChunk(sourceId, page, batch);
             return;
         }
         if (isAlreadyReplicated(chunk.getPrefix())) {
@@ -83,7 +116,7 @@ final class ShardCopy extends Transfer {
         // The old state is given up only now that a replacement is arriving, and only after the journal says so.
         replica.discardLog();
         StoreFormat.deleteShard(batch, replica.getShard());
-        storage.getGroupCommit().runAfterSync(guardTask(() -> writeChunk(sourceId, chunk, batch)));
+        storage.getGroupCommit().runAfterSync(guardTask(() -> writeChunk(sourceId, page, batch)));
     }
 
     /** Returns whether the replica has every entry of {@code prefix}, perhaps without knowing that they are committed. */
@@ -99,7 +132,7 @@ final class ShardCopy extends Transfer {
             checkedSnapshotId = chunk.snapshotId();
             requestChunk(new CopyCursor(sourceId, checkedSnapshotId, EntryApplier.createKeyPrefix(replica.getShard())));
         } else {
-            requestChunk(createNextCursor(sourceId, chunk));
+            requestChunk(new CopyCursor(sourceId, chunk.snapshotId(), getNextKey(chunk)));
         }
     }
 
@@ -109,12 +142,19 @@ final class ShardCopy extends Transfer {
                 .sum();
     }
 
-    private static CopyCursor createNextCursor(String sourceId, TransferResponse.Chunk chunk) {
+    private byte[] getNextKey(TransferResponse.Chunk chunk) {
+        if (chunk.last()) {
+            return StoreFormat.createStateEndKey(replica.getShard());
+        }
         byte[] lastKey = chunk.items().get(chunk.items().size() - 1).key();
-        return new CopyCursor(sourceId, chunk.snapshotId(), Arrays.copyOf(lastKey, lastKey.length + 1));
+        return Arrays.copyOf(lastKey, lastKey.length + 1);
     }
 
-    private void writeChunk(String sourceId, TransferResponse.Chunk chunk, WriteBatch batch) {
+    private void writeChunk(String sourceId, TransferResponse.RangePage page, WriteBatch batch) {
+        TransferResponse.Chunk chunk = page.chunk();
+        if (!Arrays.equals(page.readEndKey(), page.nextKey())) {
+            batch.markLost(page.readEndKey(), page.nextKey());
+        }
         chunk.items().forEach(item -> batch.put(item.key(), item.value()));
         throttle.recordBytes(countBytes(chunk));
         Runnable onWritten;
@@ -123,10 +163,15 @@ final class ShardCopy extends Transfer {
             StoreFormat.putAppliedPrefix(batch, replica.getShard(), chunk.getPrefix());
             onWritten = () -> {
                 replica.restoreLog(chunk.getPrefix());
+                replica.setDamageTolerated(context.environment()
+                        .store()
+                        .hasLostKeys(
+                                EntryApplier.createKeyPrefix(replica.getShard()),
+                                StoreFormat.createStateEndKey(replica.getShard())));
                 finish(TransferOutcome.COMPLETED);
             };
         } else {
-            CopyCursor cursor = createNextCursor(sourceId, chunk);
+            CopyCursor cursor = new CopyCursor(sourceId, chunk.snapshotId(), page.nextKey());
             StoreFormat.putCopyCursor(batch, replica.getShard(), cursor);
             onWritten = () -> {
                 replica.setCopyCursor(cursor);

@@ -16,7 +16,12 @@ public sealed interface TransferRequest extends TypedMessage {
         ByteReader fields = reader.readDelimited();
         return switch (type) {
             case ReadEntries.TYPE -> ReadEntries.readFields(fields);
-            case ReadChunk.TYPE -> new ReadChunk(fields.readVarint32(), fields.readVarint(), fields.readBytes());
+            case ReadChunk.TYPE ->
+                new ReadChunk(
+                        fields.readVarint32(),
+                        fields.readVarint(),
+                        fields.readBytes(),
+                        fields.hasRemaining() && fields.readBoolean());
             case ReadRange.TYPE ->
                 new ReadRange(fields.readVarint32(), fields.readVarint(), fields.readBytes(), fields.readBytes());
             default -> null;
@@ -54,8 +59,10 @@ public sealed interface TransferRequest extends TypedMessage {
         }
     }
 
-    /** Reads stored state from {@code startKey}. For an unknown {@code snapshotId}, the source starts a new snapshot. */
-    record ReadChunk(int shard, long snapshotId, byte[] startKey) implements TransferRequest, ShardMessage {
+    /** Reads stored state from {@code startKey}. For an unknown {@code snapshotId}, the source starts a new snapshot.
+     * With {@code acceptsGaps}, a damaged source answers with a {@link TransferResponse.RangePage} instead of refusing. */
+    record ReadChunk(int shard, long snapshotId, byte[] startKey, boolean acceptsGaps)
+            implements TransferRequest, ShardMessage {
         static final int TYPE = 2;
 
         @Override
@@ -65,7 +72,10 @@ public sealed interface TransferRequest extends TypedMessage {
 
         @Override
         public void writeFields(ByteWriter writer) {
-            writer.writeVarint(shard).writeVarint(snapshotId).writeBytes(startKey);
+            writer.writeVarint(shard)
+                    .writeVarint(snapshotId)
+                    .writeBytes(startKey)
+                    .writeBoolean(acceptsGaps);
         }
     }
 

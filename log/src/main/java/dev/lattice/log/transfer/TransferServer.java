@@ -62,6 +62,11 @@ public final class TransferServer {
         return snapshotCounts[shard] > 0;
     }
 
+    /** Restarts the copies of a repaired {@code shard}, whose snapshots still hold the damage. */
+    public void handleRepair(int shard) {
+        releaseSnapshots(snapshot -> snapshot.getShard() == shard);
+    }
+
     public void handleTick() {
         long timeoutNanos = SNAPSHOT_LINK_TIMEOUTS * context.settings().getLinkTimeoutNanos();
         releaseSnapshots(snapshot -> context.clock().getNanosSince(snapshot.getLastUsedNanos()) > timeoutNanos);
@@ -105,7 +110,8 @@ public final class TransferServer {
     private void readChunk(String receiverId, TransferRequest.ReadChunk request, Consumer<TransferResponse> respond) {
         int shard = request.shard();
         Replica replica = storage.getReplica(shard);
-        if (!replica.getState().isVerified() || replica.getState().needsCopy() || replica.isDamageTolerated()) {
+        boolean hasGaps = replica.isDamageTolerated();
+        if (!replica.getState().isVerified() || replica.getState().needsCopy() || (hasGaps && !request.acceptsGaps())) {
             respond.accept(new TransferResponse.Unavailable());
             return;
         }
@@ -116,8 +122,17 @@ public final class TransferServer {
                 replica,
                 snapshot,
                 respond,
-                () -> snapshot.readChunk(
-                        storage.getEntryApplier(), startKey, context.settings().batchBytes()));
+                () -> hasGaps
+                        ? snapshot.readRange(
+                                storage.getEntryApplier(),
+                                startKey,
+                                StoreFormat.createStateEndKey(shard),
+                                context.settings().batchBytes(),
+                                /* roundsGap= */ false)
+                        : snapshot.readChunk(
+                                storage.getEntryApplier(),
+                                startKey,
+                                context.settings().batchBytes()));
     }
 
     private void readRange(String receiverId, TransferRequest.ReadRange request, Consumer<TransferResponse> respond) {
@@ -135,7 +150,8 @@ public final class TransferServer {
                         storage.getEntryApplier(),
                         request.startKey(),
                         request.endKey(),
-                        context.settings().batchBytes()));
+                        context.settings().batchBytes(),
+                        /* roundsGap= */ true));
     }
 
     private void readSnapshot(

@@ -147,7 +147,7 @@ public final class Transfers {
         CopyCursor cursor = replica.getCopyCursor();
         String copySourceId =
                 cursor != null && client.isReachable(cursor.sourceNodeId()) ? cursor.sourceNodeId() : sourceId;
-        var copy = new ShardCopy(storage, client, throttle, replica, sourceId, outcome -> {
+        var copy = new ShardCopy(context, storage, client, throttle, replica, sourceId, outcome -> {
             cancelTransfer(shard);
             if (outcome == TransferOutcome.COMPLETED) {
                 LOGGER.info("Copied shard={} through index={}", shard, replica.getCommitIndex());

@@ -25,7 +25,8 @@ public sealed interface PeerResponse extends TypedMessage {
                         fields.readVarint(),
                         fields.readBoolean(),
                         fields.readBoolean(),
-                        ReplicaSummary.readFrom(fields));
+                        ReplicaSummary.readFrom(fields),
+                        fields.hasRemaining() && fields.readBoolean());
             case NewerRecord.TYPE -> new NewerRecord(RecordCodec.readRecord(fields));
             case FenceReply.TYPE ->
                 new FenceReply(
@@ -62,8 +63,9 @@ public sealed interface PeerResponse extends TypedMessage {
         }
     }
 
-    /** Answers a pre-vote for the record at {@code epoch}. A claimant that is behind should catch up from the sender. */
-    record Vote(int shard, long epoch, boolean granted, boolean claimantBehind, ReplicaSummary summary)
+    /** Answers a pre-vote for the record at {@code epoch}. A claimant that is behind should catch up from the sender.
+     * A {@code damaged} sender is in service with unreadable keys. */
+    record Vote(int shard, long epoch, boolean granted, boolean claimantBehind, ReplicaSummary summary, boolean damaged)
             implements EpochResponse {
         static final int TYPE = 2;
 
@@ -76,6 +78,7 @@ public sealed interface PeerResponse extends TypedMessage {
         public void writeFields(ByteWriter writer) {
             writer.writeVarint(shard).writeVarint(epoch).writeBoolean(granted).writeBoolean(claimantBehind);
             summary.writeTo(writer);
+            writer.writeBoolean(damaged);
         }
     }
 

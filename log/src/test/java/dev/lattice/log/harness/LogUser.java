@@ -110,6 +110,9 @@ public final class LogUser implements OwnershipListener {
 
     @Override
     public void onCommitted(int shard, long commitIndex) {
+        if (damagedShards.contains(shard)) {
+            return;
+        }
         ServedShard served = Objects.requireNonNull(servedShards.get(shard));
         if (commitIndex <= served.commitIndex) {
             throw new AssertionError("commitIndex=%d follows %d".formatted(commitIndex, served.commitIndex));
@@ -124,6 +127,9 @@ public final class LogUser implements OwnershipListener {
 
     @Override
     public void onApplied(int shard, long appliedIndex) {
+        if (damagedShards.contains(shard)) {
+            return;
+        }
         RecordedEntry uncommitted = Objects.requireNonNull(servedShards.get(shard))
                 .uncommittedEntries
                 .peekFirst();

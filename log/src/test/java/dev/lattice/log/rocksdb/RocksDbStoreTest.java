@@ -62,6 +62,25 @@ class RocksDbStoreTest {
     }
 
     @Test
+    void lostRangeSurvivesRestartUntilDeletionCoversIt() {
+        try (var store = openStore()) {
+            store.write(new WriteBatch().put(toBytes(1), toBytes(10)).markLost(toBytes(6), toBytes(8)), false);
+            store.write(new WriteBatch().put(toBytes(5), toBytes(50)).markLost(toBytes(2), toBytes(4)), true);
+        }
+        try (var store = openStore();
+                var snapshot = store.openSnapshot()) {
+            assertThatThrownBy(() -> store.get(toBytes(3))).isInstanceOf(StorageException.class);
+            assertThatThrownBy(() -> store.scanRange(toBytes(2), toBytes(9), value -> false))
+                    .isInstanceOf(StorageException.class);
+
+            store.write(new WriteBatch().deleteRange(toBytes(2), toBytes(4)), false);
+
+            assertThat(scanValues(store, 0, 6)).containsExactly(10, 50);
+            assertThatThrownBy(() -> scanValues(snapshot, 0, 6)).isInstanceOf(StorageException.class);
+        }
+    }
+
+    @Test
     void snapshotIgnoresLaterWrites() {
         try (var store = openStore()) {
             store.write(new WriteBatch().put(toBytes(1), toBytes(10)), false);

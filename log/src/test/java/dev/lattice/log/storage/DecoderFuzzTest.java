@@ -38,7 +38,7 @@ class DecoderFuzzTest {
                 new PeerRequest.CatchUp(1, 4, true));
         fuzzMessages(
                 PeerResponse::readFrom,
-                new PeerResponse.Vote(1, 4, true, false, SUMMARY),
+                new PeerResponse.Vote(1, 4, true, false, SUMMARY, true),
                 new PeerResponse.NewerRecord(RECORD),
                 new PeerResponse.FenceReply(1, 4, false, SUMMARY),
                 new PeerResponse.Ack(1, 4, 202, true));
@@ -49,7 +49,7 @@ class DecoderFuzzTest {
         fuzzMessages(
                 TransferRequest::readFrom,
                 new TransferRequest.ReadEntries(1, 200, new LogPrefix(POSITION, 5), POSITION),
-                new TransferRequest.ReadChunk(1, 7, new byte[] {1}));
+                new TransferRequest.ReadChunk(1, 7, new byte[] {1}, true));
         fuzzMessages(
                 TransferResponse::readFrom,
                 new TransferResponse.Entries(BATCH, 202, 200),

@@ -18,6 +18,7 @@ public final class WriteBatch {
     public record DeleteRange(byte[] startKey, byte[] endKey) implements Mutation {}
 
     private final List<Mutation> mutations = new ArrayList<>();
+    private final List<LostRanges.Range> lostRanges = new ArrayList<>();
 
     public WriteBatch put(byte[] key, byte[] value) {
         mutations.add(new Put(key, value));
@@ -32,6 +33,16 @@ public final class WriteBatch {
     public WriteBatch deleteRange(byte[] startKey, byte[] endKey) {
         mutations.add(new DeleteRange(startKey, endKey));
         return this;
+    }
+
+    /** After all mutations, makes reads that depend on {@code [startKey, endKey)} report corruption, until a deletion covers them. */
+    public WriteBatch markLost(byte[] startKey, byte[] endKey) {
+        lostRanges.add(new LostRanges.Range(startKey, endKey));
+        return this;
+    }
+
+    public List<LostRanges.Range> getLostRanges() {
+        return lostRanges;
     }
 
     public List<Mutation> getMutations() {

@@ -1,0 +1,146 @@
+package dev.lattice.log;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.lattice.log.harness.LogCluster;
+import dev.lattice.log.harness.TestNode;
+import dev.lattice.log.storage.StoreFormat;
+import dev.lattice.runtime.storage.KeyValueReader;
+import dev.lattice.runtime.storage.KeyValueStore;
+import dev.lattice.runtime.storage.StorageException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Copies of a shard with a key that its sources cannot read. */
+class CopyGapsTest {
+    private static final byte[] START_KEY = EntryApplier.createKeyPrefix(0);
+    private static final byte[] END_KEY = EntryApplier.createKeyPrefix(1);
+
+    private final LogCluster cluster = LogCluster.startCluster(4, 1, LogCluster.COMPACTING);
+    private final List<TestNode> nodes = cluster.getNodes();
+    private final List<KeyValueReader.KeyValue> values = new ArrayList<>();
+
+    @BeforeEach
+    void commitEntriesThatOnlyCopyCanTransfer() {
+        commitAndCompactEntries();
+        getStore(0).scanRange(START_KEY, END_KEY, values::add);
+    }
+
+    @Test
+    void emptyReplicaGetsEveryReadableValueAndReportsGapAsCorruption() {
+        damageReplicas(0, 1, 2);
+        nodes.get(2).eraseDisk();
+        nodes.get(2).start();
+
+        cluster.waitUntil("the copy", () -> nodes.get(2).getCount("copies") > 0);
+
+        assertOnlyDamagedKeyIsUnreadable(2);
+        assertThat(nodes.get(2).getLog().getHealth().unverifiedShards()).containsExactly(0);
+    }
+
+    @Test
+    void copyThatIsInterruptedAfterGapKeepsIt() {
+        damageReplicas(0, 1, 2);
+        nodes.get(2).eraseDisk();
+        nodes.get(2).start();
+        cluster.waitUntil("the gap", () -> getStore(2).hasLostKeys(START_KEY, END_KEY));
+        assertThat(StoreFormat.readCopyCursor(getStore(2), 0)).isNotNull();
+
+        nodes.get(2).kill();
+        nodes.get(2).start();
+        cluster.runFor(Duration.ofSeconds(30));
+
+        assertOnlyDamagedKeyIsUnreadable(2);
+    }
+
+    @Test
+    void replacedReplicaIsKeptWhileOneSuccessorHasGap() {
+        nodes.get(2).kill();
+        damageReplicas(0, 1);
+        cluster.setPlan(0, nodes.get(0), List.of(nodes.get(0), nodes.get(1), nodes.get(3)));
+        cluster.waitUntil(
+                "the move",
+                () -> cluster.getRecord(0).replicas().contains(nodes.get(3).getNodeId()));
+        assertOnlyDamagedKeyIsUnreadable(3);
+
+        nodes.get(2).start();
+        cluster.runFor(Duration.ofSeconds(60));
+
+        assertThat(getStore(2).get(getDamagedKey())).isNotNull();
+    }
+
+    @Test
+    void outdatedReplicaKeepsOnlyReadableValue() {
+        nodes.get(2).kill();
+        commitAndCompactEntries();
+        damageReplicas(0, 1);
+
+        nodes.get(2).start();
+        cluster.runFor(Duration.ofSeconds(60));
+
+        assertThat(getStore(2).get(getDamagedKey())).isNotNull();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A replica that is behind the retained log does not copy a shard with gaps",
+            withExceptions = AssertionError.class)
+    void outdatedReplicaCatchesUp() {
+        nodes.get(2).kill();
+        commitAndCompactEntries();
+        long commitIndex = nodes.get(0).getLog().getCommitIndex(0);
+        damageReplicas(0, 1);
+
+        nodes.get(2).start();
+        cluster.runFor(Duration.ofSeconds(60));
+
+        assertThat(nodes.get(2).getLog().getCommitIndex(0)).isGreaterThanOrEqualTo(commitIndex);
+    }
+
+    @Test
+    void replicaWithoutAppliedPositionKeepsOnlyReadableValue() {
+        nodes.get(2).kill();
+        nodes.get(2).getDisk().corruptValue(new byte[] {'p', 0, 0});
+        damageReplicas(0, 1);
+
+        nodes.get(2).start();
+        cluster.runFor(Duration.ofSeconds(60));
+
+        assertThat(getStore(2).get(getDamagedKey())).isNotNull();
+    }
+
+    private void commitAndCompactEntries() {
+        cluster.commitEntries(0, 1000);
+        cluster.runFor(Duration.ofNanos(2 * LogCluster.COMPACTING.retentionNanos()));
+    }
+
+    private void damageReplicas(int... nodeIndexes) {
+        for (int nodeIndex : nodeIndexes) {
+            nodes.get(nodeIndex).getDisk().corruptValue(getDamagedKey());
+            nodes.get(nodeIndex).getLog().reportCorruption(0);
+        }
+        cluster.runFor(Duration.ofSeconds(20));
+    }
+
+    private void assertOnlyDamagedKeyIsUnreadable(int nodeIndex) {
+        KeyValueStore store = getStore(nodeIndex);
+        assertThatThrownBy(() -> store.get(getDamagedKey())).isInstanceOf(StorageException.class);
+        values.stream()
+                .filter(value -> !Arrays.equals(value.key(), getDamagedKey()))
+                .forEach(value -> assertThat(store.get(value.key())).isEqualTo(value.value()));
+    }
+
+    private byte[] getDamagedKey() {
+        return values.get(10).key();
+    }
+
+    private KeyValueStore getStore(int nodeIndex) {
+        return nodes.get(nodeIndex).getDisk().getStore();
+    }
+}
