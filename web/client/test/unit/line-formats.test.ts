@@ -218,16 +218,6 @@ it.for([
   },
 );
 
-it.fails("strikes or marks a word that is typed in a concurrently struck range", async () => {
-  const { copies } = await openCopies(createLines(["shall pay"]));
-  void copies[0]!.submit(new Delta().retain(9, { strike: true }));
-  await advanceTime(10);
-  void copies[1]!.submit(insertAt(6, "not "));
-  await advanceTime(SETTLE_MILLIS);
-  const isStruck = copies[1]!.getContents(6, 9).ops[0]!.attributes?.strike === true;
-  expect(isStruck || copies[1]!.getConflicts().length > 0).toBe(true);
-});
-
 it("converges under random edits, and its change events follow the copy", async () => {
   for (let seed = 0; seed < 20; seed++) {
     const random = new RandomEdits(seed);

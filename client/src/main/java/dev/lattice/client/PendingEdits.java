@@ -1,6 +1,7 @@
 package dev.lattice.client;
 
 import dev.lattice.ot.Delta;
+import dev.lattice.ot.FormatGaps;
 import dev.lattice.ot.InvalidDeltaException;
 import dev.lattice.ot.LineEdits;
 import dev.lattice.ot.Schema;
@@ -172,7 +173,10 @@ final class PendingEdits {
         reportLateOriginal();
         Delta change = entry;
         for (int index = 0; index < edits.size(); index++) {
-            if (originals.hasOriginal() && LineEdits.mayDisplaceAppend(change, edits.get(index).delta)) {
+            if (originals.hasOriginal()
+                    && (LineEdits.mayDisplaceAppend(change, edits.get(index).delta)
+                            || !FormatGaps.findGapIndexes(change, edits.get(index).delta)
+                                    .isEmpty())) {
                 originals.requestCheck();
             }
             Edit edit = edits.get(index);

@@ -88,6 +88,23 @@ class OriginalReportTest {
     }
 
     @Test
+    void reportsATimelyInsertThatAStrikethroughOvertakes() {
+        FakeTransport.FakeSocket socket = fixture.openDocument("shall pay\n");
+        fixture.submit(insertAt(6, "not "));
+
+        deliverEntry(
+                socket,
+                2,
+                createRemoteEntry(
+                        Delta.builder().retain(9, Attributes.of("strike", true)).build()));
+        deliverEntry(socket, 3, createRemoteEntry(insertAt(0, "We ")));
+
+        assertThat(socket.getMessages(ClientMessage.Submit.class))
+                .map(OriginalReportTest::getOriginals)
+                .containsExactly(new byte[0], encodeOriginal(insertAt(6, "not ")));
+    }
+
+    @Test
     void reportsATimelyLineFormatThatASplitOvertakes() {
         FakeTransport.FakeSocket socket = fixture.openDocument("Fees\n");
         Delta format = Delta.builder()

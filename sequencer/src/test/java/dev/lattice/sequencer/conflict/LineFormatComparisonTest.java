@@ -55,6 +55,15 @@ class LineFormatComparisonTest {
         };
     }
 
+    @ParameterizedTest
+    @CsvSource({"strike, 2, XY", "strike, 0, ''", "strike, 4, ''", "bold, 2, ''"})
+    void marksInsertWithinConcurrentStrikethrough(String key, int index, String expected) {
+        Delta format = Delta.builder().retain(4, Attributes.of(key, true)).build();
+
+        assertThat(findMarkedText(format, Delta.insertAt(index, "XY"))).isEqualTo(expected);
+        assertThat(findMarkedText(Delta.insertAt(index, "XY"), format)).isEqualTo(expected);
+    }
+
     private static String findMarkedText(Delta logged, Delta overtaken) {
         var fixture = new MarkFixture("Fees\nPay\nEnd.\n");
         fixture.logEdit("alice", logged);
