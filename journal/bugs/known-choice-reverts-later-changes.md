@@ -12,8 +12,6 @@ A model's review found the same fault next to the passage: a third user appended
 
 **Tests.** `MarkTableTest.offersNoWordingThatRevertsOrJoinsAThirdUsersChange`, `MarkPersistenceTest.offersNoWordingThatRevertsAFormat`.
 
-## A concurrent format
+**Not fixed.** A format that is concurrent with the choice is lost with the text that it applied to, as under any replacement.
 
-A format that was concurrent with the choice was lost with the text that it applied to, in either order. The [repair of a choice](api-22.md) now gives it to the wording (`FormatTransfer`). A timely edit has no original, so the SDK requests a check, and from feature level 4 the owner logs one for any stream's client.
-
-**Tests.** `ConcurrentChoiceTest.keepsAConcurrentFormat`, and "a choice keeps a concurrent format" in the SDK's cluster test `conflicts.test.ts`.
+**Expected to fail.** "keeps a format that another user sets while a choice is in flight", in the SDK's unit test `conflicts.test.ts`.

@@ -8,4 +8,6 @@ A model tester found it in release 0.3.0. Alice chose `shall` while Bob chose `s
 
 **Test.** "a choice of wording" in `web/client/test/unit/restored-text.test.ts`.
 
-The owner handles a [choice that is recovered from a closed tab](api-22.md).
+**Limit.** A stored record does not say that an edit is a choice. One that is recovered from a closed tab is checked by the owner like any other edit.
+
+The editor's `concurrent-drafting.test.ts` has the case in two browser windows.

@@ -11,7 +11,7 @@ import type { Client, Conflict, Overlap } from "../types.js";
 import type { Step } from "../undo/span.js";
 import { Timer } from "../util/timer.js";
 import { ConflictExchange } from "./conflict-exchange.js";
-import { advanceMark, createMark, createMarkId, hasFormatIn, transformMark } from "./mark.js";
+import { advanceMark, createMark, createMarkId, transformMark } from "./mark.js";
 import type { Collision, Mark, MarkChanges, UnsentMarks } from "./mark.js";
 import { OwnMarks, type OwnMark } from "./own-marks.js";
 
@@ -152,12 +152,7 @@ export class ConflictList {
       ownChange.isWidened ||= isReplaced && touchingHunks.some(({ from, to }) => to - from > range.end - range.start);
       return [{ mark, ownChange, isReplaced }];
     });
-    const formatsConflict =
-      hasFormatIn(edit, { start: 0, end: Infinity }) &&
-      [...this.#marks.values()].some((mark) => hasFormatIn(edit, this.#getLocalRange(mark)));
     const clientSeq = queueEdit();
-    // If a choice overtakes the format, the owner's check gives it to the wording.
-    if (formatsConflict) this.#state.originals.requestCheck();
     this.transformCollisions(edit);
     const chosen = touched.filter(({ mark }) => {
       const text = this.#readText(this.#getLocalRange(mark));

@@ -1,5 +1,5 @@
 import type { DeltaLike } from "../delta/delta.js";
-import { getOpLength, type Edit } from "../delta/edit.js";
+import type { Edit } from "../delta/edit.js";
 import { getHunks, type Hunk, type Range } from "../delta/hunks.js";
 
 /** An open conflict, with its range in the stored version `seq`. */
@@ -58,16 +58,6 @@ export function transformMark(range: Range, edit: Edit): void {
     range.start = Math.min(range.start, resultIndex);
     range.end = Math.max(range.end, resultIndex + text.length);
   }
-}
-
-export function hasFormatIn(edit: Edit, { start, end }: Range): boolean {
-  let index = edit.index;
-  return edit.ops.some((op) => {
-    if (op.insert !== undefined) return false;
-    const from = index;
-    index += getOpLength(op);
-    return op.attributes !== undefined && from < end && index > start;
-  });
 }
 
 /** Moves `mark` past a logged edit. A choice would discard text that it inserts, so the owner must confirm the wordings. */

@@ -4,7 +4,7 @@ import { getRunText } from "../delta/runs.js";
 import type { LocalCopy } from "../document/local-copy.js";
 import type { SyncState } from "../sync/sync-state.js";
 import type { Overlap } from "../types.js";
-import { hasFormatIn, transformMark } from "./mark.js";
+import { transformMark } from "./mark.js";
 
 /** The range of a conflict in the stored version, which the pending edit `clientSeq` replaces by `text`. */
 interface Choice extends Range {
@@ -37,8 +37,6 @@ export class PendingChoices {
   /** Call after the copy has applied `logged`. */
   handleRemoteEntry(user: string, logged: Edit): void {
     for (const choice of this.#choices) {
-      // The owner's check gives the wording that format.
-      if (hasFormatIn(logged, choice)) this.#state.originals.requestCheck();
       const isChanged = getHunks(logged).some(({ from, to }) => from < choice.end && to > choice.start);
       transformMark(choice, logged);
       if (!isChanged) continue;

@@ -224,6 +224,18 @@ describe("a stored conflict", () => {
     },
   );
 
+  it.fails("keeps a format that another user sets while a choice is in flight", async () => {
+    const { alice, carol } = await openConflict();
+    void carol.submit(new Delta().retain(4).retain(6, { bold: true }));
+    alice.resolveConflict("7", 0);
+    await advanceTime(SETTLE_MILLIS);
+    expect(carol.getContents().ops).toEqual([
+      { insert: "Pay " },
+      { insert: "500", attributes: { bold: true } },
+      { insert: " now.\n" },
+    ]);
+  });
+
   it("offers no wording once another user has typed in it", async () => {
     const { alice, carol } = await openConflict();
     applyChange(carol, "300[| or ]500");

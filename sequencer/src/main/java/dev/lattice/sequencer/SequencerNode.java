@@ -97,7 +97,7 @@ public final class SequencerNode {
                     settings,
                     shards,
                     activeDocuments,
-                    new ConflictWorkers(environment.loop(), environment.getClusterLevel(), metrics, activeDocuments),
+                    new ConflictWorkers(environment.loop(), environment.getClusterLevel(), metrics),
                     directory,
                     new RevocationRelay(environment.loop(), environment.metadata()),
                     new KeyedRequests(shards),

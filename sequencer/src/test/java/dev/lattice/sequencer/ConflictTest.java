@@ -23,6 +23,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ConflictTest {
     private static final String DOCUMENT_ID = "contract";
@@ -170,6 +171,16 @@ class ConflictTest {
         }
 
         assertThat(gateway.awaitResponse(freezeId)).isInstanceOf(DocumentResponse.Frozen.class);
+    }
+
+    @Test
+    @ExpectedToFail(value = "The wording is saved twice, and marked", withExceptions = AssertionError.class)
+    void savesAWordingThatTwoRequestsChooseOnce() {
+        mergePrices(1);
+        replaceText("carol", 3, 6, "300", 1);
+        replaceText("dave", 3, 6, "300", 1);
+
+        assertThat(gateway.readText(DOCUMENT_ID)).isEqualTo("Pay 300 now\n");
     }
 
     @Test

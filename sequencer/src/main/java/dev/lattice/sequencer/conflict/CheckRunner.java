@@ -5,7 +5,6 @@ import dev.lattice.runtime.EventLoop;
 import dev.lattice.runtime.budget.BudgetException;
 import dev.lattice.runtime.budget.CostMeter;
 import dev.lattice.runtime.budget.Job;
-import dev.lattice.sequencer.document.ActiveDocuments;
 import dev.lattice.sequencer.shard.DocumentLog;
 import dev.lattice.sequencer.shard.SequencerMetrics;
 import dev.lattice.sequencer.shard.TaskClass;
@@ -25,7 +24,6 @@ final class CheckRunner {
 
     private final DocumentLog document;
     private final EventLoop loop;
-    private final ActiveDocuments activeDocuments;
     private final CheckPacer pacer;
     private final SequencerMetrics metrics;
     private final BiConsumer<Long, List<StoredMark>> onChecked;
@@ -42,13 +40,11 @@ final class CheckRunner {
             EventLoop loop,
             CheckPacer pacer,
             SequencerMetrics metrics,
-            ActiveDocuments activeDocuments,
             BiConsumer<Long, List<StoredMark>> onChecked,
             Consumer<Failure> onFailure) {
         this.document = document;
         this.loop = loop;
         this.pacer = pacer;
-        this.activeDocuments = activeDocuments;
         this.metrics = metrics;
         this.onChecked = onChecked;
         this.onFailure = onFailure;
@@ -128,24 +124,12 @@ final class CheckRunner {
                         result -> {
                             job.close();
                             metrics.recordCheck(result.ignoredCount());
-                            submitRepairs(check, result, 0, retry);
+                            finishCheck(check, result.marks());
                         },
                         failure -> {
                             job.close();
                             retry.run();
                         });
-    }
-
-    /** The check stays pending until its repairs are committed, so a freeze waits for them and a new owner repeats them. */
-    private void submitRepairs(PendingCheck check, OriginalChecker.Result result, int firstIndex, Runnable retry) {
-        if (firstIndex == result.repairs().size()) {
-            finishCheck(check, result.marks());
-        } else if (!isStopped) {
-            var listener =
-                    new RepairSubmission(document, () -> submitRepairs(check, result, firstIndex + 1, retry), retry);
-            activeDocuments.submitEdit(
-                    document, listener.createSubmission(check, result.repairs().get(firstIndex)));
-        }
     }
 
     private void finishCheck(PendingCheck check, List<StoredMark> marks) {

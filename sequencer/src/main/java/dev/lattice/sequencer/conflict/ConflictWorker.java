@@ -7,7 +7,6 @@ import dev.lattice.protocol.link.DocumentResponse.Failure;
 import dev.lattice.runtime.ClusterLevel;
 import dev.lattice.runtime.EventLoop;
 import dev.lattice.runtime.budget.Job;
-import dev.lattice.sequencer.document.ActiveDocuments;
 import dev.lattice.sequencer.shard.DocumentLog;
 import dev.lattice.sequencer.shard.Failures;
 import dev.lattice.sequencer.shard.SequencerMetrics;
@@ -65,14 +64,12 @@ public final class ConflictWorker implements DocumentLog.Listener {
             ClusterLevel clusterLevel,
             CheckPacer pacer,
             SequencerMetrics metrics,
-            ActiveDocuments activeDocuments,
             Runnable onStopped) {
         this.document = document;
         this.loop = loop;
         this.clusterLevel = clusterLevel;
         this.onStopped = onStopped;
-        checks = new CheckRunner(
-                document, loop, pacer, metrics, activeDocuments, this::addCheckResult, this::handleFailure);
+        checks = new CheckRunner(document, loop, pacer, metrics, this::addCheckResult, this::handleFailure);
         document.addListener(this);
     }
 

@@ -2,7 +2,6 @@ package dev.lattice.sequencer.conflict;
 
 import dev.lattice.runtime.ClusterLevel;
 import dev.lattice.runtime.EventLoop;
-import dev.lattice.sequencer.document.ActiveDocuments;
 import dev.lattice.sequencer.shard.DocumentLog;
 import dev.lattice.sequencer.shard.SequencerMetrics;
 import dev.lattice.sequencer.store.ConflictState;
@@ -15,7 +14,6 @@ import java.util.Map;
 public final class ConflictWorkers {
     private final EventLoop loop;
     private final ClusterLevel clusterLevel;
-    private final ActiveDocuments activeDocuments;
     private final CheckPacer pacer;
     private final SequencerMetrics metrics;
     private final Map<DocumentLog, ConflictWorker> workers = new HashMap<>();
@@ -23,9 +21,7 @@ public final class ConflictWorkers {
     /** Has a document once for each stopped worker whose last marks may still commit. */
     private final List<DocumentLog> stoppingDocuments = new ArrayList<>();
 
-    public ConflictWorkers(
-            EventLoop loop, ClusterLevel clusterLevel, SequencerMetrics metrics, ActiveDocuments activeDocuments) {
-        this.activeDocuments = activeDocuments;
+    public ConflictWorkers(EventLoop loop, ClusterLevel clusterLevel, SequencerMetrics metrics) {
         this.metrics = metrics;
         this.loop = loop;
         this.pacer = new CheckPacer(loop);
@@ -44,8 +40,7 @@ public final class ConflictWorkers {
     public ConflictWorker getWorker(DocumentLog document) {
         return workers.computeIfAbsent(
                 document,
-                key -> new ConflictWorker(
-                        document, loop, clusterLevel, pacer, metrics, activeDocuments, () -> removeWorker(document)));
+                key -> new ConflictWorker(document, loop, clusterLevel, pacer, metrics, () -> removeWorker(document)));
     }
 
     /** Runs the pending checks of {@code document} and follows its marks, if it has any. */

@@ -1,6 +1,5 @@
 package dev.lattice.sequencer.conflict;
 
-import dev.lattice.ot.Delta;
 import dev.lattice.ot.Document;
 import dev.lattice.ot.InvalidDeltaException;
 import dev.lattice.ot.LineEdits;
@@ -18,7 +17,6 @@ import dev.lattice.sequencer.conflict.WordComparison.Finding;
 import dev.lattice.sequencer.store.ClientRecord;
 import dev.lattice.sequencer.store.DocumentReader;
 import dev.lattice.sequencer.store.DocumentVersion;
-import dev.lattice.sequencer.store.MarkHistory;
 import dev.lattice.sequencer.store.PendingCheck;
 import dev.lattice.sequencer.store.StoredMark;
 import java.util.ArrayList;
@@ -37,7 +35,7 @@ public final class OriginalChecker {
     private static final long MAX_CONFLICT_ID = 1_000_000_000_000_000_000L;
 
     /** The marks are each in the version after their batch. An original that fails verification is ignored. */
-    public record Result(List<StoredMark> marks, List<ChoiceRepair.Repair> repairs, int ignoredCount) {}
+    public record Result(List<StoredMark> marks, int ignoredCount) {}
 
     private final BaseVersions bases = new BaseVersions();
 
@@ -55,7 +53,6 @@ public final class OriginalChecker {
     public Result checkOriginals(DocumentReader reader, PendingCheck check, long idSeed, CostMeter meter) {
         var random = new SplittableRandom(idSeed);
         List<StoredMark> marks = new ArrayList<>();
-        List<ChoiceRepair.Repair> repairs = new ArrayList<>();
         int ignoredCount = 0;
         try {
             byte[] encoded = check.originals().encoded();
@@ -90,10 +87,6 @@ public final class OriginalChecker {
                         : replayBatch(reader, check, original.get(), isProvisional, meter)
                                 .orElse(null);
                 isEditChecked |= batch != null && batch.lastSeq() == check.seq();
-                // A client that is still connected removes its own second copy, and reports no original.
-                Optional<ChoiceRepair.Repair> repair =
-                        batch == null ? Optional.empty() : findRepair(reader, check, batch, !isProvisional, meter);
-                repair.filter(found -> !found.delta().equals(Delta.EMPTY)).ifPresent(repairs::add);
                 if (batch == null) {
                     ignoredCount++;
                 } else if (WordComparison.hasNearChanges(batch)) {
@@ -102,9 +95,6 @@ public final class OriginalChecker {
                             batch, bases.readVersion(reader, batch.baseSeq(), meter), isRestricted, meter);
                     for (Finding finding :
                             limitFindings(comparison.findConflicts(reader, /* isTimely= */ separatorCount > 1))) {
-                        if (repair.isPresent() && repair.get().coversRange(finding.start(), finding.end())) {
-                            continue;
-                        }
                         marks.add(createMark(
                                 createId(random),
                                 batch,
@@ -126,19 +116,7 @@ public final class OriginalChecker {
         } catch (CostMeter.TooCostlyException exception) {
             marks.add(createUncheckedMark(check, random.nextLong()));
         }
-        return new Result(marks, repairs, ignoredCount);
-    }
-
-    private Optional<ChoiceRepair.Repair> findRepair(
-            DocumentReader reader, PendingCheck check, Batch batch, boolean removesCopies, CostMeter meter) {
-        boolean isRestricted = batch.baseSeq() < check.originals().firstReadableSeq();
-        return new ChoiceRepair(
-                        reader,
-                        batch,
-                        () -> new DocumentText(bases.readVersion(reader, batch.baseSeq(), meter), meter),
-                        isRestricted,
-                        meter)
-                .findRepair(removesCopies);
+        return new Result(marks, ignoredCount);
     }
 
     /** Omits the lines that one of {@code wordMarks} covers. */
@@ -230,18 +208,9 @@ public final class OriginalChecker {
                         .filter(wording -> hasWordings)
                         .map(wording -> new Conflict.Wording(wording.user(), DeltaCodec.encode(wording.content())))
                         .toList());
-        // An ended finding has text of the base, which the first of both deletions has hidden.
-        var history =
-                new MarkHistory(batch.lastSeq(), finding.isOpen() ? batch.lastSeq() : batch.baseSeq(), 0, List.of());
         return new StoredMark(conflict, isRestricted, finding.isOpen(), finding.isOpen() ? text : null, text)
-                .withDetails(new StoredMark.Details(
-                        finding.readerCount(),
-                        isProvisional,
-                        false,
-                        batch.lastSeq(),
-                        null,
-                        history,
-                        finding.sentenceEnds()));
+                .withDetails(new StoredMark.Details(finding.readerCount(), isProvisional, false, batch.lastSeq(), null)
+                        .withSentenceEnds(finding.sentenceEnds()));
     }
 
     private static long countWordingBytes(List<StoredMark> marks) {

@@ -61,8 +61,6 @@ final class EditProvenance {
             return originals;
         }
         byte[] encoded = new ByteWriter()
-                // An announcement must stay first.
-                .writeRaw((originals.hasAnnouncement() ? originals.toAnnouncement() : Originals.NONE).encoded())
                 .writeRaw(bridge.toOriginal(submission.clientSeq()).toBytes())
                 .writeRaw(originals.encoded())
                 .toByteArray();

@@ -43,6 +43,22 @@ public record StoredMark(
             MarkHistory history,
             List<Integer> sentenceEnds)
             implements Encodable {
+        /** For a mark of which nothing is known before version {@code seq}. */
+        public Details(int readerCount, boolean isProvisional, boolean isExtended, long seq, @Nullable CutPassage cut) {
+            this(
+                    readerCount,
+                    isProvisional,
+                    isExtended,
+                    seq,
+                    cut,
+                    new MarkHistory(seq, seq - 1, 0, List.of()),
+                    List.of());
+        }
+
+        public Details withSentenceEnds(List<Integer> indexes) {
+            return new Details(readerCount, isProvisional, isExtended, endedSeq, cut, history, indexes);
+        }
+
         static Details readFrom(ByteReader reader) {
             return new Details(
                     reader.readVarint32(),

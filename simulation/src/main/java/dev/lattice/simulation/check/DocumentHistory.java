@@ -1,6 +1,5 @@
 package dev.lattice.simulation.check;
 
-import dev.lattice.ot.Component;
 import dev.lattice.ot.Delta;
 import dev.lattice.ot.Document;
 import dev.lattice.protocol.Entry;
@@ -23,8 +22,6 @@ import java.util.function.LongSupplier;
 public final class DocumentHistory {
     /** The user of the freezes that do not ignore conflicts. */
     public static final String STRICT_SIGNER = "strict-signer";
-
-    private static final String REPAIR_PREFIX = "repair:";
 
     /** {@code startNanos} is when the edit was typed. */
     private record Version(byte[] entry, Document content, long startNanos) {}
@@ -241,9 +238,6 @@ public final class DocumentHistory {
         }
         var client = new ClientKey(entry.user(), entry.clientId());
         var editId = new EditId(client, entry.clientSeq());
-        if (isFormatRepair(entry, delta)) {
-            recordSubmission(editId, new EditIntent("", "", ""), clock.getAsLong());
-        }
         SubmittedEdit edit = submittedEdits.get(editId);
         if (edit == null || entry.clientSeq() != getLastClientSeq(client) + 1 || closedClients.contains(client)) {
             throw createViolation("committed %s at seq=%d, although submitted=%b, lastClientSeq=%d and closed=%b"
@@ -255,18 +249,6 @@ public final class DocumentHistory {
         lastClientSeqs.put(client, entry.clientSeq());
         seqsByEdit.put(editId, seq);
         committedIntents.addAll(edit.intents());
-    }
-
-    /** An owner may repair each merge once, as its author. No two simulated users insert equal text, so it may only format. */
-    private boolean isFormatRepair(Entry entry, Delta delta) {
-        if (!entry.clientId().startsWith(REPAIR_PREFIX)) {
-            return false;
-        }
-        Version merged = getVersion(Long.parseLong(entry.clientId().substring(REPAIR_PREFIX.length())));
-        return entry.clientSeq() == 1
-                && entry.user()
-                        .equals(Entry.readFrom(new ByteReader(merged.entry())).user())
-                && delta.getComponents().stream().allMatch(Component::isRetain);
     }
 
     private void requireEntry(long seq, byte[] entry) {

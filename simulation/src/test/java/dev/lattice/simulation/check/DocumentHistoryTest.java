@@ -3,7 +3,6 @@ package dev.lattice.simulation.check;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.lattice.ot.Attributes;
 import dev.lattice.ot.Delta;
 import dev.lattice.protocol.Entry;
 import dev.lattice.protocol.codec.DeltaCodec;
@@ -72,23 +71,6 @@ class DocumentHistoryTest {
         commitEdit(2, Delta.EMPTY);
 
         assertThatThrownBy(history::checkIntents).hasMessageContaining("is lost");
-    }
-
-    @Test
-    void acceptsOnlyOneFormatRepairByTheAuthorOfAMerge() {
-        commitEdit(2, Delta.insertAt(1, "乙"));
-        Delta format = Delta.builder().retain(1, Attributes.of("bold", true)).build();
-
-        assertThatThrownBy(() -> commitRepair(3, "alice", Delta.deleteAt(1, 1)))
-                .hasMessageContaining("submitted=false");
-        assertThatThrownBy(() -> commitRepair(3, "bob", format)).hasMessageContaining("submitted=false");
-        commitRepair(3, "alice", format);
-        assertThatThrownBy(() -> commitRepair(4, "alice", format)).hasMessageContaining("lastClientSeq=1");
-    }
-
-    private void commitRepair(long seq, String user, Delta delta) {
-        byte[] entry = new Entry(user, "repair:2", 1, 0, DeltaCodec.encode(delta)).toBytes();
-        history.recordCommit(new LogRecord.Edit(DOCUMENT_ID, seq, entry));
     }
 
     private void commitEdit(long seq, Delta delta) {
