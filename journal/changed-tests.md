@@ -76,3 +76,5 @@ They are listed in [promise-check](promise-check.md), and were only read.
 | `12c24353` | ZooKeeper 3.9.6 reads that property. No test detects its removal |
 | `95e73006` | Incomplete: 30 s between losses do not prove a return. [Since fixed](bugs/return-delay-after-faults.md) |
 | `49c7fe8e`, `768b1de3` | The first is stricter. The second is right: the old fault cut off two zones |
+
+`LocalClusterTest.sequencerMovesDamagedStoreAsideAndCopiesItsReplicas` now also deletes the manifest, because a damaged `CURRENT` file alone is rewritten. Its assertions are unchanged. This change has had no second reader.

@@ -139,6 +139,11 @@ class LocalClusterTest {
         Path dataDirectory = Path.of(cluster.getCluster().getNode("sequencer-2").dataDir());
         cluster.getCluster().stopNode("sequencer-2");
         Files.writeString(dataDirectory.resolve("replicas/store/CURRENT"), "not a manifest");
+        try (var manifests = Files.newDirectoryStream(dataDirectory.resolve("replicas/store"), "MANIFEST-*")) {
+            for (Path manifest : manifests) {
+                Files.delete(manifest);
+            }
+        }
 
         cluster.startNodes("sequencer-2");
 
