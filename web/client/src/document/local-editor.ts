@@ -2,6 +2,7 @@ import type { ConflictList } from "../conflicts/conflict-list.js";
 import { findDisplacedAppend } from "../conflicts/displaced-append.js";
 import { findUndisplayedOverlaps } from "../conflicts/editor-rebase.js";
 import type { OwnMark } from "../conflicts/own-marks.js";
+import { mayLeaveFormatGap } from "../conflicts/format-gaps.js";
 import { PendingChoices } from "../conflicts/pending-choices.js";
 import { RestoredRanges } from "../conflicts/restored-ranges.js";
 import { WordWatcher } from "../conflicts/word-watcher.js";
@@ -147,6 +148,7 @@ export class LocalEditor {
     ) {
       this.#state.originals.requestCheck();
     }
+    if (mayLeaveFormatGap(logged, this.#state.pendingEdits)) this.#state.originals.requestCheck();
     if (logged.deletedLength > local.deletedLength) this.#checkSharedCut(local);
     this.#copy.applyEntry(logged);
     this.#followEdit(local, author);

@@ -1,6 +1,7 @@
 package dev.lattice.sequencer.conflict;
 
 import dev.lattice.ot.Document;
+import dev.lattice.ot.FormatGaps;
 import dev.lattice.ot.InvalidDeltaException;
 import dev.lattice.ot.LineEdits;
 import dev.lattice.ot.Schema;
@@ -108,8 +109,15 @@ public final class OriginalChecker {
                         && checksLineFormats
                         && (LineEdits.mayMisplaceFormat(batch.mine(), batch.theirs())
                                 || LineEdits.mayDisplaceAppend(batch.mine(), batch.theirs()))) {
-                    marks.addAll(markLineFormats(
-                            reader, batch, marks.subList(earlierMarkCount, marks.size()), random, meter));
+                    marks.addAll(markRanges(
+                            findWrongLines(reader, batch, meter),
+                            batch,
+                            marks.subList(earlierMarkCount, marks.size()),
+                            random));
+                }
+                if (batch != null) {
+                    marks.addAll(markRanges(
+                            findFormatGaps(batch), batch, marks.subList(earlierMarkCount, marks.size()), random));
                 }
                 meter.releaseBytes(meter.getByteCount() - heldBytes);
             }
@@ -119,19 +127,36 @@ public final class OriginalChecker {
         return new Result(marks, ignoredCount);
     }
 
-    /** Omits the lines that one of {@code wordMarks} covers. */
-    private List<StoredMark> markLineFormats(
-            DocumentReader reader, Batch batch, List<StoredMark> wordMarks, SplittableRandom random, CostMeter meter) {
+    private List<Range> findWrongLines(DocumentReader reader, Batch batch, CostMeter meter) {
         Document base = bases.readVersion(reader, batch.baseSeq(), meter);
         meter.addCost(reader.estimateLoadBytes());
         Document merged = reader.readLaterContent(batch.lastSeq(), new DocumentVersion(batch.baseSeq(), base));
-        List<Range> ranges = new LineFormatComparison(batch, base, merged, meter)
-                .findWrongLines().stream()
-                        .filter(range -> wordMarks.stream()
-                                .noneMatch(mark -> mark.isOpen()
-                                        && mark.conflict().start() <= range.start()
-                                        && range.end() <= mark.conflict().end()))
-                        .toList();
+        return new LineFormatComparison(batch, base, merged, meter).findWrongLines();
+    }
+
+    private static List<Range> findFormatGaps(Batch batch) {
+        List<Integer> indexes = FormatGaps.findGapIndexes(batch.mine(), batch.theirs());
+        return indexes.size() > MarkTable.MAX_OPEN_COUNT
+                ? List.of(mapInserts(batch, indexes.get(0), indexes.get(indexes.size() - 1)))
+                : indexes.stream().map(index -> mapInserts(batch, index, index)).toList();
+    }
+
+    /** Returns what lies, after the batch, between the base's characters before {@code start} and at {@code end}. */
+    private static Range mapInserts(Batch batch, int start, int end) {
+        return new Range(
+                batch.myIndexes().mapEnd(batch.mine().transformPosition(start, true)),
+                batch.myIndexes().mapStart(batch.mine().transformPosition(end, false)));
+    }
+
+    /** Omits the ranges that one of {@code wordMarks} covers. */
+    private static List<StoredMark> markRanges(
+            List<Range> allRanges, Batch batch, List<StoredMark> wordMarks, SplittableRandom random) {
+        List<Range> ranges = allRanges.stream()
+                .filter(range -> wordMarks.stream()
+                        .noneMatch(mark -> mark.isOpen()
+                                && mark.conflict().start() <= range.start()
+                                && range.end() <= mark.conflict().end()))
+                .toList();
         if (ranges.size() > MarkTable.MAX_OPEN_COUNT) {
             ranges = List.of(new Range(
                     ranges.get(0).start(), ranges.get(ranges.size() - 1).end()));
