@@ -62,6 +62,7 @@ time of writing; [docs/](../README.md#documentation) has the current ones. [bugs
 | [reconnect-storm](reconnect-storm.md) | Admitting 10,000 reconnecting clients, with and without TLS |
 | [rolling-restart](rolling-restart.md) | Moving a stopping gateway's clients without a pause, and filling it again |
 | [overload](overload.md) | A saturated gateway that accepted nobody, rolling restarts, and slow readers in the kernel |
+| [overload-recovery](overload-recovery.md) | Recovery from overloads, evictions under bulk work, and repeats of unexplained runs |
 | [load-balancers](load-balancers.md) | nginx and HAProxy configurations that notice a paused gateway |
 | [http-streams](http-streams.md) | A transport for proxies that block WebSockets |
 

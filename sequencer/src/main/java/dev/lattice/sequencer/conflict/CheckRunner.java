@@ -22,6 +22,9 @@ final class CheckRunner {
     /** A check that its user's share refuses this often marks the whole document, so that a freeze gets an answer. */
     private static final int MAX_ATTEMPT_COUNT = 30;
 
+    /** After this many marks from one backlog, its other checks mark the whole document. They could only widen marks, for minutes. */
+    private static final int MAX_BACKLOG_MARK_COUNT = 5 * MarkTable.MAX_OPEN_COUNT;
+
     private final DocumentLog document;
     private final EventLoop loop;
     private final CheckPacer pacer;
@@ -30,6 +33,7 @@ final class CheckRunner {
     private final Consumer<Failure> onFailure;
     private OriginalChecker checker = new OriginalChecker();
     private long lastCheckedSeq;
+    private int backlogMarkCount;
     private boolean isRunning;
     private boolean isQueued;
     private boolean isStopped;
@@ -100,6 +104,10 @@ final class CheckRunner {
             return;
         }
         long idSeed = loop.getRandom().nextLong();
+        if (backlogMarkCount > MAX_BACKLOG_MARK_COUNT) {
+            finishCheck(check, List.of(OriginalChecker.createUncheckedMark(check, idSeed)));
+            return;
+        }
         Runnable retry = () -> {
             if (attempt < MAX_ATTEMPT_COUNT) {
                 loop.schedule(RETRY_NANOS, () -> runCheck(check, attempt + 1));
@@ -134,11 +142,13 @@ final class CheckRunner {
 
     private void finishCheck(PendingCheck check, List<StoredMark> marks) {
         lastCheckedSeq = check.seq();
+        backlogMarkCount += marks.size();
         isRunning = false;
         onChecked.accept(check.seq(), marks);
         if (!isRunning) {
             // Releases its version.
             checker = new OriginalChecker();
+            backlogMarkCount = 0;
         }
     }
 }
