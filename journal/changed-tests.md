@@ -33,7 +33,6 @@ Another model, which wrote none of them, read the changed tests, oracles and lim
 | `DamagedReplicasTest.noReplicaIsDiscarded…` | No forced recovery | Right: in a run with it, the shard had an owner and nothing to recover |
 | `ClusterIdentityTest`, `TokenChangeTest`, `DocumentExportTest`, both selector tests, three pastes of `<del>` | Other input or expectations | Each had asserted a bug |
 | `HistoryTest`, `ProvisionalOriginalTest`, `MarkPersistenceTest`, `OpenAndResumeTest`, the undo in `ConflictTest` | The setup supplies what the fix needs: a median time, an announcement, read access or the cluster's key | The same outcomes are required. They say nothing about a cluster without that input |
-| Two expected failures of choices | Replaced by `ConcurrentChoiceTest` and the SDK's cluster tests | The same final content, now after the owner's check. A doubled wording is visible until then |
 | `CommonPhraseTest` | Expects a mark that it had forbidden | Less strict, for [the safer of two promises](bugs/unrecognized-move.md) |
 | `TwoTypistsTest` | The mark must end with the sentences, instead of never existing | Less strict, but the old one contradicted the test of `No Each Buyer` |
 | The SDK's test of a redo | Freezes only once the mark has ended | A freeze may be refused until then. The other copy is now checked too |
@@ -42,7 +41,6 @@ Another model, which wrote none of them, read the changed tests, oracles and lim
 | `slow-transfers.test.ts` | A failing download ends in 250 s instead of 130 s | A cost: the gateway's limit of 120 s is gone, so the call is repeated once |
 | `FanOutTest`, `short-partition.test.ts`, `resumed-selection.test.ts`, `restored-text.test.ts`, `unloading.test.ts`, `damaged-links.test.ts`, `http-streams.test.ts`, `SequencerDiskTest`, the fakes | Shorter intervals or more cases | As strict or stricter |
 
-Seed 8817 failed because `DocumentHistory` rejected the owner's documented `repair:` entry. This reader changed that: it accepts one per merge, by that merge's author, if it changes no text. That change was undone with [the repair itself](bugs/repair-entry-changes-text.md).
 Seed 3509 of `8a238c0f` missed the limit for 20 checks by one check. They progressed steadily, but the limit allows for neither a planned handover nor the last commit. It was not loosened again.
 Seed 268520 of `5b9805f5` fails with "has no mark". The passage was marked until its deletion, and the oracle reopened it 162 entries later on the `xxxx` padding of another paste; the owner did not.
 The stored mark had the same range, so the exemption for larger marks does not apply. It was not widened, because it would then hide a mark that fails to reopen.
