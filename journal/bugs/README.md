@@ -29,6 +29,12 @@ One file for each bug: who found it, how it showed, its cause, the fix and the t
 | [api-20](api-20.md) | a redline credited Bob's word to Alice |
 | [api-21](api-21.md) | a redline hid that a struck word was revived |
 | [api-22](api-22.md) | a wording that two users chose appeared twice |
+| [append-lands-in-new-last-line](append-lands-in-new-last-line.md) | words appended to the last line landed in a line that another user added |
+| [backup-waits-for-lost-replica](backup-waits-for-lost-replica.md) | no backup completed with an unreadable document and a lost sequencer |
+| [catch-up-hardly-gains](catch-up-hardly-gains.md) | On slow links and disks, a new replica of a busy shard took 28 s to catch up |
+| [check-backlog-after-overload](check-backlog-after-overload.md) | After a crowded room's overload, its conflicts could not be read for minutes |
+| [checkpoints-take-added-space](checkpoints-take-added-space.md) | a sequencer with a full disk stayed unready although space was added |
+| [clause-numbers-at-one-index](clause-numbers-at-one-index.md) | two typed clauses got a false mark, and two late clause numbers none |
 | [clients-1](clients-1.md) | a pending undo turned another user's saved `500 USD` into `00 USD` |
 | [clients-2](clients-2.md) | a paste halted a gateway |
 | [clients-3](clients-3.md) | a large paste was never saved over an HTTP stream at 4 kB/s |
@@ -43,6 +49,7 @@ One file for each bug: who found it, how it showed, its cause, the fix and the t
 | [clients-12](clients-12.md) | another user's token gave `forbidden` instead of `user_changed` |
 | [clients-13](clients-13.md) | a text export lost a leading U+FEFF |
 | [clients-14](clients-14.md) | a slow export neither finished nor failed |
+| [closed-tab-loses-mark](closed-tab-loses-mark.md) | an offline undo doubled text, and its mark was lost with the tab |
 | [collision-during-freeze](collision-during-freeze.md) | a freeze sealed a collision that happened during its own wait |
 | [common-phrase-marked](common-phrase-marked.md) | a common word or phrase in an unrelated clause got a false mark |
 | [concurrent-undos-reorder-words](concurrent-undos-reorder-words.md) | two undos at once gave `The pays Buyer`, with no mark |
@@ -61,6 +68,7 @@ One file for each bug: who found it, how it showed, its cause, the fix and the t
 | [connectors-13](connectors-13.md) | the Java client never called the application's `onEmptyEdit` |
 | [connectors-14](connectors-14.md) | an abort rejected with a `DOMException` |
 | [connectors-15](connectors-15.md) | recovering one offline Enter froze the tab for 77 s |
+| [coordinator-lists-differ](coordinator-lists-differ.md) | coordinators with lists of three and five joined one quorum |
 | [coordinator-new-address](coordinator-new-address.md) | Replacing a coordinator at a new address, as the runbook says, left the coordinators without a quorum |
 | [copies-1](copies-1.md) | One new sequencer that its peers could not reach stopped the repair of a lost one |
 | [copies-2](copies-2.md) | A sequencer that became slow during rebalancing blocked the drain and the repair of others |
@@ -68,10 +76,16 @@ One file for each bug: who found it, how it showed, its cause, the fix and the t
 | [copies-4](copies-4.md) | after a clock step, a gateway fetched no token keys |
 | [copies-5](copies-5.md) | an invalid edit that was sent once got `client_closed` |
 | [copies-6](copies-6.md) | After the sequencers were replaced, a gateway answered 503 after 1 s of an ordinary failover |
+| [copy-repeated-after-owner-change](copy-repeated-after-owner-change.md) | A shard copy that outlasted the retention period started over if the owner had changed |
+| [cut-before-first-mark](cut-before-first-mark.md) | an HTTP editor's own cut and paste lost a document's first mark |
+| [cut-during-move-stops-shard](cut-during-move-stops-shard.md) | a network cut during a move left shards unserved |
 | [cut-of-last-copy](cut-of-last-copy.md) | an empty conflict offered a clause that had been pasted elsewhere |
+| [damaged-current-file](damaged-current-file.md) | a sequencer with a damaged CURRENT file or no manifest never started |
+| [damaged-shard-not-copied](damaged-shard-not-copied.md) | a lost replica was not rebuilt while one document was unreadable on the others |
 | [damaged-shard-stops-again](damaged-shard-stops-again.md) | a recovered shard stopped again, and its backup failed |
 | [damaged-stores-discarded](damaged-stores-discarded.md) | one flipped bit on each sequencer emptied every store |
 | [deletion-between-keys](deletion-between-keys.md) | a freeze did not wait for the mark of a clause deleted between two keystrokes |
+| [dismissed-conflict-returns](dismissed-conflict-returns.md) | a dismissed conflict was open again after 10 idle seconds |
 | [diverged-replica-erased](diverged-replica-erased.md) | The last copy of lost edits was overwritten when its sequencer returned |
 | [drafting-D1](drafting-D1.md) | Ctrl+Z in a dialog or a version preview deleted saved clauses behind it |
 | [drafting-D2](drafting-D2.md) | a pasted phrase lost its last space, or got a no-break space |
@@ -89,6 +103,11 @@ One file for each bug: who found it, how it showed, its cause, the fix and the t
 | [drafting-D14](drafting-D14.md) | a link without a configured gateway blamed the connection after 30 s |
 | [drafting-D15](drafting-D15.md) | formatting all of a long contract froze the tab |
 | [drafting-smaller-finds](drafting-smaller-finds.md) | misleading notices, plain-text copies and links |
+| [empty-cluster-accepts-old-seq](empty-cluster-accepts-old-seq.md) | an HTTP caller changed other content than it had read |
+| [format-replay-unbounded](format-replay-unbounded.md) | small format edits made a document's replay take seconds |
+| [freeze-admits-last-announcer](freeze-admits-last-announcer.md) | a freeze sealed the late edit of an SDK of 0.3.0 |
+| [freeze-precedes-undo-mark](freeze-precedes-undo-mark.md) | a freeze sealed an undo that had met another user's older change |
+| [freeze-starves-among-typists](freeze-starves-among-typists.md) | a freeze of the latest version got 503 after 15 s among 30 typists |
 | [fused-after-backspaces](fused-after-backspaces.md) | a word that Backspaces had fused got no mark |
 | [future-stamp-hides-versions](future-stamp-hides-versions.md) | a query by time returned an old version |
 | [gateway-starts-in-foreign-cluster](gateway-starts-in-foreign-cluster.md) | a starting gateway that reaches only another cluster joins it |
@@ -105,7 +124,11 @@ One file for each bug: who found it, how it showed, its cause, the fix and the t
 | [guards-11](guards-11.md) | a wording showed a clause that was deleted before its reader had access |
 | [guess-confirms-deleted-conflict](guess-confirms-deleted-conflict.md) | a paste confirms a complete guess at a deleted conflict's text |
 | [handover-ends-freeze-wait](handover-ends-freeze-wait.md) | a freeze sealed a collision after its owner's stop |
+| [highlight-splits-character](highlight-splits-character.md) | a key was refused with "That change was not made" |
+| [insert-in-struck-range](insert-in-struck-range.md) | a word typed in a concurrently struck range stays unstruck, with no mark |
+| [intact-replica-copies-owner](intact-replica-copies-owner.md) | An owner that had lost a document made the intact replicas erase it |
 | [interrupted-restore](interrupted-restore.md) | `verify` and `backup` accepted a cluster whose restore was interrupted |
+| [java-checked-exception](java-checked-exception.md) | the Java client hung after a callback threw a checked exception |
 | [java-token-queue](java-token-queue.md) | the Java client kept losing connections after its token service had recovered |
 | [known-choice-reverts-later-changes](known-choice-reverts-later-changes.md) | choosing a wording reverted a third user's deletion or format |
 | [known-freeze-latest-races-undo](known-freeze-latest-races-undo.md) | a freeze of the latest version sealed an undo that reopened a conflict |
@@ -115,12 +138,15 @@ One file for each bug: who found it, how it showed, its cause, the fix and the t
 | [known-reused-client-seq](known-reused-client-seq.md) | another delta under a saved ID got 200 |
 | [large-entry-expires-leases](large-entry-expires-leases.md) | On links of 100 Mbit/s or less, one large paste moved every shard of its owner and took over 10 s |
 | [large-original-unchecked](large-original-unchecked.md) | an overtaken HTTP edit with over 4 MiB of formats was never checked for conflicts |
+| [line-format-on-wrong-line](line-format-on-wrong-line.md) | a line format landed on another line after a concurrent split or join |
 | [lost-heads](lost-heads.md) | documents that 0.3.0 had stored as absent stayed absent after the upgrade |
+| [mark-stays-after-restore](mark-stays-after-restore.md) | correct text stays marked after a restore |
 | [marks-lost-with-their-context](marks-lost-with-their-context.md) | an undo or a restore brought merged text back unmarked |
 | [missing-document-inspection](missing-document-inspection.md) | `admin document` did not say that a document is missing |
 | [missing-table-file](missing-table-file.md) | a sequencer with a missing table file never started |
 | [moved-choice-loses-mark](moved-choice-loses-mark.md) | an undo or a restore brings merged text back unmarked after its choice was moved |
 | [one-slow-gateway-link](one-slow-gateway-link.md) | typists stay on a gateway whose link from their owner is slow |
+| [open-mark-ignores-paste](open-mark-ignores-paste.md) | a mark stayed behind when its text was pasted elsewhere |
 | [operator-1](operator-1.md) | after a restore, a new replica lost each frozen or marked document |
 | [operator-2](operator-2.md) | a long backup gave up at its first failover |
 | [operator-3](operator-3.md) | one flipped byte stopped `admin verify` and every backup |
@@ -129,8 +155,11 @@ One file for each bug: who found it, how it showed, its cause, the fix and the t
 | [operator-6](operator-6.md) | `admin status` said HEALTHY while two sequencers could not reach each other, and stopping the third stopped all editing |
 | [operator-7](operator-7.md) | `raise-level` ignored a drained sequencer of an earlier release |
 | [operator-8](operator-8.md) | `GET /authors` answered 200 for a deleted or absent document |
+| [oracle-follows-joined-mark](oracle-follows-joined-mark.md) | the simulator demanded a mark on unrelated padding |
+| [partial-cut-grows-mark](partial-cut-grows-mark.md) | a mark grew over unrelated clauses |
 | [paste-before-deletion](paste-before-deletion.md) | a clause that was pasted before its original was deleted lost its conflict |
 | [paste-from-libreoffice](paste-from-libreoffice.md) | a paste from LibreOffice lost labels and tabs, and stored a part of a comment |
+| [paste-from-terminal-or-markdown](paste-from-terminal-or-markdown.md) | a paste kept `[32m`, or dropped struck text |
 | [paste-from-web-page](paste-from-web-page.md) | a paste from a web page changed numbers without a notice |
 | [paste-splits-padded-words](paste-splits-padded-words.md) | a paste stored `N o party` and `1, 500,000` |
 | [procedures-1](procedures-1.md) | Long after `force-recover`, one empty disk overwrote two intact replicas |
@@ -139,13 +168,20 @@ One file for each bug: who found it, how it showed, its cause, the fix and the t
 | [procedures-4](procedures-4.md) | a restore succeeded, but a contract answered 410 |
 | [procedures-5](procedures-5.md) | a conflict that the SDK of 0.2.0 reported was dropped |
 | [procedures-6](procedures-6.md) | a restore ignored the target's feature level |
+| [provisional-original-wrong-indexes](provisional-original-wrong-indexes.md) | a check marked the wrong words, or failed and marked the whole document |
 | [record-1](record-1.md) | a refused freeze froze the document later, and a confirmed name was lost |
 | [record-2](record-2.md) | one request named a version twice, over a later name |
 | [record-3](record-3.md) | a mark and a freeze both succeeded |
 | [record-4](record-4.md) | a repeated PUT reopened a dismissed conflict |
 | [record-5](record-5.md) | the history showed an author's ID instead of the name |
 | [record-6](record-6.md) | a reader is stale for over 2 s after a short partition |
+| [recovery-needs-seventh-stream](recovery-needs-seventh-stream.md) | with six documents on HTTP streams, stored edits were not saved |
+| [redline-credits-bystander](redline-credits-bystander.md) | a redline credited a change to a user who had only written the text, or undone their own edit |
 | [redline-credits-deletion-to-creator](redline-credits-deletion-to-creator.md) | a redline credited a deletion to a user who deleted nothing |
+| [rejected-edit-is-saved](rejected-edit-is-saved.md) | an edit that both clients had reported as rejected was saved afterwards |
+| [renamed-retry](renamed-retry.md) | a retry with another display name in its token counted as a new write |
+| [repair-entry-changes-text](repair-entry-changes-text.md) | the owner's repair of a choice made wrong text that could be frozen |
+| [repair-leaves-upload-index](repair-leaves-upload-index.md) | a repaired replica had a wrong list of unfinished uploads |
 | [reports-1](reports-1.md) | a gateway acknowledged edits that production never got |
 | [reports-2](reports-2.md) | one coordinator disk from before a restore overwrote the other two |
 | [reports-3](reports-3.md) | a sequencer of the lost cluster made a later restart stop every shard |
@@ -156,17 +192,26 @@ One file for each bug: who found it, how it showed, its cause, the fix and the t
 | [restore-marks-unrelated-number](restore-marks-unrelated-number.md) | a restore marked an unrelated number |
 | [restore-past-component-limit](restore-past-component-limit.md) | a very large restore reverted concurrent edits |
 | [restore-retains-chance-matches](restore-retains-chance-matches.md) | a restore left fragments such as `Sellercompete withBuyer` |
+| [restored-revocations-lose-quota](restored-revocations-lose-quota.md) | a restore moved every revocation into the operators' reserve |
+| [resume-token-keeps-rotated-key](resume-token-keeps-rotated-key.md) | an editor stopped after two rotations of keys |
+| [return-delay-after-faults](return-delay-after-faults.md) | a client stayed outside its document's cell after two faults |
 | [revision-by-other-user](revision-by-other-user.md) | a revised clause that another user pasted lost its mark |
 | [revocations-delay-restart](revocations-delay-restart.md) | with many revocations, a sequencer's restart delays typing |
+| [route-omits-stalled-gateway](route-omits-stalled-gateway.md) | a test found a document's clients on both gateways |
+| [salvage-needs-more-space](salvage-needs-more-space.md) | a damaged sequencer did not start with the documented free space |
 | [shard-stays-in-two-cells](shard-stays-in-two-cells.md) | After a cell with a lost sequencer was drained, its shards stayed spread over several cells |
+| [sixth-stream-stalls-saving](sixth-stream-stalls-saving.md) | behind a proxy with a login cookie, a sixth tab stalled the other five |
 | [slow-clock-selects-later-version](slow-clock-selects-later-version.md) | a query by time returned text that was written after that time |
-| [slow-machine-delays-commits](slow-machine-delays-commits.md) | one slow machine with a sequencer and the leading coordinator delays every document |
+| [slow-machine-delays-commits](slow-machine-delays-commits.md) | one slow machine with a sequencer and the leading coordinator delayed every document |
+| [slow-mark-replay](slow-mark-replay.md) | listing conflicts and freezing took 14 to 22 s after every idle period |
 | [small-clock-error-hides-versions](small-clock-error-hides-versions.md) | a query by time returns an old version after a clock ran minutes ahead |
+| [stale-revocation](stale-revocation.md) | a delayed attempt of a revocation revoked the token that was issued after it |
+| [status-during-removal](status-during-removal.md) | admin status reported a missing node and unserved shards during a remove-node |
 | [stopped-text-after-reload](stopped-text-after-reload.md) | a reload hid unsaved text if the document no longer opened |
 | [storage-1](storage-1.md) | a restored document answered 404 after it was frozen |
 | [storage-2](storage-2.md) | a shard stayed unserved after a restored document was edited and the sequencers crashed |
 | [storage-3](storage-3.md) | one unreadable sector on the owner blocked a document indefinitely |
-| [storage-4](storage-4.md) | After a follower restarted from a snapshot, an acknowledged edit was lost and its number reused |
+| [storage-4](storage-4.md) | After a sequencer returned to a snapshot, an acknowledged edit was lost and its number reused |
 | [storage-5](storage-5.md) | One damaged sector in one coordinator's log made the sequencers delete up to 18 of 18 replicas |
 | [storage-6](storage-6.md) | After a coordinator restarted from a snapshot, moves were undone and the sequencers deleted every replica |
 | [text-input-across-lines](text-input-across-lines.md) | text from an input method was saved wrongly over several paragraphs |
@@ -185,8 +230,10 @@ One file for each bug: who found it, how it showed, its cause, the fix and the t
 | [together-13](together-13.md) | no wordings were offered if an author's last key, however old, was a Backspace |
 | [together-14](together-14.md) | after her own Enter, a user typed in another user's new line |
 | [together-15](together-15.md) | Ctrl+Z removed an older piece of the user's own text |
+| [token-expires-during-page-load](token-expires-during-page-load.md) | the token renewal tests depended on the machine's speed |
 | [token-times](token-times.md) | a token with an extreme `exp` or a future `iat` stayed valid |
 | [two-sentences-marked](two-sentences-marked.md) | two sentences that were typed at one index got a false mark after a short disconnect |
-| [unrecognized-move](unrecognized-move.md) | a short or heavily revised move brings back a deleted word unmarked |
+| [undo-leaves-false-mark](undo-leaves-false-mark.md) | a mark stayed after a redo, or after both users had undone one deletion |
+| [unrecognized-move](unrecognized-move.md) | a short or heavily revised move brought back a deleted word unmarked |
 | [upload-forwarded-repeatedly](upload-forwarded-repeatedly.md) | one large paste delayed other documents for 21 s |
 | [warmup-during-outage](warmup-during-outage.md) | a sequencer warmed up while unserved shards waited for it |

@@ -21,4 +21,4 @@ The machine's load differed, and the third change was not run alone.
 
 **Tests.** `CheckBacklogTest`, `CheckBacklogLimitTest`.
 
-**Cost.** After such an overload the whole document is one conflict, and the skipped edits get no wordings or repairs. A document with queued checks softly holds three more versions. The keystroke path is unchanged.
+**Cost.** After such an overload the whole document is one conflict, and the skipped edits get no wordings. A document with queued checks softly holds three more versions. The keystroke path is unchanged.
