@@ -148,7 +148,9 @@ test("words appended to the last line are marked if they land in a concurrently 
 
   aliceLink.restore();
 
-  for (const editor of [alice, bob]) await expectConflict(editor, [expect.stringContaining("Term and costs")]);
+  // The conflict also has wordings if alice's edit was pending for over 2 s.
+  const expected = expect.arrayContaining([expect.stringContaining("Term and costs")]) as unknown[];
+  for (const editor of [alice, bob]) await expectConflict(editor, expected);
 });
 
 test("an HTTP edit's line format is marked if a concurrent split takes it to another line", async ({ scenario }) => {
