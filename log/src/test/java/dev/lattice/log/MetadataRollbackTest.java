@@ -131,6 +131,32 @@ class MetadataRollbackTest {
         assertThat(cluster.getRecord(0).replicas()).isEqualTo(LogCluster.listNodeIds(newNodes));
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void formerOwnerDoesNotAbortMoveWhoseFinalRecordMayHaveBeenStored(boolean restarted) {
+        cluster.setPlan(0, newNodes.get(0), newNodes);
+        assertThat(cluster.getSimulation()
+                        .runUntil(() -> cluster.getHistory(0).getServedEpoch() == 2, Duration.ofSeconds(30)))
+                .isTrue();
+        cluster.getCoordinator().setAvailable(false);
+        cluster.runFor(Duration.ofSeconds(2));
+        ShardRecord jointRecord = cluster.getRecord(0);
+        assertThat(jointRecord.nextReplicas()).isNotEmpty();
+
+        newNodes.forEach(TestNode::kill);
+        if (restarted) {
+            nodes.get(0).kill();
+            nodes.get(0).start();
+        } else {
+            nodes.get(0).getLog().reportCorruption(0);
+        }
+        cluster.runFor(Duration.ofSeconds(20));
+        cluster.getCoordinator().setAvailable(true);
+        cluster.runFor(Duration.ofSeconds(20));
+
+        assertThat(cluster.getRecord(0)).isEqualTo(jointRecord);
+    }
+
     @Test
     void nextReplicaWithEmptyDiskRenewsItsPromiseNotToFinishMove() {
         nodes.forEach(TestNode::kill);

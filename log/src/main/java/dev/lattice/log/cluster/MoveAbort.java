@@ -3,6 +3,7 @@ package dev.lattice.log.cluster;
 import dev.lattice.log.storage.Replica;
 import dev.lattice.log.storage.ReplicaState;
 import dev.lattice.protocol.cluster.ShardRecord;
+import java.util.List;
 
 /**
  * A claim of a joint record aborts its move. The coordinators may have lost the next record, which finished that move, so
@@ -21,8 +22,10 @@ public final class MoveAbort {
         }
     }
 
-    public static long getClaimEpoch(ShardRecord record) {
-        return record.epoch() + (record.nextReplicas().isEmpty() ? 1 : 2);
+    /** Returns the record with which {@code nodeId} claims {@code record} and aborts its move, if there is one. */
+    public static ShardRecord createClaimedRecord(ShardRecord record, String nodeId) {
+        long epoch = record.epoch() + (record.nextReplicas().isEmpty() ? 1 : 2);
+        return new ShardRecord(record.shard(), epoch, nodeId, record.replicas(), List.of(), record.recoveryEpoch());
     }
 
     /** Returns whether {@code state} shows that a record has followed {@code record}. */

@@ -112,13 +112,7 @@ final class Claim {
         votes.addAnswer(context.getNodeId(), ReplicaSummary.createAnswer(replica));
         ShardRecord record = getRecord();
         // A claim aborts any membership change, because every entry of a joint epoch is on a majority of the replicas.
-        var claimed = new ShardRecord(
-                shard,
-                MoveAbort.getClaimEpoch(record),
-                context.getNodeId(),
-                record.replicas(),
-                List.of(),
-                record.recoveryEpoch());
+        ShardRecord claimed = MoveAbort.createClaimedRecord(record, context.getNodeId());
         if (MoveAbort.hasSeenLaterRecord(replica.getState(), record)
                 || mayMoveFinish(record)
                 || !votes.isSufficient(claimed, services.network().getWitness().getWitnessedCommit(claimed))) {

@@ -69,6 +69,11 @@ final class Reconfiguration {
         return replicasDiffer || ownerDiffers;
     }
 
+    /** Returns whether the write of the record that finishes the move was attempted. */
+    boolean mayHaveFinishedMove() {
+        return !finalOwner.isEmpty();
+    }
+
     private void handOverShard() {
         String successor = chooseSuccessor(record.replicas());
         if (!successor.isEmpty() && services.scheduler().tryAcquireHandover(ownership.getEntriesPerSecond())) {

@@ -1,6 +1,7 @@
 package dev.lattice.log.shard;
 
 import dev.lattice.log.LogCounter;
+import dev.lattice.log.cluster.MoveAbort;
 import dev.lattice.log.storage.Replica;
 import dev.lattice.log.transport.InboundLink;
 import dev.lattice.log.transport.Peer;
@@ -35,6 +36,9 @@ final class Shard {
     private final ReplicaRemoval removal;
     private @Nullable Takeover takeover;
     private @Nullable OwnerRole owner;
+
+    /** Whether this process began the current joint epoch as its owner, and ended no role that tried to finish the move. */
+    private boolean moveAbortable;
 
     Shard(ShardServices services, Replica replica) {
         this.services = services;
@@ -88,6 +92,10 @@ final class Shard {
         if (!Quorum.isMember(record, services.context().getNodeId())) {
             return removal.review();
         }
+        if (moveAbortable && !services.directory().isChanging(shard)) {
+            // Only the owner finishes a move, so it needs no votes of the next replicas, which may be unreachable.
+            services.directory().changeRecord(MoveAbort.createClaimedRecord(record, record.owner()));
+        }
         if (!services.isClaimable(shard, services.context().getNodeId())) {
             claim.reset();
             return !services.leases().isRenewed(shard);
@@ -113,6 +121,9 @@ final class Shard {
         claim.reset();
         removal.handleRecordChange();
         ShardRecord record = getRecord();
+        moveAbortable = !record.nextReplicas().isEmpty()
+                && services.context().isLocalNode(record.owner())
+                && replica.getState().promisedEpoch() < record.epoch();
         if (record.permitsForcedTakeover()
                 && Quorum.isMember(record, services.context().getNodeId())) {
             replica.acceptDamagedState();
@@ -183,6 +194,7 @@ final class Shard {
         }
         if (owner != null) {
             Ownership ownership = owner.ownership();
+            moveAbortable &= !owner.reconfiguration().mayHaveFinishedMove();
             owner = null;
             ownership.stop();
         }
@@ -208,7 +220,7 @@ final class Shard {
         boolean canCommit = services.isQuorumReachable(record)
                 && (owner == null || !owner.ownership().lacksWitness());
         services.leases().setRenewedEpoch(shard, canCommit ? record.epoch() : 0);
-        if (takeover != null && takeover.hasTimedOut()) {
+        if (takeover != null && (takeover.hasTimedOut() || (moveAbortable && !canCommit))) {
             resignRole();
         } else if (takeover != null) {
             takeover.review();
