@@ -61,7 +61,7 @@ it.for([
   },
 );
 
-it.fails("the mark of an undo ends when a restore removes only the doubled text", async () => {
+it("the mark of an undo ends when a restore removes only the doubled text", async () => {
   const id = randomUUID();
   const client = await createClient("alice");
   await client.createDocument(id, "Pay 24 months.\n");

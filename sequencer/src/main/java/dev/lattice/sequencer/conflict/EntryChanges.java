@@ -54,6 +54,7 @@ final class EntryChanges {
     private final VersionCursor versions;
     private final IdentityHashMap<TextChange, String> deletedTexts = new IdentityHashMap<>(1);
     private @Nullable RecentPastes recentPastes;
+    private @Nullable RestoredVersion restoredVersion;
     private @Nullable DocumentText base;
     private @Nullable DocumentText result;
 
@@ -164,6 +165,19 @@ final class EntryChanges {
             return false;
         });
         return isSameBatch[0];
+    }
+
+    /** Returns the version that the entry restores, or null if it is no restore or its user had not seen {@code seenSeq}. Blocks. */
+    @Nullable
+    RestoredVersion readRestoredVersion(long seenSeq) {
+        if (RestoreClientId.parseClientId(entry.clientId())
+                .filter(restore -> restore.seq() < seq && restore.baseSeq() >= seenSeq)
+                .isEmpty()) {
+            return null;
+        } else if (restoredVersion == null) {
+            restoredVersion = new RestoredVersion(reader, restoredSeq, seq);
+        }
+        return restoredVersion;
     }
 
     /** Returns the earlier pastes of this entry's user, in the version after it. Blocks. */

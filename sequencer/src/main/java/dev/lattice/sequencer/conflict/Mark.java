@@ -15,6 +15,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.SplittableRandom;
 import java.util.function.Predicate;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
@@ -77,9 +78,11 @@ final class Mark {
 
     // See MarkHistory.
     private final OpenPeriods periods;
+    private long firstSeq;
     private long openedSeq;
     private long markedSeq;
     private long twinRemovalSeq;
+    private @Nullable CutPassage cutPart;
 
     /** The last entry in which a search found the passage. */
     private long foundSeq;
@@ -105,6 +108,8 @@ final class Mark {
         endedSeq = details.endedSeq();
         sentenceEnds = new SentenceEnds(details.sentenceEnds());
         periods = new OpenPeriods(details.history().periods());
+        firstSeq = details.history().firstSeq();
+        cutPart = details.history().cutPart();
         openedSeq = details.history().openedSeq();
         markedSeq = details.history().markedSeq();
         twinRemovalSeq = details.history().twinRemovalSeq();
@@ -144,7 +149,7 @@ final class Mark {
                         isExtended,
                         endedSeq,
                         cut,
-                        new MarkHistory(openedSeq, markedSeq, twinRemovalSeq, periods.listPeriods()),
+                        new MarkHistory(firstSeq, openedSeq, markedSeq, twinRemovalSeq, periods.listPeriods(), cutPart),
                         sentenceEnds.indexes()));
     }
 
@@ -229,6 +234,14 @@ final class Mark {
         users = allUsers;
         start = Math.min(start, other.start);
         end = Math.max(end, other.end);
+        inheritHistory(other);
+    }
+
+    /** Call it when this mark replaces {@code other}. */
+    void inheritHistory(Mark other) {
+        needsCheckpoint |= other.firstSeq < firstSeq || (cutPart == null && other.cutPart != null);
+        firstSeq = Math.min(firstSeq, other.firstSeq);
+        cutPart = cutPart == null ? other.cutPart : cutPart;
     }
 
     /** A choice replaces the whole passage, so it would revert a deletion there. */
@@ -350,6 +363,7 @@ final class Mark {
         String knownText = changes.isEmpty() ? null : getKnownText(entry);
         String intactText = !changes.isEmpty() && isIntact() ? text : null;
         int earlierStart = start;
+        int earlierEnd = end;
         markedSeq = intactText == null ? markedSeq : seq - 1;
         boolean wasOpen = isOpen;
         if (text != null && (long) changes.size() * text.length() > MAX_COPIED_LENGTH) {
@@ -381,7 +395,14 @@ final class Mark {
         }
         boolean isRestored = isTouched && text != null && text.equals(knownText);
         if (isTouched) {
+            if (isRevertedBy(entry, changes)) {
+                setOpen(false);
+            }
             updateState(entry.user, knownText, openText, hasInsert);
+        }
+        if (isTouched && wasOpen && isOpen && readsContent) {
+            CutPassage part = PasteSearch.describePart(entry, changes, earlierStart, earlierEnd);
+            cutPart = part != null || isRestored ? part : cutPart;
         }
         // An insert replaces the marked text, and tryEndAsReverted needs the first.
         boolean replacesFirstText = hasInsert && periods.listPeriods().isEmpty();
@@ -427,6 +448,20 @@ final class Mark {
         return areWordingsStale;
     }
 
+    /** Returns whether {@code entry} restores a version without this conflict. Only one with a text could open again. Blocks. */
+    private boolean isRevertedBy(EntryChanges entry, List<TextChange> changes) {
+        RestoredVersion version = isOpen && text != null && markedText != null && entry.restoredSeq < firstSeq
+                ? entry.readRestoredVersion(openedSeq)
+                : null;
+        return version != null
+                && version.precedesMerge(
+                        users,
+                        firstSeq,
+                        changes.stream()
+                                .flatMap(change -> Stream.of(change.start(), change.end()))
+                                .allMatch(entry.readBase()::isBoundary));
+    }
+
     private void followSentences(EntryChanges entry) {
         boolean isContinued = isOpen && sentenceEnds.isContinuedBy(entry);
         sentenceEnds = isOpen && foundSeq != seq ? sentenceEnds.applyEntry(entry) : SentenceEnds.NONE;
@@ -449,7 +484,7 @@ final class Mark {
                         || isCut
                         || (isReplacedBy(change) && wordingTexts.contains(change.text()))
                 ? null
-                : PassageSearch.describePassage(entry, change, this, text, getKnownText(entry));
+                : PassageSearch.describePassage(entry, change, start, end, isOpen, text, getKnownText(entry));
     }
 
     /** What {@code user} typed in moved text stays behind, so it continues {@code typedText} in another mark than this. */
@@ -490,20 +525,53 @@ final class Mark {
         }
     }
 
-    /** Follows a paste of text that was cut from this conflict without ending it. Blocks. */
+    /**
+     * Returns a new mark if {@code entry} pastes a part of this conflict, or what may be text of it that its user may not read.
+     * This mark stays where it is, since the paste may be unrelated. Blocks.
+     */
+    @Nullable
+    Mark markPaste(EntryChanges entry, Collection<Mark> marks) {
+        CutPassage passage = cut != null && cut.wasOpen() ? cut : null;
+        CutPassage part = isOpen || passage != null ? cutPart : null;
+        Match match = null;
+        if (part != null && isHidden(part, entry)) {
+            match = new PasteSearch(part, entry).findByLength(start, end);
+        } else if (part != null) {
+            match = new PasteSearch(part, entry).findPart(start);
+            cutPart = match == null ? part : null;
+        }
+        if (match == null && passage != null && isHidden(passage, entry)) {
+            match = new PasteSearch(passage, entry).findByLength(start, end);
+        }
+        if (match == null || isCovered(match, marks)) {
+            return null;
+        }
+        // A replay derives the same ID.
+        long pasteId = OriginalChecker.createId(new SplittableRandom(Long.reverse(seq) ^ id));
+        var paste = new Mark(
+                StoredMark.withoutText(new Conflict(pasteId, seq, match.start(), match.end(), users, List.of())));
+        paste.firstSeq = firstSeq;
+        paste.needsCheckpoint = true;
+        needsCheckpoint = true;
+        return paste;
+    }
+
+    private boolean isCovered(Match match, Collection<Mark> marks) {
+        return yieldToMark(marks, other -> other.start <= match.start() && match.end() <= other.end);
+    }
+
+    /** Returns whether the user of {@code entry} may not read {@code passage}. Blocks. */
+    private boolean isHidden(CutPassage passage, EntryChanges entry) {
+        return !entry.knowsContext(passage) && periods.isHidden(entry, passage.baseSeq()) && !isReader(entry.user);
+    }
+
+    /** Follows a paste of text that was cut before a restricted check marked its position. Blocks. */
     void followOpenCut(EntryChanges entry) {
-        if (!isOpen || text == null || markedText == null) {
+        if (!isOpen || text == null || markedText == null || !isRestricted || start < end) {
             return;
         }
         try {
-            Match part = periods.findCutPart(entry, markedText, text);
-            if (part != null) {
-                start = Math.min(start, part.start());
-                end = Math.max(end, part.end());
-                withdrawWordings();
-            } else if (isRestricted && start == end) {
-                followRestrictedCut(entry);
-            }
+            followRestrictedCut(entry);
         } catch (CostMeter.TooCostlyException exception) {
             withdrawWordings();
         }
@@ -622,9 +690,7 @@ final class Mark {
     void followPassage(PassageSearch search, @Nullable TextChange deletion, Predicate<Match> isUnmarked) {
         CutPassage passage = search.cut();
         String marked = getKnownText(search.entry());
-        if (!search.entry().knowsContext(passage)
-                && periods.isHidden(search.entry(), passage.baseSeq())
-                && !isReader(search.entry().user)) {
+        if (isHidden(passage, search.entry())) {
             return;
         }
         Match match;
@@ -716,7 +782,7 @@ final class Mark {
         Match match = isOpen || markedText == null || (endedSeq == seq && entry.restoredSeq > seq)
                 ? null
                 : periods.findPassage(entry, markedText);
-        if (match != null && !yieldToMark(marks, other -> other.start <= match.start() && match.end() <= other.end)) {
+        if (match != null && !isCovered(match, marks)) {
             String foundText = entry.readResult().subSequence(match.start(), match.end());
             moveMark(match, foundText, true, foundText.equals(markedText));
             markedText = foundText;

@@ -20,8 +20,10 @@ final class MarkReplay {
 
     private MarkReplay() {}
 
-    /** Applies the entries through {@code lastSeq} that each of {@code marks} lacks. Blocks. */
-    static void advanceMarks(DocumentReader reader, VersionCursor versions, Collection<Mark> marks, long lastSeq) {
+    /** Applies the entries through {@code lastSeq} that each of {@code knownMarks} lacks, and returns the marks of their pastes. Blocks. */
+    static List<Mark> advanceMarks(
+            DocumentReader reader, VersionCursor versions, Collection<Mark> knownMarks, long lastSeq) {
+        List<Mark> marks = new ArrayList<>(knownMarks);
         long firstSeq = marks.stream().mapToLong(mark -> mark.seq).min().orElse(lastSeq);
         readTexts(reader, versions, marks, firstSeq);
         ConflictReader conflicts = reader.getConflicts();
@@ -36,6 +38,7 @@ final class MarkReplay {
             readTexts(reader, versions, marks, seq);
             return true;
         });
+        return marks.subList(knownMarks.size(), marks.size());
     }
 
     /** Reads each missing text in its own version, so that no result depends on where a round ends. */
@@ -97,6 +100,12 @@ final class MarkReplay {
             mark.reopenInContext(entry, marks);
             mark.endOnPastedCopy(entry);
             mark.followOpenCut(entry);
+        }
+        for (Mark mark : pastedMarks) {
+            Mark paste = mark.markPaste(entry, marks);
+            if (paste != null) {
+                marks.add(paste);
+            }
         }
         pastedMarks.forEach(mark -> mark.replaceLastCopy(marks));
     }

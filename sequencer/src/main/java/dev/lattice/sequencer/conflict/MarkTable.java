@@ -85,8 +85,10 @@ public final class MarkTable {
         });
         var mark = new Mark(StoredMark.withoutText(report));
         mark.readsContent = hadAccess[0];
-        MarkReplay.advanceMarks(reader, new VersionCursor(), List.of(mark), seq);
+        List<Mark> pastes = MarkReplay.advanceMarks(reader, new VersionCursor(), List.of(mark), seq);
         if (hadAccess[0]) {
+            // A report has one ID, and so one range.
+            pastes.stream().filter(paste -> mark.isOpen && paste.isOpen).forEach(mark::absorbMark);
             return Optional.of(mark.toStoredMark());
         }
         return mark.isOpen ? Optional.of(StoredMark.withoutText(mark.toConflict())) : Optional.empty();
@@ -165,12 +167,12 @@ public final class MarkTable {
         List<Mark> added = limitAdditions(reader, additions, dismissedIds, update).stream()
                 .map(Mark::new)
                 .toList();
-        MarkReplay.advanceMarks(
+        List<Mark> pastes = MarkReplay.advanceMarks(
                 reader,
                 versions,
                 Stream.concat(marks.values().stream(), added.stream()).toList(),
                 seq);
-        for (Mark mark : added) {
+        for (Mark mark : Stream.concat(added.stream(), pastes.stream()).toList()) {
             Mark known = marks.get(mark.id);
             if (known != null) {
                 // The SDK of release 0.2.0 repeats its report with the whole range once its edit is saved.
@@ -286,10 +288,16 @@ public final class MarkTable {
                         > MAX_WORDING_BYTES) {
             mark.removeWordings();
         }
-        if (overlapping.stream().anyMatch(other -> other.subsumes(mark))) {
-            return;
+        for (Mark other : overlapping) {
+            if (other.subsumes(mark)) {
+                other.inheritHistory(mark);
+                return;
+            }
         }
-        overlapping.stream().filter(mark::subsumes).forEach(other -> deleteMark(other, update));
+        overlapping.stream().filter(mark::subsumes).forEach(other -> {
+            mark.inheritHistory(other);
+            deleteMark(other, update);
+        });
         overlapping.forEach(other -> other.resumeWordings(mark));
         boolean isFull = countOpenMarks() >= MAX_OPEN_COUNT;
         Optional<Mark> host = streamOpenMarks()

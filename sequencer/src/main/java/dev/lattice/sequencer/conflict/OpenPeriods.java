@@ -5,7 +5,6 @@ import dev.lattice.runtime.budget.TextSearch;
 import dev.lattice.sequencer.conflict.PassageSearch.Match;
 import dev.lattice.sequencer.store.MarkHistory.Period;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.IntSummaryStatistics;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -20,9 +19,6 @@ final class OpenPeriods {
 
     /** Allows one entry to load about 16 earlier versions. */
     private static final int LOAD_COST = 250_000;
-
-    /** A shorter text may equal a deleted part of the passage by chance. */
-    private static final int MIN_PART_LENGTH = 4;
 
     private final List<Period> periods;
 
@@ -61,46 +57,6 @@ final class OpenPeriods {
                         .noneMatch(period ->
                                 period.lastSeq() <= versionSeq && period.user().equals(entry.user))
                 && entry.isHidden(versionSeq);
-    }
-
-    /**
-     * Returns where {@code entry} pastes the part that {@code remainder} lacks of {@code markedText}, with all of the context that
-     * the insert reaches, or null. Throws like the entry's meter.
-     */
-    @Nullable
-    Match findCutPart(EntryChanges entry, String markedText, String remainder) {
-        int partLength = markedText.length() - remainder.length();
-        if (partLength < MIN_PART_LENGTH || periods.isEmpty()) {
-            return null;
-        }
-        Period last = periods.get(periods.size() - 1);
-        int start =
-                markedText.endsWith(remainder) ? 0 : Arrays.mismatch(markedText.toCharArray(), remainder.toCharArray());
-        if (!last.user().equals(entry.user) || !markedText.endsWith(remainder.substring(start))) {
-            return null;
-        }
-        String part = markedText.substring(start, start + partLength);
-        String before = start == 0 ? last.before() : "";
-        String after = start == remainder.length() ? last.after() : "";
-        List<Match> copies = new ArrayList<>(1);
-        for (TextChange insert : entry.inserts) {
-            String pasted = insert.text();
-            TextSearch.visitMatches(pasted, part, entry.meter, index -> {
-                entry.meter.addScanCost(CONTEXT_LENGTH);
-                int end = index + partLength;
-                int beforeLength = Math.min(index, before.length());
-                int afterLength = Math.min(pasted.length() - end, after.length());
-                if ((beforeLength > 0 || index == 0)
-                        && (afterLength > 0 || end == pasted.length())
-                        && before.endsWith(pasted.substring(index - beforeLength, index))
-                        && pasted.regionMatches(end, after, 0, afterLength)) {
-                    int offset = entry.getResultIndex(insert);
-                    copies.add(new Match(offset + index, offset + end, false, beforeLength + afterLength));
-                }
-                return copies.isEmpty();
-            });
-        }
-        return copies.isEmpty() ? null : copies.get(0);
     }
 
     /** Returns false if the conflict is known not to be open in version {@code seq}, which precedes its end. */

@@ -244,7 +244,7 @@ public final class OriginalChecker {
                 .sum();
     }
 
-    private static long createId(SplittableRandom random) {
+    static long createId(SplittableRandom random) {
         return random.nextLong(1, MAX_CONFLICT_ID);
     }
 }

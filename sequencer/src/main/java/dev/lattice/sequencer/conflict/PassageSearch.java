@@ -50,31 +50,39 @@ record PassageSearch(CutPassage cut, EntryChanges entry) {
     }
 
     /**
-     * Describes the passage of {@code mark}, all of which {@code change} deletes. Blocks.
+     * Describes the passage {@code [start, end)}, all of which {@code change} deletes. Blocks.
      *
      * @param text the passage, or null if it is too long
      * @param markedText the passage when it was last open
      */
     static CutPassage describePassage(
-            EntryChanges entry, TextChange change, Mark mark, @Nullable String text, @Nullable String markedText) {
-        int length = mark.end - mark.start;
-        if (text != null && change.end() - change.start() == length) {
-            return new CutPassage(entry.user, entry.seq - 1, mark.isOpen, text, length, "", "", 0, 1, -1);
+            EntryChanges entry,
+            TextChange change,
+            int start,
+            int end,
+            boolean isOpen,
+            @Nullable String text,
+            @Nullable String markedText) {
+        int length = end - start;
+        int deletedLength = change.end() - change.start();
+        if (text != null && deletedLength == length) {
+            return new CutPassage(entry.user, entry.seq - 1, isOpen, text, length, "", "", 0, 1, -1, deletedLength);
         }
         DocumentText base = entry.readBase();
-        String key = text == null ? readRange(base, mark.start, mark.start + Math.min(length, PREFIX_LENGTH)) : text;
-        int keyEnd = mark.start + key.length();
+        String key = text == null ? readRange(base, start, start + Math.min(length, PREFIX_LENGTH)) : text;
+        int keyEnd = start + key.length();
         // An editor may paste a line with its newline at the other end.
-        String before = readRange(base, Math.max(change.start(), mark.start - MAX_CONTEXT_LENGTH), mark.start)
+        String before = readRange(base, Math.max(change.start(), start - MAX_CONTEXT_LENGTH), start)
                 .stripLeading();
         String after = readRange(base, keyEnd, Math.min(change.end(), keyEnd + MAX_CONTEXT_LENGTH))
                 .stripTrailing();
-        var uncounted = new CutPassage(entry.user, entry.seq - 1, mark.isOpen, key, length, before, after, 0, 0, -1);
+        var uncounted =
+                new CutPassage(entry.user, entry.seq - 1, isOpen, key, length, before, after, 0, 0, -1, deletedLength);
         try {
-            return change.end() - change.start() > Schema.MAX_EDIT_INSERTED_LENGTH
+            return deletedLength > Schema.MAX_EDIT_INSERTED_LENGTH
                     ? uncounted
                     : new PassageSearch(uncounted, entry)
-                            .countOccurrences(entry.readDeletedText(change), mark.start - change.start(), markedText);
+                            .countOccurrences(entry.readDeletedText(change), start - change.start(), markedText);
         } catch (CostMeter.TooCostlyException exception) {
             return uncounted;
         }
@@ -82,7 +90,7 @@ record PassageSearch(CutPassage cut, EntryChanges entry) {
 
     /** Describes a passage whose context is not known. Any paste with {@code text} as whole words has it. */
     static CutPassage describeText(String text, long baseSeq) {
-        return new CutPassage("", baseSeq, true, text, text.length(), "", "", 0, 0, -1);
+        return new CutPassage("", baseSeq, true, text, text.length(), "", "", 0, 0, -1, 0);
     }
 
     /**
@@ -157,7 +165,8 @@ record PassageSearch(CutPassage cut, EntryChanges entry) {
                 cut.after(),
                 totals.earlierCount,
                 totals.count,
-                totals.otherContextLength);
+                totals.otherContextLength,
+                cut.deletedLength());
     }
 
     private @Nullable Match findInInsert(TextChange insert, String text, boolean isRevision) {

@@ -16,6 +16,7 @@ import dev.lattice.protocol.codec.Encodable;
  * @param occurrenceIndex which of the occurrences of {@code text} in the deleted text was the passage
  * @param occurrenceCount how many there were, or 0 if they were not counted
  * @param otherContextLength the most characters of {@code before} and {@code after} that another occurrence had too, or -1
+ * @param deletedLength the length of all that was deleted with the passage, or 0 if that is not known
  */
 public record CutPassage(
         String user,
@@ -27,7 +28,8 @@ public record CutPassage(
         String after,
         int occurrenceIndex,
         int occurrenceCount,
-        int otherContextLength)
+        int otherContextLength,
+        int deletedLength)
         implements Encodable {
     static CutPassage readFrom(ByteReader reader) {
         return new CutPassage(
@@ -40,7 +42,8 @@ public record CutPassage(
                 reader.readString(),
                 reader.readVarint32(),
                 reader.readVarint32(),
-                reader.readVarint32() - 1);
+                reader.readVarint32() - 1,
+                reader.readVarint32());
     }
 
     public boolean isSamePassage(CutPassage other) {
@@ -68,5 +71,6 @@ public record CutPassage(
                 .writeVarint(length);
         writer.writeString(before).writeString(after);
         writer.writeVarint(occurrenceIndex).writeVarint(occurrenceCount).writeVarint(otherContextLength + 1L);
+        writer.writeVarint(deletedLength);
     }
 }

@@ -4,16 +4,25 @@ import dev.lattice.protocol.codec.ByteReader;
 import dev.lattice.protocol.codec.ByteWriter;
 import dev.lattice.protocol.codec.Encodable;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The versions in which a conflict was open on all of its marked text.
  *
+ * @param firstSeq the first version that is known to have the conflict, or one that has joined it
  * @param openedSeq the first version of the current period, or of the last one
  * @param markedSeq the last version that had the marked text, unless the current one has it
  * @param twinRemovalSeq the entry that deleted the other copy of a passage that both sides moved, or 0
  * @param periods the ended periods, in order
+ * @param cutPart the last part that was deleted from the open passage, until it is pasted
  */
-public record MarkHistory(long openedSeq, long markedSeq, long twinRemovalSeq, List<Period> periods)
+public record MarkHistory(
+        long firstSeq,
+        long openedSeq,
+        long markedSeq,
+        long twinRemovalSeq,
+        List<Period> periods,
+        @Nullable CutPassage cutPart)
         implements Encodable {
     /**
      * The versions from {@code firstSeq} through {@code lastSeq}. The strings are from the last.
@@ -48,12 +57,24 @@ public record MarkHistory(long openedSeq, long markedSeq, long twinRemovalSeq, L
 
     static MarkHistory readFrom(ByteReader reader) {
         return new MarkHistory(
-                reader.readVarint(), reader.readVarint(), reader.readVarint(), reader.readList(Period::readFrom));
+                reader.readVarint(),
+                reader.readVarint(),
+                reader.readVarint(),
+                reader.readVarint(),
+                reader.readList(Period::readFrom),
+                reader.readBoolean() ? CutPassage.readFrom(reader) : null);
     }
 
     @Override
     public void writeTo(ByteWriter writer) {
-        writer.writeVarint(openedSeq).writeVarint(markedSeq).writeVarint(twinRemovalSeq);
+        writer.writeVarint(firstSeq)
+                .writeVarint(openedSeq)
+                .writeVarint(markedSeq)
+                .writeVarint(twinRemovalSeq);
         writer.writeList(periods, (fields, period) -> period.writeTo(fields));
+        writer.writeBoolean(cutPart != null);
+        if (cutPart != null) {
+            cutPart.writeTo(writer);
+        }
     }
 }

@@ -51,7 +51,7 @@ public record StoredMark(
                     isExtended,
                     seq,
                     cut,
-                    new MarkHistory(seq, seq - 1, 0, List.of()),
+                    new MarkHistory(seq, seq, seq - 1, 0, List.of(), null),
                     List.of());
         }
 
@@ -106,7 +106,8 @@ public record StoredMark(
     private Details createDefaultDetails() {
         long seq = conflict.seq();
         // A mark that has a text was stored before, so it may have been open in any earlier version.
-        var history = new MarkHistory(markedText == null ? seq : 1, seq - 1, 0, List.of());
+        long firstSeq = markedText == null ? seq : 1;
+        var history = new MarkHistory(firstSeq, firstSeq, seq - 1, 0, List.of(), null);
         return new Details(DEFAULT_READER_COUNT, false, false, seq, null, history, List.of());
     }
 

@@ -390,13 +390,13 @@ class MarkPersistenceTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"'300500 now\n', 0-15", "'Order 300500 is late. ', 22-26"})
-    void coversAPartOfItsPassageThatIsMoved(String pastedText, String expectedRange) {
+    @CsvSource({"'300500 now\n', 0-6 11-15", "'Order 300500 is late. ', 22-26"})
+    void coversAPartOfItsPassageThatIsMoved(String pastedText, String expectedRanges) {
         addMarks(List.of(createMark(7, 0, 10)));
         fixture.logEdit("carol", parseEdit("Pay [300500 now>]"));
         fixture.logEdit("carol", Delta.insertAt(0, pastedText));
 
-        assertThat(listRanges()).containsExactly(expectedRange);
+        assertThat(listRanges()).containsExactly(expectedRanges.split(" "));
     }
 
     private List<String> listRangesAfterGuess(int deletionIndex, int deletionLength, int guessIndex, String guess) {

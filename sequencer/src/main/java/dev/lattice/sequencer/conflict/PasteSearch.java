@@ -1,0 +1,84 @@
+package dev.lattice.sequencer.conflict;
+
+import dev.lattice.runtime.budget.CostMeter;
+import dev.lattice.sequencer.conflict.PassageSearch.Match;
+import dev.lattice.sequencer.store.CutPassage;
+import java.util.Comparator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Finds the pastes of {@code cut} that get a mark of their own, because they cannot move that of its conflict. */
+record PasteSearch(CutPassage cut, EntryChanges entry) {
+    /** A shorter deletion or insert may be keystrokes. */
+    private static final int MIN_LENGTH = 4;
+
+    /** A shorter text recurs by chance within a longer insert. */
+    private static final int MIN_DISTINCT_LENGTH = 32;
+
+    private static final int MAX_TEXT_LENGTH = 256;
+
+    /** Returns the longest part of {@code [start, end)} that one of {@code changes} may have cut, or null. Blocks. */
+    static @Nullable CutPassage describePart(EntryChanges entry, List<TextChange> changes, int start, int end) {
+        TextChange deletion = changes.stream()
+                .filter(change -> change.text().isEmpty() && change.start() < end && change.end() > start)
+                .min(Comparator.comparingInt(TextChange::getLengthChange))
+                .orElse(null);
+        if (deletion == null || deletion.end() - deletion.start() < MIN_LENGTH) {
+            return null;
+        }
+        DocumentText base = entry.readBase();
+        int from = Math.max(start, deletion.start());
+        int to = Math.min(end, deletion.end());
+        int wordStart = base.skipSpaces(from, to);
+        int wordEnd = base.skipSpaces(to, wordStart);
+        if (wordStart == wordEnd) {
+            return null;
+        } else if (wordEnd - wordStart >= MIN_LENGTH) {
+            from = wordStart;
+            to = wordEnd;
+        }
+        String text = to - from > MAX_TEXT_LENGTH ? null : base.subSequence(from, to);
+        return PassageSearch.describePassage(entry, deletion, from, to, true, text, null);
+    }
+
+    /** Returns where the entry pastes a part that {@link #describePart} has described, or null. Blocks. */
+    @Nullable
+    Match findPart(int oldIndex) {
+        var search = new PassageSearch(cut, entry);
+        try {
+            Match match = search.findText(cut.text(), oldIndex, false);
+            return match != null && isDistinct(match) ? match : null;
+        } catch (CostMeter.TooCostlyException exception) {
+            return search.coverInserts();
+        }
+    }
+
+    /**
+     * Returns an insert that has the length of the deletion, or null. It reads no deleted character, so its result confirms no
+     * guess. A short insert must touch {@code [start, end]}, the range of the conflict after the entry.
+     */
+    @Nullable
+    Match findByLength(int start, int end) {
+        for (TextChange insert : entry.inserts) {
+            int length = insert.text().length();
+            // A cut and its paste often differ by a space or a newline.
+            if (length >= MIN_LENGTH && Math.abs(length - cut.deletedLength()) <= 1) {
+                int index = entry.getResultIndex(insert);
+                if (length >= WordAlignment.MIN_MOVED_LENGTH || (index <= end && start <= index + length)) {
+                    return new Match(index, index + length, false, 0);
+                }
+            }
+        }
+        return null;
+    }
+
+    private boolean isDistinct(Match match) {
+        return cut.length() + match.contextLength() >= MIN_DISTINCT_LENGTH
+                || entry.inserts.stream()
+                        .noneMatch(insert -> insert.text().length() > cut.deletedLength() + 2
+                                && entry.getResultIndex(insert) <= match.start()
+                                && match.end()
+                                        <= entry.getResultIndex(insert)
+                                                + insert.text().length());
+    }
+}
