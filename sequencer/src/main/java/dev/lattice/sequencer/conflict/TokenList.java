@@ -6,8 +6,13 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
+import java.util.Locale;
+import java.util.Set;
 import java.util.function.LongPredicate;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.agrona.collections.IntArrayList;
 import org.agrona.collections.LongArrayList;
 
@@ -33,6 +38,15 @@ final class TokenList {
     private static final long FNV_OFFSET_BASIS = 0xcbf29ce484222325L;
     private static final long FNV_PRIME = 0x100000001b3L;
 
+    /** English words that nearly every clause has. No negation, quantifier or modal verb may be added. */
+    private static final Set<Long> FUNCTION_WORD_HASHES = Pattern.compile(" ")
+            .splitAsStream(
+                    "a an and are as at be been by for from in is it its of on or other such that the this to under which with")
+            .flatMap(word -> Stream.of(
+                    word, word.toUpperCase(Locale.ROOT), Character.toUpperCase(word.charAt(0)) + word.substring(1)))
+            .map(word -> computeHash(word, 0, word.length()))
+            .collect(Collectors.toUnmodifiableSet());
+
     private final DocumentText text;
     private final CostMeter meter;
     private final IntArrayList starts = new IntArrayList();
@@ -57,7 +71,7 @@ final class TokenList {
                 words.set(size(), Character.isLetterOrDigit(codePoint));
                 starts.addInt(tokenStart);
                 ends.addInt(tokenEnd);
-                hashes.addLong(computeHash(tokenStart, tokenEnd));
+                hashes.addLong(computeHash(text, tokenStart, tokenEnd));
             }
             if (tokenEnd == end
                     || DocumentText.isSentenceEnd(codePoint)
@@ -130,7 +144,23 @@ final class TokenList {
         return hash -> Arrays.binarySearch(sortedHashes, hash) >= 0;
     }
 
-    private long computeHash(int start, int end) {
+    private static boolean isFunctionWord(long hash) {
+        return FUNCTION_WORD_HASHES.contains(hash);
+    }
+
+    boolean isContentWord(int token) {
+        return words.get(token) && !isFunctionWord(getHash(token));
+    }
+
+    /** Returns the distinct hashes of the words that are no function words, in ascending order. */
+    long[] listContentHashes(Sentence sentence) {
+        return Arrays.stream(listSortedWordHashes(sentence))
+                .filter(hash -> !isFunctionWord(hash))
+                .distinct()
+                .toArray();
+    }
+
+    private static long computeHash(CharSequence text, int start, int end) {
         long hash = FNV_OFFSET_BASIS;
         for (int index = start; index < end; index++) {
             hash = (hash ^ text.charAt(index)) * FNV_PRIME;

@@ -131,8 +131,8 @@ final class WordAlignment {
 
     /**
      * Returns the likeliest insert of all the words in {@code [start, end)} of the base that no certain move accounts for.
-     * It must be a whole insert, or its sentence must share another word with theirs. No comparison can tell a short or a
-     * rewritten move from such new text.
+     * No comparison can tell a short or a rewritten move from such new text. Function words alone must be a whole insert, or
+     * be in a sentence that resembles theirs.
      */
     Optional<Copy> findPossibleCopy(int start, int end) {
         int first = removed.findToken(start);
@@ -198,7 +198,7 @@ final class WordAlignment {
         return uncertainInserts;
     }
 
-    /** Counts the other words that the sentences of {@code block} share, equal neighbors twice. Returns 0 if it is no move. */
+    /** Counts the content words that the sentences of {@code block} share, equal neighbors twice. Returns 0 if it is no move. */
     private int scoreCopy(Block block) {
         Sentence source = removed.getSentence(block.removedToken());
         Sentence target = inserted.getSentence(block.insertedToken());
@@ -210,11 +210,20 @@ final class WordAlignment {
         if (source.passage().start() == target.passage().start()) {
             return 0;
         }
-        int otherWordCount =
-                countSharedWords(removed.listSortedWordHashes(source), inserted.listSortedWordHashes(target))
-                        - removed.countWords(block.removedToken(), block.removedToken() + block.tokenCount());
+        long[] sourceWords = removed.listContentHashes(source);
+        long[] targetWords = inserted.listContentHashes(target);
+        int sharedCount = countSharedWords(sourceWords, targetWords);
         boolean isWholeInsert = target.getTokenCount() <= block.tokenCount() + MAX_ADDED_TOKEN_COUNT;
-        return Math.max(0, otherWordCount)
+        boolean isSimilar = sharedCount >= 2 && 4 * sharedCount >= Math.min(sourceWords.length, targetWords.length);
+        if (!isWholeInsert
+                && !isSimilar
+                && IntStream.rangeClosed(-1, block.tokenCount())
+                        .noneMatch(offset ->
+                                hasEqualToken(block, offset) && removed.isContentWord(block.removedToken() + offset))) {
+            return 0;
+        }
+        return 1
+                + sharedCount
                 + (isWholeInsert ? 1 : 0)
                 + (hasEqualToken(block, -1) ? 1 : 0)
                 + (hasEqualToken(block, block.tokenCount()) ? 1 : 0);
@@ -407,13 +416,18 @@ final class WordAlignment {
         return (removed.getEnd(endToken - 1) - removed.getStart(first) >= MIN_MOVED_LENGTH
                         && (removed.countWords(first, endToken) >= minWordCount
                                 || block.tokenCount() >= Math.min(source.getTokenCount(), target.getTokenCount())))
-                || areSimilar(removed.listSortedWordHashes(source), inserted.listSortedWordHashes(target));
+                || areSimilar(source, target);
     }
 
-    /** Returns whether two sentences share at least two words, and at least half of their words. */
-    private static boolean areSimilar(long[] words, long[] otherWords) {
+    /** Returns whether two sentences share at least two words and half of their words, and half without function words too. */
+    private boolean areSimilar(Sentence source, Sentence target) {
+        return shareHalfOfWords(removed.listSortedWordHashes(source), inserted.listSortedWordHashes(target), 2)
+                && shareHalfOfWords(removed.listContentHashes(source), inserted.listContentHashes(target), 0);
+    }
+
+    private static boolean shareHalfOfWords(long[] words, long[] otherWords, int minCount) {
         int sharedCount = countSharedWords(words, otherWords);
-        return sharedCount >= 2 && 4 * sharedCount >= words.length + otherWords.length;
+        return sharedCount >= minCount && 4 * sharedCount >= words.length + otherWords.length;
     }
 
     private static int countSharedWords(long[] words, long[] otherWords) {

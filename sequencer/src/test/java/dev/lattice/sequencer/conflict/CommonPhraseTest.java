@@ -6,6 +6,7 @@ import dev.lattice.protocol.Originals;
 import dev.lattice.sequencer.store.StoredMark;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Contracts repeat words and phrases, which must not link unrelated clauses. */
@@ -65,12 +66,27 @@ class CommonPhraseTest {
     }
 
     @Test
-    void marksNoWordInASentenceThatSharesNoOther() {
+    void marksADeletedWordInAWhollyRewrittenSentence() {
         assertThat(BatchScenario.mergeEdits(
                                 "Tax is [not >]included.\nB\n",
-                                "[Tax is not included.\n>]B\n[>Audits must not disrupt production.\n]C\n")
+                                "[Tax is not included.\n>]B\n[>Our prices do not cover VAT.\n]C\n")
                         .findMarks())
-                .isEmpty();
+                .map(mark -> mark.text() + BatchScenario.listWordings(mark.conflict()))
+                .containsExactly("not []");
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "Audits of the Buyer are limited to the premises., 0",
+        "Each month the carrier hands over to Acme what it made., 1",
+        "Goods go to its plant when the Seller delivers., 1"
+    })
+    void marksADeletedFunctionWordOnlyWithANeighborOrInASimilarSentence(String sentence, int expectedCount) {
+        assertThat(BatchScenario.mergeEdits(
+                                "The Seller delivers the Goods of the Buyer [to >]Acme.\nB\n",
+                                "[The Seller delivers the Goods of the Buyer to Acme.\n>]B\n[>" + sentence + "\n]C\n")
+                        .findMarks())
+                .hasSize(expectedCount);
     }
 
     @Test
