@@ -75,4 +75,37 @@ They are listed in [promise-check](promise-check.md), and were only read.
 | `95e73006` | Incomplete: 30 s between losses do not prove a return. [Since fixed](bugs/return-delay-after-faults.md) |
 | `49c7fe8e`, `768b1de3` | The first is stricter. The second is right: the old fault cut off two zones |
 
-`LocalClusterTest.sequencerMovesDamagedStoreAsideAndCopiesItsReplicas` now also deletes the manifest, because a damaged `CURRENT` file alone is rewritten. Its assertions are unchanged. This change has had no second reader.
+## The other files, and changes up to `4c95bb32`
+
+A further model, which wrote none of them, read every other test and fixture that has lost lines since `672cf1ba`, and all changes of tests after `794f4889`. Its own repairs have had no second reader.
+
+| Test or fixture | Change | Verdict |
+|---|---|---|
+| `concurrent-lines.test.ts` (`4c95bb32`) | Accepted any wordings | **Restored.** With a stopped clock it requires the exact passage and no wordings. A second case is always late, and requires the exact wordings |
+| `ForcedRecoveryTest` | Repeated the recovery of sequencers for a minute, whatever the error | **Restored.** It waits until the survivor reports its log, and the first command must succeed |
+| The editor's `conflicts.test.ts`, two undos | The sleep is gone. It polls for the freeze and the empty panels | It rejects a mark that stays, but accepts one that [is made and then dismissed](bugs/undo-leaves-false-mark.md). With stalls, crossing undos showed such a mark for 0.2 s in 10 of 13 runs, so a single check would race it |
+| `line-formats.test.ts`, the editor's `format-gaps.test.ts` (`a9d0875b`, `f3dd9383`) | An expected failure became a cluster test | It requires the exact mark, but no longer fixes the log's order. **Restored** by the SDK's `format-gaps.test.ts`, whose two orders fail without the SDK's part of `f3dd9383` |
+| `LineFormatComparisonTest`, `CheckBacklogLimitTest` (`ac81d133`) | Only new cases | Nothing is loosened |
+| `LocalClusterTest` (`57b94ebf`) | Also deletes the manifest | The same assertions. `SequencerDiskTest` covers a damaged `CURRENT` file alone |
+| `ConcurrentChoiceTest`, `DocumentHistoryTest`, `ConflictTest`, the SDK's two `conflicts.test.ts` (`b9f65088`) | Tests of a reverted fix were deleted | Its bugs are expected failures again, and the oracle rejects every unsubmitted entry. The recovered choice lost its check for no open conflict, which must return with a fix |
+| `DiskProofTest` | Deleted with its class | It required the unsafe proof. `CoordinatorRestartTest` requires the wait |
+| `MembershipTest` | The harness writes the forced record | The same assertions. The command now chooses the shards, which `ShardRecoveryPlannerTest` checks |
+| `AdminDecisionsTest` | One test moved to `ShardRecoveryPlannerTest` | Stricter |
+| `OriginalReportTest` | Also expects the request for line formats | Still exact bytes |
+| `DecoderFuzzTest` | The inputs have the fields of level 4 | As strict: the same count and seed |
+| `GatewaySelectorTest`, `gateway-selector.test.ts` | A return separates two losses, instead of a time | The same bounds |
+| `clipboard.test.ts`, `focus.test.ts` | `<del>` has a `datetime` | The same assertions. A plain `<del>` has its own test |
+| `SimulatedCoordinator` | Reports other tables' changes before an applied write | Fewer schedules, by the new contract of `MetadataStore`, which `ZooKeeperMetadataStoreTest` checks for one session. It also reports changes made between the write and its answer, which the contract does not promise |
+| `SimulatedLink`, `SimulatedStore`, `SortedMapSnapshot` | Model read progress, preserved links and lost ranges | More faults. Only the new record of lost ranges is never corrupted |
+| `Fault`, `SingleFaultSchedule` | Lower bounds | Stricter |
+| `StoredFormatTest`, `ClusterReleasesTest`, `ZooKeeperMetadataStoreTest`, `DegradedNodesTest`, `RevocationRelayTest`, `MemberMonitorTest`, `entry-cost.test.ts`, `indexed-db-store.test.ts` | New cases and signatures | The old assertions and `format-1.zip` are unchanged |
+| `LauncherHeapTest`, `RedlineTest`, `ReplicaAnswersTest`, `HistoryBenchmark`, `BatchScenario`, `DocumentHistory`, `SequencerHost`, `TestEnsemble`, `GatewayFixture`, `RecordingApplier`, `FakeGateway`, `FakeLog`, `fake-cluster.ts`, `fake-gateway.ts`, `fake-log.ts` | Moved or extended helpers, and new signatures | No check changed |
+
+### Timing in browser tests
+
+`concurrent-lines`, `concurrent-drafting` and `unsaved-edits` pass in Chromium with a stall of 2.3 s within and after each typed text. Two other stalls each failed a test, which now passes with that stall:
+
+- 2.3 s between keys split the undo step of "undoing Enter". Its clock is now stopped.
+- 2.3 s for `editor.json` kept a page of `unsaved-edits` on the second gateway. Its two tests of that move now remove the request's timeout.
+
+Two dependencies remain: "two sentences that are typed at one index" types in real time, and the page waits only 2 s for IndexedDB before it moves to the first gateway.

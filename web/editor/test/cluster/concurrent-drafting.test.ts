@@ -1,5 +1,6 @@
 import { setTimeout as sleep } from "node:timers/promises";
 import { expect } from "vitest";
+import { stopClock } from "../support/clock.js";
 import { chooseWording, expectConflict, goOffline, openWindows } from "../support/conflict-windows.js";
 import { type EditorWindow, POLL_OPTIONS } from "../support/editor-window.js";
 import { type Scenario, test } from "../support/scenario.js";
@@ -34,15 +35,6 @@ async function expectNoConflict(scenario: Scenario): Promise<void> {
   const operator = scenario.createClient("operator");
   await operator.requestJson(`${path}/freeze`, { method: "POST", body: { latest: true } });
   expect(await operator.requestJson(`${path}/conflicts`)).toMatchObject({ conflicts: [] });
-}
-
-/** Stops the clock by which the SDK ages edits, so that no edit is late on a machine of any speed. */
-async function stopClock({ page }: EditorWindow): Promise<() => Promise<void>> {
-  await page.evaluate(() => {
-    const nowMillis = performance.now();
-    performance.now = () => nowMillis;
-  });
-  return () => page.evaluate(() => void Reflect.deleteProperty(performance, "now"));
 }
 
 test("an offline undo deletes no letter of another user's typing", async ({ scenario }) => {

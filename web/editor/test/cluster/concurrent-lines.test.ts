@@ -1,7 +1,8 @@
+import { setTimeout as sleep } from "node:timers/promises";
 import { Delta } from "@lattice-docs/client";
-import { expect } from "vitest";
 import type { EditorWindow } from "../support/editor-window.js";
 import { ROUND_TRIP_MILLIS } from "../support/busy-document.js";
+import { stopClock } from "../support/clock.js";
 import { expectConflict, openWindows } from "../support/conflict-windows.js";
 import { FaultyNetwork } from "../support/faulty-network.js";
 import { CLAUSE, createLines, HEADING, SUBCLAUSE } from "../support/lines.js";
@@ -139,19 +140,33 @@ test.for(["displayed", "undisplayed"])(
   },
 );
 
-test("words appended to the last line are marked if they land in a concurrently added line", async ({ scenario }) => {
-  const { alice, bob, aliceLink } = await openWindows(scenario, "Fees\n");
-  aliceLink.holdMessages();
-  await runAction(alice, { selection: [4], text: " and costs" });
-  await runAction(bob, { selection: [4], keys: ["Enter"], text: "Term" });
-  await scenario.expectConvergence(bob, "Fees\nTerm\n");
+test.for([
+  { age: "timely", aliceWordings: [], bobWordings: [] },
+  {
+    age: "late",
+    aliceWordings: ["You wrote:  and costs", "bob wrote: \nTerm"],
+    bobWordings: ["You wrote: \nTerm", "alice wrote:  and costs"],
+  },
+])(
+  "$age words appended to the last line are marked if they land in a concurrently added line",
+  async ({ age, aliceWordings, bobWordings }, { scenario }) => {
+    const { alice, bob, aliceLink } = await openWindows(scenario, "Fees\n");
+    const resumeClock = age === "timely" ? await stopClock(alice) : undefined;
+    aliceLink.holdMessages();
+    await runAction(alice, { selection: [4], text: " and costs" });
+    await runAction(bob, { selection: [4], keys: ["Enter"], text: "Term" });
+    await scenario.expectConvergence(bob, "Fees\nTerm\n");
+    // An edit that is pending for over 2 s is late.
+    if (age === "late") await sleep(2100);
 
-  aliceLink.restore();
+    aliceLink.restore();
 
-  // The conflict also has wordings if alice's edit was pending for over 2 s.
-  const expected = expect.arrayContaining([expect.stringContaining("Term and costs")]) as unknown[];
-  for (const editor of [alice, bob]) await expectConflict(editor, expected);
-});
+    for (const editor of [alice, bob]) await scenario.expectConvergence(editor, "Fees\nTerm and costs\n");
+    await resumeClock?.();
+    await expectConflict(alice, ["\nTerm and costs", ...aliceWordings]);
+    await expectConflict(bob, ["\nTerm and costs", ...bobWordings]);
+  },
+);
 
 test("an HTTP edit's line format is marked if a concurrent split takes it to another line", async ({ scenario }) => {
   const { editor } = await scenario.start("Fees\n");
@@ -168,7 +183,10 @@ test("an HTTP edit's line format is marked if a concurrent split takes it to ano
 
 test("undoing Enter returns the caret to where it was pressed", async ({ scenario }) => {
   const { editor } = await scenario.start("one\ntwo\nthree\n");
+  // A pause of 2 s between two keys would start another undo step.
+  const resumeClock = await stopClock(editor);
   await runAction(editor, { selection: [3], keys: ["Enter", "n", "e", "w", "Mod+z"], text: "1" });
+  await resumeClock();
   await runAction(editor, { selection: [5], keys: ["Enter", "Mod+z"], text: "2" });
   await scenario.expectConvergence(editor, "one1\n2two\nthree\n");
 });

@@ -15,6 +15,18 @@ async function typeOfflineAndClose(editor: EditorWindow, network: FaultyNetwork,
   await editor.page.close();
 }
 
+/** Returns a profile whose pages wait for the first gateway, instead of treating it as down after 2 s. */
+async function createProfileWithoutCheckTimeout(scenario: Scenario, network: FaultyNetwork): Promise<BrowserContext> {
+  const profile = await scenario.createProfile({ network });
+  await profile.addInitScript(() => {
+    window.fetch = new Proxy(fetch, {
+      apply: (fetchResource, _, [url, options]: [string | URL, RequestInit?]) =>
+        fetchResource(url, String(url).endsWith("/editor.json") ? { ...options, signal: null } : options),
+    });
+  });
+  return profile;
+}
+
 /** Makes every later open of the editor's database wait. Returns a function that ends this. */
 async function blockDatabase(scenario: Scenario, profile: BrowserContext): Promise<() => Promise<void>> {
   const page = await profile.newPage();
@@ -33,7 +45,7 @@ test.for([0, 1])(
   "text typed offline in a closed tab of gateway %i is saved by another tab",
   async (gatewayIndex, { scenario }) => {
     const network = new FaultyNetwork({ roundTripMillis: 150 });
-    const profile = await scenario.createProfile({ network });
+    const profile = await createProfileWithoutCheckTimeout(scenario, network);
     const { editor, remote } = await scenario.start("\n", { profile });
     const closing = await scenario.openWindow({ profile, gatewayIndex });
 
@@ -51,7 +63,7 @@ test("the page opens on another gateway while the first is down, and returns for
   scenario,
 }) => {
   const network = new FaultyNetwork();
-  const profile = await scenario.createProfile({ network });
+  const profile = await createProfileWithoutCheckTimeout(scenario, network);
   const [firstUrl, secondUrl] = scenario.cluster.gatewayUrls;
   await scenario.createDocument("\n");
   await profile.route(`${firstUrl!}/**`, (route) => route.abort());

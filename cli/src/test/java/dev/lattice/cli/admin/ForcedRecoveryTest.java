@@ -6,6 +6,10 @@ import dev.lattice.cli.CommandResult;
 import dev.lattice.cli.TestCluster;
 import dev.lattice.cli.TestEditor;
 import dev.lattice.cli.local.LocalCluster;
+import dev.lattice.coordination.zookeeper.ClusterAdmin;
+import dev.lattice.coordination.zookeeper.Ensemble;
+import dev.lattice.protocol.cluster.MetadataTable;
+import dev.lattice.runtime.MetadataStore.Versioned;
 import dev.lattice.runtime.disk.FileOperations;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -27,9 +31,9 @@ class ForcedRecoveryTest {
                     new TestEditor(nodes.getGatewayUrls().subList(1, 2), cluster.createEditorToken("ann"), "deal")) {
                 assertThat(editor.prependText("lost ")).isEqualTo(2);
                 List.of("gateway-2", "sequencer-1", "sequencer-2").forEach(nodes::killNode);
-                nodes.startNode("sequencer-3");
+                startSurvivor(nodes, "sequencer-3");
 
-                retryForcedRecovery(cluster, "--lost-sequencers=sequencer-1,sequencer-2")
+                cluster.runAdmin("force-recover", "--lost-sequencers", "sequencer-1,sequencer-2", "--confirm")
                         .assertSuccess("Recovery has started");
                 assertThat(cluster.submitEditWithGeneration("deal", "b", 1, 1, "[{\"insert\":\"other\"}]")
                                 .body()
@@ -95,19 +99,33 @@ class ForcedRecoveryTest {
         }
     }
 
+    /** Waits for the first status of {@code nodeId} with its log, because it is not ready before the recovery. */
+    private static void startSurvivor(LocalCluster nodes, String nodeId) throws InterruptedException {
+        long startMillis = System.currentTimeMillis();
+        nodes.startNode(nodeId);
+        String coordinators = String.join(",", nodes.getSpec().listAddresses("coordinator"));
+        try (var admin = new ClusterAdmin(Ensemble.parse(coordinators, null))) {
+            while (admin.readTable(MetadataTable.STATUSES).values().stream()
+                    .map(Versioned::value)
+                    .noneMatch(status -> status.nodeId().equals(nodeId)
+                            && status.reportedAtMillis() > startMillis
+                            && status.replication() != null
+                            && !status.replication().ownerlessLogs().isEmpty())) {
+                assertThat(System.currentTimeMillis() - startMillis)
+                        .as("milliseconds until nodeId=%s reports its log", nodeId)
+                        .isLessThan(60_000);
+                Thread.sleep(200);
+            }
+        }
+    }
+
     /** Declares all coordinators but the first lost, once that one and a replacement have started. */
     private static CommandResult forceCoordinatorRecovery(TestCluster cluster) throws InterruptedException {
         List<String> addresses = cluster.getCluster().getSpec().listAddresses("coordinator");
         String lostAddresses = String.join(",", addresses.subList(1, 3));
-        return retryForcedRecovery(cluster, "--lost-coordinators=" + lostAddresses);
-    }
-
-    /** Repeats the command while the survivors start, because they are not ready before the recovery. */
-    private static CommandResult retryForcedRecovery(TestCluster cluster, String lostOption)
-            throws InterruptedException {
         long deadlineNanos = System.nanoTime() + Duration.ofMinutes(1).toNanos();
         while (true) {
-            CommandResult result = cluster.runAdmin("force-recover", lostOption, "--confirm");
+            CommandResult result = cluster.runAdmin("force-recover", "--lost-coordinators", lostAddresses, "--confirm");
             if (result.exitCode() == 0 || System.nanoTime() - deadlineNanos > 0) {
                 return result;
             }
