@@ -256,6 +256,32 @@ class VerificationTest {
 
     @Test
     void keepsLastCopyOfEntriesThatTwoOldDisksHaveLost() {
+        createDivergedReplica();
+
+        assertThat(owner.readStoredEntries(0)).hasSize(3);
+        assertThat(owner.isVerified()).isFalse();
+    }
+
+    @Test
+    void divergedReplicaCatchesUpAgainAfterForcedRecoveryFromIt() {
+        createDivergedReplica();
+        follower.eraseDisk();
+        lagging.eraseDisk();
+        cluster.getHistory(0).clear();
+        cluster.forceRecovery(0);
+        cluster.getNodes().forEach(TestNode::start);
+        cluster.assertReplicasConverge();
+
+        cluster.isolateNode(owner);
+        cluster.runFor(Duration.ofSeconds(10));
+        cluster.commitEntries(0, 5);
+        cluster.runFor(Duration.ofSeconds(15));
+        cluster.getNetwork().healPartitions();
+
+        cluster.assertReplicasConverge();
+    }
+
+    private void createDivergedReplica() {
         SimulatedDisk followerBackup = follower.createBackup();
         SimulatedDisk laggingBackup = lagging.createBackup();
         cluster.commitEntries(0, 3);
@@ -275,9 +301,6 @@ class VerificationTest {
         cluster.runFor(Duration.ofSeconds(5));
         cluster.commitEntries(0, 5);
         cluster.runFor(Duration.ofSeconds(15));
-
-        assertThat(owner.readStoredEntries(0)).hasSize(3);
-        assertThat(owner.isVerified()).isFalse();
     }
 
     @Test

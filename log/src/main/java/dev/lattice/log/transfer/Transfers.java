@@ -8,7 +8,8 @@ import dev.lattice.log.storage.NodeStorage;
 import dev.lattice.log.storage.Replica;
 import dev.lattice.log.transport.Peer;
 import dev.lattice.log.transport.PeerNetwork;
-import java.util.BitSet;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.IntToLongFunction;
 import org.jspecify.annotations.Nullable;
@@ -29,7 +30,9 @@ public final class Transfers {
     private final TransferQueue copies = new TransferQueue(MAX_RUNNING_COPIES);
     private final @Nullable Transfer[] transfers;
     private final IntToLongFunction getRecoveryEpoch;
-    private final BitSet divergedShards = new BitSet();
+
+    /** The commit index at which each diverged replica is kept. It advances only if a forced recovery continues that log. */
+    private final Map<Integer, Long> divergedCommitIndexes = new HashMap<>();
 
     public Transfers(
             NodeContext context, NodeStorage storage, PeerNetwork network, IntToLongFunction getRecoveryEpoch) {
@@ -47,7 +50,7 @@ public final class Transfers {
      */
     public void startCatchUp(Replica replica, String sourceId, Runnable onCompleted) {
         int shard = replica.getShard();
-        if (transfers[shard] != null || (divergedShards.get(shard) && !isReplaceable(replica))) {
+        if (transfers[shard] != null || (isDiverged(replica) && !isReplaceable(replica))) {
             return;
         }
         if (replica.getState().needsCopy()) {
@@ -91,8 +94,8 @@ public final class Transfers {
     public void handleDivergence(Replica replica) {
         if (isReplaceable(replica)) {
             replica.requireCopy();
-        } else if (!divergedShards.get(replica.getShard())) {
-            divergedShards.set(replica.getShard());
+        } else if (!isDiverged(replica)) {
+            divergedCommitIndexes.put(replica.getShard(), replica.getCommitIndex());
             LOGGER.error(
                     "Keeping the diverged replica of shard={}: a peer lacks committed entries through commitIndex={}",
                     replica.getShard(),
@@ -136,6 +139,10 @@ public final class Transfers {
         client.handleTick();
     }
 
+    private boolean isDiverged(Replica replica) {
+        return divergedCommitIndexes.getOrDefault(replica.getShard(), -1L) == replica.getCommitIndex();
+    }
+
     private boolean isReplaceable(Replica replica) {
         return replica.getState().needsCopy()
                 || replica.createSummary().committed().epoch() < getRecoveryEpoch.applyAsLong(replica.getShard());
@@ -143,7 +150,7 @@ public final class Transfers {
 
     private void startCopy(Replica replica, String sourceId, Runnable onCompleted) {
         int shard = replica.getShard();
-        divergedShards.clear(shard);
+        divergedCommitIndexes.remove(shard);
         CopyCursor cursor = replica.getCopyCursor();
         String copySourceId =
                 cursor != null && client.isReachable(cursor.sourceNodeId()) ? cursor.sourceNodeId() : sourceId;
