@@ -14,6 +14,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /**
  * Decides which shards a forced recovery continues, and from which replicas. It reads the statuses themselves, because
@@ -87,10 +88,13 @@ final class ShardRecoveryPlanner {
     private ShardRecord planRecord(ShardRecord record, Map<String, ReplicaLog> survivingLogs, List<String> lostNodes) {
         if (!survivingLogs.isEmpty()) {
             ShardRecord forced = record.createForcedRecovery(survivingLogs);
-            if (!Collections.disjoint(record.replicas(), lostNodes)
+            // A takeover needs the next replicas of a move too, and they may hold entries that the survivors lack.
+            List<String> members = Stream.concat(record.replicas().stream(), record.nextReplicas().stream())
+                    .toList();
+            if (!Collections.disjoint(members, lostNodes)
                     || !record.replicas().containsAll(forced.replicas())
                     || record.permitsForcedTakeover()) {
-                boolean hasAllReports = record.replicas().stream()
+                boolean hasAllReports = members.stream()
                         .allMatch(nodeId -> lostNodes.contains(nodeId) || liveStatuses.containsKey(nodeId));
                 return hasAllReports ? forced : record;
             }
@@ -113,7 +117,7 @@ final class ShardRecoveryPlanner {
         NodeStatus status = liveStatuses.get(nodeId);
         if (status != null
                 && status.diskHealthy()
-                && record.replicas().contains(nodeId)
+                && (record.replicas().contains(nodeId) || record.nextReplicas().contains(nodeId))
                 && !status.unverifiedShards().contains(record.shard())) {
             throw new AdminException("Sequencer " + nodeId + " is running with verified replicas, so it is not lost");
         }

@@ -103,6 +103,28 @@ class ShardRecoveryPlannerTest {
         assertThat(planRecords("x", "y")).isEmpty();
     }
 
+    @Test
+    void forcesMovingShardWhoseNextReplicasAreLost() {
+        addMovingShard();
+        List.of("a", "b", "c").forEach(nodeId -> addLiveNode(nodeId, List.of(), List.of(), Map.of(0, LOG)));
+
+        assertThat(planRecords("x", "y", "z"))
+                .containsExactly(new ShardRecord(0, 8, "a", List.of("a", "b", "c"), List.of(), 8));
+    }
+
+    @Test
+    void waitsForNextReplicasThatAreDownButNotLost() {
+        addMovingShard();
+        addLiveNode("c", List.of(), List.of(), Map.of(0, LOG));
+
+        assertThat(planRecords("a", "b")).isEmpty();
+        assertThat(planRecords("a", "b", "x", "y", "z")).hasSize(1);
+    }
+
+    private void addMovingShard() {
+        records.add(new Versioned<>(new ShardRecord(0, 7, "a", List.of("a", "b", "c"), List.of("x", "y", "z"), 0), 0));
+    }
+
     private List<ShardRecord> planRecords(String... lostNodes) {
         return new ShardRecoveryPlanner(records, earlierStatuses, laterStatuses)
                 .planRecoveries(List.of(lostNodes)).stream()
