@@ -61,17 +61,17 @@ record ClusterStatus(
     /**
      * Summarizes the cluster.
      *
-     * @param readFailure why {@code cluster} is empty, if it could not be read
+     * @param otherProblem a problem that {@code cluster} does not show, such as why it could not be read
      */
     static ClusterStatus summarize(
             List<MemberAddress> members,
             Map<MemberAddress, MemberReport> reports,
             ClusterView cluster,
             int featureLevel,
-            @Nullable String readFailure) {
+            @Nullable String otherProblem) {
         var problems = new ArrayList<String>();
-        if (readFailure != null) {
-            problems.add(readFailure);
+        if (otherProblem != null) {
+            problems.add(otherProblem);
         }
         var coordinators = new ArrayList<Coordinator>();
         for (MemberAddress member : members) {

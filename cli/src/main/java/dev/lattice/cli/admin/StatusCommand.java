@@ -8,6 +8,7 @@ import dev.lattice.coordination.zookeeper.Ensemble;
 import dev.lattice.coordination.zookeeper.EnsembleAdmin;
 import dev.lattice.coordination.zookeeper.MemberAddress;
 import dev.lattice.coordination.zookeeper.MemberReport;
+import dev.lattice.protocol.cluster.MetadataTable;
 import java.io.IOException;
 import java.util.List;
 import java.util.Locale;
@@ -49,12 +50,16 @@ final class StatusCommand implements Callable<Integer> {
         String readFailure = "No coordinator quorum can be reached, so the state of the sequencers is unknown";
         if (reports.values().stream().anyMatch(report -> report.state().isServing())) {
             try (var admin = new ClusterAdmin(ensemble)) {
+                boolean isRestoreIncomplete = admin.readTable(MetadataTable.RESTORES).values().stream()
+                        .anyMatch(restore -> restore.value().incomplete());
                 return ClusterStatus.summarize(
                         ensemble.members(),
                         reports,
                         admin.observeCluster(),
                         admin.readConfig().featureLevel(),
-                        null);
+                        isRestoreIncomplete
+                                ? "The cluster's restore is incomplete, so documents may be missing; repeat it unless it is running"
+                                : null);
             } catch (AdminException exception) {
                 readFailure = exception.getMessage();
             }

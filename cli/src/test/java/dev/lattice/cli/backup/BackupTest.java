@@ -104,6 +104,7 @@ class BackupTest {
                 assertThat(target.readText("large").equals(editedText)).isTrue();
                 target.runAdmin("verify").assertSuccess("VERIFIED: 7 documents");
 
+                assertThat(target.runAdmin("status").output()).doesNotContain("restore is incomplete");
                 target.runAdmin("backup", backup + "-2").assertSuccess("Backed up 7 documents");
                 source.runAdmin("restore", backup + "-2").assertFailure("The cluster has documents");
                 target.createDocument("new", "");
@@ -349,6 +350,7 @@ class BackupTest {
             restore.destroyForcibly().waitFor();
         }
         target.runAdmin("verify").assertFailure("Document large: its restore is incomplete");
+        target.runAdmin("status").assertFailure("The cluster's restore is incomplete");
         target.runAdmin("backup", backup + "-2").assertFailure("The cluster's restore is incomplete");
     }
 
