@@ -14,6 +14,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The coordinators hold an obsolete record. The harness fails any owner that serves without a committed entry. */
 class MetadataRollbackTest {
@@ -40,6 +41,19 @@ class MetadataRollbackTest {
         cluster.forceRecovery(0);
         cluster.assertReplicasConverge();
         assertThat(cluster.getHistory(0).getEntryCount()).isEqualTo(6);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "Replicas cannot tell a lost handover from a lost move, so they wait for a forced recovery",
+            withExceptions = AssertionError.class)
+    void servesShardAfterCoordinatorsHaveLostHandover() {
+        cluster.setPlan(0, nodes.get(1), oldNodes);
+        cluster.assertReplicasConverge();
+
+        restartWithRecord(oldRecord);
+
+        assertThat(cluster.isServed(0)).isTrue();
     }
 
     @Test

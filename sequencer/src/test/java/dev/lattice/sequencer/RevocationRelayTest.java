@@ -4,11 +4,13 @@ import static dev.lattice.sequencer.FakeGateway.getErrorCode;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lattice.protocol.ErrorCode;
+import dev.lattice.protocol.cluster.MetadataTable;
 import dev.lattice.protocol.cluster.Revocation;
 import dev.lattice.protocol.link.DocumentRequest;
 import dev.lattice.protocol.link.DocumentResponse;
 import dev.lattice.protocol.link.OwnerMessage;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 class RevocationRelayTest {
@@ -49,6 +51,38 @@ class RevocationRelayTest {
         assertThat(revokeTokens(1, 9)).isEqualTo(new DocumentResponse.Committed(7));
         assertThat(revokeTokens(3, 9)).isEqualTo(new DocumentResponse.Committed(7));
         assertThat(revokeTokens(4, 9)).isEqualTo(new DocumentResponse.Committed(9));
+    }
+
+    @Test
+    void storesRevocationAgainAfterCoordinatorsHaveLostIt() {
+        revokeTokens(1, fixture.process.getWallClockMillis());
+        fixture.runForMillis(500);
+        List<Revocation> expected = listStoredRevocations();
+
+        fixture.coordinator.rollBackTable(MetadataTable.REVOCATIONS, Map.of());
+        fixture.runForMillis(3_000);
+
+        assertThat(listStoredRevocations()).hasSize(1).isEqualTo(expected);
+    }
+
+    @Test
+    void sendsRevocationThatReusesVersionOfLostWrite() {
+        revokeTokens(1, 5);
+        fixture.runForMillis(500);
+        fixture.coordinator.rollBackTable(MetadataTable.REVOCATIONS, Map.of());
+
+        revokeTokens(2, 9);
+        fixture.runForMillis(3_000);
+
+        assertThat(gateway.listMessages(OwnerMessage.Revocations.class))
+                .flatMap(OwnerMessage.Revocations::revocations)
+                .contains(new Revocation("ann", "deal", 9));
+    }
+
+    private List<Revocation> listStoredRevocations() {
+        return fixture.coordinator.getRecords(MetadataTable.REVOCATIONS).values().stream()
+                .flatMap(bucket -> bucket.value().listRevocations().stream())
+                .toList();
     }
 
     private DocumentResponse revokeTokens(long requestId, long issuedBeforeMillis) {

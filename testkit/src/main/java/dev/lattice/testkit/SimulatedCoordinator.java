@@ -68,6 +68,12 @@ public final class SimulatedCoordinator {
         state.watches.forEach(watch -> watch.scheduleReport(key, sampleDelayNanos()));
     }
 
+    /** Returns {@code table} to earlier {@code records} and their versions. No watch reports that. */
+    public <T> void rollBackTable(MetadataTable<T> table, Map<String, Versioned<T>> records) {
+        getTable(table).records.clear();
+        getTable(table).records.putAll(records);
+    }
+
     /** Returns the store as {@code process} sees it. */
     public MetadataStore attachProcess(SimulatedProcess process) {
         return new MetadataStore() {
@@ -220,7 +226,7 @@ public final class SimulatedCoordinator {
         }
 
         private boolean isReported(String key) {
-            return table.getVersion(key) == reportedVersions.getOrDefault(key, MetadataStore.ABSENT);
+            return table.getVersion(key) <= reportedVersions.getOrDefault(key, MetadataStore.ABSENT);
         }
     }
 }

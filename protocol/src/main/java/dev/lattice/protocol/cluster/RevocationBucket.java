@@ -5,6 +5,7 @@ import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.Optional;
@@ -47,6 +48,16 @@ public record RevocationBucket(List<StoredRevocation> revocations) {
     /** Returns the stored revocation that makes {@code requested} unnecessary. */
     public Optional<StoredRevocation> findFulfilling(StoredRevocation requested) {
         return revocations.stream().filter(stored -> stored.fulfils(requested)).findFirst();
+    }
+
+    /** Returns the revocations of {@code earlier} that this bucket neither fulfils nor may have dropped by {@code nowMillis}. */
+    public List<StoredRevocation> listLostRevocations(RevocationBucket earlier, long nowMillis) {
+        var retained = new HashSet<>(revocations);
+        return earlier.revocations.stream()
+                .filter(stored -> stored.issuedBeforeMillis() >= nowMillis - MIN_RETENTION.toMillis())
+                .filter(stored ->
+                        !retained.contains(stored) && findFulfilling(stored).isEmpty())
+                .toList();
     }
 
     /** Returns this bucket with {@code added}, or nothing if it is full or {@code added} exceeds a quota. */

@@ -11,29 +11,37 @@ import dev.lattice.runtime.MetadataStore;
 import dev.lattice.runtime.MetadataStore.Versioned;
 import dev.lattice.runtime.RevocationWriter;
 import java.util.List;
-import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /** Carries revocations between the coordinators and the gateways, which have no link to each other. */
 public final class RevocationRelay {
     private static final int RETRY_MILLIS = 500;
 
-    private record Bucket(long version, List<Revocation> revocations, long fingerprint) {}
+    private static final long AUDIT_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+    private record Bucket(RevocationBucket value, long fingerprint) {}
 
     private final EventLoop loop;
     private final MetadataStore metadata;
     private final RevocationWriter writer;
-    private final Map<String, Bucket> buckets = new TreeMap<>();
+
+    /** Has its own queue, so that lost revocations use no requester's capacity. */
+    private final RevocationWriter repairWriter;
+
+    private final NavigableMap<String, Bucket> buckets = new TreeMap<>();
     private boolean loaded;
 
     public RevocationRelay(EventLoop loop, MetadataStore metadata) {
         this.loop = loop;
         this.metadata = metadata;
         this.writer = new RevocationWriter(loop, metadata);
+        this.repairWriter = new RevocationWriter(loop, metadata);
     }
 
     /** Reads the table before it watches, because a watch does not say when it has reported every record. */
@@ -44,15 +52,12 @@ public final class RevocationRelay {
                         TimeUnit.MILLISECONDS.toNanos(RETRY_MILLIS), () -> startWatching(loadListener, changeListener));
                 return;
             }
-            table.get().forEach(this::putBucket);
+            table.get().forEach((key, bucket) -> mergeBucket(key, bucket.value(), message -> {}));
             loaded = true;
             loadListener.run();
-            metadata.watchTable(MetadataTable.REVOCATIONS, (key, bucket) -> {
-                Bucket known = buckets.get(key);
-                if (known == null || known.version() != bucket.version()) {
-                    changeListener.accept(new OwnerMessage.Revocations(putBucket(key, bucket)));
-                }
-            });
+            metadata.watchTable(
+                    MetadataTable.REVOCATIONS, (key, bucket) -> mergeBucket(key, bucket.value(), changeListener));
+            scheduleAudit("", changeListener);
         });
     }
 
@@ -61,7 +66,7 @@ public final class RevocationRelay {
         return loaded
                 ? Optional.of(new OwnerMessage.Revocations(buckets.values().stream()
                         .filter(bucket -> !knownFingerprints.contains(bucket.fingerprint()))
-                        .flatMap(bucket -> bucket.revocations().stream())
+                        .flatMap(bucket -> bucket.value().listRevocations().stream())
                         .toList()))
                 : Optional.empty();
     }
@@ -70,9 +75,40 @@ public final class RevocationRelay {
         writer.storeRevocation(revocation, respond);
     }
 
-    private List<Revocation> putBucket(String key, Versioned<RevocationBucket> stored) {
-        List<Revocation> revocations = stored.value().listRevocations();
-        buckets.put(key, new Bucket(stored.version(), revocations, RevocationBucket.computeFingerprint(revocations)));
-        return revocations;
+    /** Reads the known buckets in turn. Coordinators can lose writes, and a watch reports neither that nor the reused versions. */
+    private void scheduleAudit(String previousKey, Consumer<OwnerMessage> changeListener) {
+        loop.schedule(AUDIT_INTERVAL_NANOS, () -> {
+            String key = buckets.higherKey(previousKey);
+            if (key == null) {
+                scheduleAudit("", changeListener);
+                return;
+            }
+            metadata.readRecord(MetadataTable.REVOCATIONS, key, table -> {
+                if (table.isPresent()) {
+                    Versioned<RevocationBucket> stored = table.get().get(key);
+                    // The next audit repeats a write that fails.
+                    mergeBucket(key, stored == null ? new RevocationBucket(List.of()) : stored.value(), changeListener)
+                            .forEach(lost -> repairWriter.storeRevocation(lost, response -> {}));
+                }
+                scheduleAudit(key, changeListener);
+            });
+        });
+    }
+
+    /** Adopts {@code stored}, but keeps and returns the known revocations that it has lost. */
+    private List<StoredRevocation> mergeBucket(
+            String key, RevocationBucket stored, Consumer<OwnerMessage> changeListener) {
+        Bucket known = buckets.get(key);
+        List<StoredRevocation> lostRevocations =
+                known == null ? List.of() : stored.listLostRevocations(known.value(), loop.getWallClockMillis());
+        var merged = new RevocationBucket(Stream.concat(stored.revocations().stream(), lostRevocations.stream())
+                .toList());
+        List<Revocation> revocations = merged.listRevocations();
+        long fingerprint = RevocationBucket.computeFingerprint(revocations);
+        buckets.put(key, new Bucket(merged, fingerprint));
+        if (known == null || known.fingerprint() != fingerprint) {
+            changeListener.accept(new OwnerMessage.Revocations(revocations));
+        }
+        return lostRevocations;
     }
 }
