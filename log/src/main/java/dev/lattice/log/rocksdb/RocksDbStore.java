@@ -1,6 +1,7 @@
 package dev.lattice.log.rocksdb;
 
 import dev.lattice.runtime.RestartRequiredException;
+import dev.lattice.runtime.disk.FileOperations;
 import dev.lattice.runtime.storage.KeyValueStore;
 import dev.lattice.runtime.storage.LostRanges;
 import dev.lattice.runtime.storage.LostRanges.Range;
@@ -8,8 +9,11 @@ import dev.lattice.runtime.storage.StorageException;
 import dev.lattice.runtime.storage.WriteBatch;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.Arrays;
 import java.util.Objects;
 import java.util.function.UnaryOperator;
 import org.rocksdb.BlockBasedTableConfig;
@@ -45,6 +49,9 @@ public final class RocksDbStore extends RocksDbReader implements KeyValueStore, 
     /** Tells the next start that the database is damaged, which opening it would not reveal. */
     private static final String DAMAGE_MARKER_FILE = "DAMAGED";
 
+    /** With this content, that file stops only release 0.3.0, which would take {@link LostRanges} for absent keys. */
+    private static final byte[] LOST_RANGES_MARKER = "The store has lost key ranges\n".getBytes(StandardCharsets.UTF_8);
+
     private final Path directory;
     private final Options options;
     private final WriteOptions writeOptions = new WriteOptions().setDisableWAL(true);
@@ -77,10 +84,10 @@ public final class RocksDbStore extends RocksDbReader implements KeyValueStore, 
     }
 
     private static RocksDbStore open(Path directory, UnaryOperator<Options> adjustOptions) {
-        if (Files.exists(directory.resolve(DAMAGE_MARKER_FILE))) {
-            throw new StorageException("A compaction found a damaged file in directory=" + directory, true, null);
-        }
         try {
+            if (Files.exists(directory.resolve(DAMAGE_MARKER_FILE)) && !hasLostRangesMarker(directory)) {
+                throw new StorageException("A compaction found a damaged file in directory=" + directory, true, null);
+            }
             Files.createDirectories(directory);
             // The default is a new temporary file for each start, which every SIGKILL would leak.
             NativeLibraryLoader.getInstance()
@@ -191,6 +198,7 @@ public final class RocksDbStore extends RocksDbReader implements KeyValueStore, 
             lostRanges = remainingRanges;
             if (sync) {
                 database.flush(flushOptions);
+                updateLostRangesMarker();
             }
         } catch (RocksDBException exception) {
             StorageException failure = translateException("write", exception);
@@ -226,6 +234,31 @@ public final class RocksDbStore extends RocksDbReader implements KeyValueStore, 
         writeOptions.close();
         flushOptions.close();
         options.close();
+    }
+
+    private static boolean hasLostRangesMarker(Path directory) throws IOException {
+        Path markerFile = directory.resolve(DAMAGE_MARKER_FILE);
+        return Files.exists(markerFile) && Arrays.equals(Files.readAllBytes(markerFile), LOST_RANGES_MARKER);
+    }
+
+    /** Makes the marker file match {@link #lostRanges}, which must be durable. */
+    private void updateLostRangesMarker() {
+        Path markerFile = directory.resolve(DAMAGE_MARKER_FILE);
+        try {
+            if (lostRanges.ranges().isEmpty()) {
+                if (hasLostRangesMarker(directory)) {
+                    Files.delete(markerFile);
+                }
+            } else if (!Files.exists(markerFile)) {
+                // A partial file would cause another salvage.
+                Path temporaryFile = Files.write(directory.resolve(DAMAGE_MARKER_FILE + ".tmp"), LOST_RANGES_MARKER);
+                FileOperations.syncPath(temporaryFile);
+                Files.move(temporaryFile, markerFile, StandardCopyOption.ATOMIC_MOVE);
+                FileOperations.syncPath(directory);
+            }
+        } catch (IOException exception) {
+            throw new StorageException("Cannot update markerFile=" + markerFile + ": " + exception, false, exception);
+        }
     }
 
     /**

@@ -69,6 +69,24 @@ class StoreSalvageTest {
         }
     }
 
+    /** Release 0.3.0 would take lost keys for absent ones, but replaces a store that has this file. */
+    @Test
+    void hasDamageMarkerUntilLostKeysAreDurablyReplaced() throws IOException {
+        createSalvagedStore(100).close();
+        Path storeDirectory = directory.resolve("salvaged");
+        try (var store = RocksDbStore.open(storeDirectory)) {
+            store.write(new WriteBatch(), true);
+            var batch = new WriteBatch();
+            StoreFormat.deleteShard(batch, DAMAGED_SHARD);
+            store.write(batch, false);
+            assertThat(storeDirectory.resolve("DAMAGED")).exists();
+
+            store.write(new WriteBatch(), true);
+
+            assertThat(storeDirectory.resolve("DAMAGED")).doesNotExist();
+        }
+    }
+
     @Test
     void reportsMissingTableFileAsCorruption() throws IOException {
         Path source = directory.resolve("store");
