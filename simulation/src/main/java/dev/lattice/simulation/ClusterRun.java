@@ -34,6 +34,9 @@ final class ClusterRun {
     private static final Duration MAX_CHECK_PAUSE = Duration.ofMillis(100);
     private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
 
+    /** Covers a handover on the slowest links, and the unlogged checks that the new owner repeats. */
+    private static final Duration HANDOVER_TIME = Duration.ofMillis(500);
+
     final ScheduleContext context;
     final SimulatedCluster cluster;
     final Workload workload;
@@ -60,7 +63,10 @@ final class ClusterRun {
     void finish() {
         faults.endFaults();
         context.traceEvent("All faults have ended");
+        // A restart of the only gateway would be a new fault. The second wait covers the recovery from it.
+        cluster.setOutageAllowed(false);
         waitForUsers();
+        cluster.setOutageAllowed(true);
         workload.stopRequests();
         waitUntil("the repair of the cluster", REPAIR_TIMEOUT, () -> scrubCluster() && cluster.areShardsInCells());
         waitForUsers();
@@ -88,7 +94,13 @@ final class ClusterRun {
                 MAX_CHECK_PAUSE.plus(cluster.getSettings().maxDiskDelay().multipliedBy(2));
         long deadlineNanos =
                 context.getNanoTime() + Math.max(CONVERGENCE_TIME.toNanos(), backlogCount * checkTime.toNanos());
+        String owner = cluster.getRecord(history.getDocumentId()).owner();
         while (history.hasPendingCheck()) {
+            String currentOwner = cluster.getRecord(history.getDocumentId()).owner();
+            if (!currentOwner.equals(owner)) {
+                owner = currentOwner;
+                deadlineNanos += HANDOVER_TIME.toNanos();
+            }
             int pendingCount = countPendingChecks();
             waitUntil(
                     "the conflict checks of %s, with pendingCount=%d of backlogCount=%d"

@@ -13,9 +13,11 @@ import dev.lattice.sequencer.store.StoredMark;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /** Checks that no fault loses an original, its check, or a conflict that a check without faults finds. */
 final class ConflictCheck {
@@ -25,6 +27,9 @@ final class ConflictCheck {
     private final Set<Long> completedSeqs = new HashSet<>();
     private final Map<Long, StoredMark> latestMarks = new HashMap<>();
     private final List<StoredMark> storedMarks = new ArrayList<>();
+
+    /** The records beside the entries that decide how a mark follows an entry. */
+    private final Set<LogRecord> contextRecords = new LinkedHashSet<>();
 
     ConflictCheck(String documentId) {
         this.documentId = documentId;
@@ -42,6 +47,8 @@ final class ConflictCheck {
     void addRecord(LogRecord record) {
         if (record instanceof LogRecord.CheckCompletion completion) {
             completedSeqs.add(completion.seq());
+        } else if (record instanceof LogRecord.ReadAccess || record instanceof LogRecord.EditBase) {
+            contextRecords.add(record);
         } else if (record instanceof LogRecord.ConflictReport report) {
             storedMarks.add(report.mark());
             latestMarks.merge(
@@ -68,7 +75,11 @@ final class ConflictCheck {
         if (hasPendingCheck()) {
             throw createViolation("completed %d of checkCount=%d".formatted(completedSeqs.size(), checks.size()));
         }
-        var reader = new DocumentReader(new StoredDocument(documentId, value -> () -> value), 0, documentId, entries);
+        var reader = new DocumentReader(
+                new StoredDocument(documentId, value -> () -> value),
+                0,
+                documentId,
+                Stream.concat(entries.stream(), contextRecords.stream()).toList());
         List<Conflict> logged = latestMarks.values().stream()
                 .map(mark -> MarkTable.advanceMark(reader, mark, entries.size()).conflict())
                 .toList();

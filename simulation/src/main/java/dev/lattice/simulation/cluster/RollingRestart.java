@@ -11,6 +11,7 @@ final class RollingRestart {
 
     private final SimulatedCluster cluster;
     private final Queue<Host> remainingHosts = new ArrayDeque<>();
+    private boolean outageAllowed = true;
 
     RollingRestart(SimulatedCluster cluster) {
         this.cluster = cluster;
@@ -18,6 +19,10 @@ final class RollingRestart {
 
     boolean isFinished() {
         return remainingHosts.isEmpty();
+    }
+
+    void setOutageAllowed(boolean allowed) {
+        outageAllowed = allowed;
     }
 
     void restartHosts(List<? extends Host> hosts) {
@@ -29,7 +34,8 @@ final class RollingRestart {
     }
 
     private void restartNextHost() {
-        if (cluster.areNodesHealthy()) {
+        boolean causesOutage = cluster.getGateways().equals(List.of(remainingHosts.element()));
+        if (cluster.areNodesHealthy() && (outageAllowed || !causesOutage)) {
             Host host = remainingHosts.remove();
             cluster.getContext().traceEvent("Restarting " + host.getName());
             host.stop();

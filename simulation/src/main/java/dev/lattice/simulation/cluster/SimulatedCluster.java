@@ -139,6 +139,11 @@ public final class SimulatedCluster {
         }
     }
 
+    /** Sets whether a rolling restart may stop the only gateway. */
+    public void setOutageAllowed(boolean allowed) {
+        rollingRestart.setOutageAllowed(allowed);
+    }
+
     public void raiseFeatureLevel() {
         ClusterConfig config = Objects.requireNonNull(
                         coordinator.getRecords(MetadataTable.CLUSTER).get(ClusterConfig.KEY))
