@@ -100,10 +100,11 @@ public final class LogNode implements ReplicatedLog {
     @Override
     public Health getHealth() {
         return joined == null
-                ? new Health(true, List.of(), 0, false, ReplicationStatus.EMPTY)
+                ? new Health(true, List.of(), List.of(), 0, false, ReplicationStatus.EMPTY)
                 : new Health(
                         joined.host().getNodeHealth().isDiskHealthy(),
                         joined.host().listUnverifiedShards(),
+                        joined.host().listUnrepairableShards(),
                         joined.host().countLaggingReplicas(),
                         joined.host().isReachedByPeers(),
                         joined.host().createReplicationStatus());

@@ -7,10 +7,14 @@ import java.util.function.Consumer;
 
 /** One node's view of all shard logs. Every method and callback runs on the node's event loop. */
 public interface ReplicatedLog {
-    /** A node's own view of its disk and replicas, and whether its peers have found it since it started. */
+    /** A node's own view of its disk and replicas, and whether its peers have found it since it started.
+     *
+     * @param unrepairableShards the shards whose replicas lack only values that no peer can read
+     */
     record Health(
             boolean diskHealthy,
             List<Integer> unverifiedShards,
+            List<Integer> unrepairableShards,
             long laggingReplicaCount,
             boolean reachedByPeers,
             ReplicationStatus replication) {}

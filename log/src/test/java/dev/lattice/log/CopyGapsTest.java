@@ -45,6 +45,20 @@ class CopyGapsTest {
     }
 
     @Test
+    void damageIsUnrepairableOnlyOnceEveryPeerHasAnswered() {
+        nodes.get(2).kill();
+        damageReplicas(0, 1);
+        assertThat(nodes.get(0).getLog().getHealth().unrepairableShards()).isEmpty();
+
+        nodes.get(2).getDisk().corruptValue(getDamagedKey());
+        nodes.get(2).start();
+        cluster.runFor(Duration.ofSeconds(30));
+
+        assertThat(nodes.get(0).getLog().getHealth().unrepairableShards()).containsExactly(0);
+        assertThat(nodes.get(0).getLog().getHealth().unverifiedShards()).containsExactly(0);
+    }
+
+    @Test
     void copyThatIsInterruptedAfterGapKeepsIt() {
         damageReplicas(0, 1, 2);
         nodes.get(2).eraseDisk();

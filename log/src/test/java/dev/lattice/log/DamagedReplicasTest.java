@@ -4,6 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lattice.log.harness.LogCluster;
 import dev.lattice.log.harness.TestNode;
+import dev.lattice.protocol.cluster.ClusterConfig;
+import dev.lattice.protocol.cluster.MetadataTable;
+import dev.lattice.protocol.cluster.ReplicaLog;
 import dev.lattice.runtime.storage.KeyValueReader;
 import dev.lattice.runtime.storage.KeyValueStore;
 import dev.lattice.runtime.storage.LostRanges;
@@ -103,6 +106,27 @@ class DamagedReplicasTest {
         cluster.runFor(Duration.ofSeconds(60));
 
         assertThat(nodes.get(2).getLog().getCommitIndex(0)).isPositive();
+    }
+
+    /** Release 0.3.0 cannot finish a repair in place, and would take such a replica for an intact one. */
+    @Test
+    void damagedReplicaReturnsToServiceOnlyFromFeatureLevelFour() {
+        TestNode node = nodes.get(1);
+        cluster.getCoordinator().putRecord(MetadataTable.CLUSTER, ClusterConfig.KEY, new ClusterConfig(7, 1, 3));
+        restartWithBadBlock(node, false);
+        cluster.isolateNode(node);
+
+        node.getLog().reportCorruption(0);
+        cluster.runFor(Duration.ofSeconds(20));
+
+        assertThat(node.getLog().getHealth().replication().ownerlessLogs().values())
+                .singleElement()
+                .matches(ReplicaLog::damaged);
+        cluster.getCoordinator().putRecord(MetadataTable.CLUSTER, ClusterConfig.KEY, new ClusterConfig(7, 1, 4));
+        cluster.runFor(Duration.ofSeconds(5));
+        assertThat(node.getLog().getHealth().replication().ownerlessLogs().values())
+                .singleElement()
+                .matches(log -> !log.damaged());
     }
 
     private void assertShardStaysServed() {

@@ -70,7 +70,7 @@ public final class SequencerNode {
         if (!health.diskHealthy()) {
             return Optional.of("its disk is stalled, full or failing");
         }
-        if (!health.unverifiedShards().isEmpty()) {
+        if (!health.unrepairableShards().containsAll(health.unverifiedShards())) {
             return Optional.of(health.unverifiedShards().size() + " of its replicas have not caught up");
         }
         if (health.laggingReplicaCount() > 0) {

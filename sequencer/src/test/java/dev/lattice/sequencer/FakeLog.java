@@ -125,7 +125,7 @@ final class FakeLog implements ReplicatedLog {
 
     @Override
     public Health getHealth() {
-        return new Health(true, List.of(), 0, true, ReplicationStatus.EMPTY);
+        return new Health(true, List.of(), List.of(), 0, true, ReplicationStatus.EMPTY);
     }
 
     @Override

@@ -38,6 +38,24 @@ class DamagedDocumentsTest {
         }
     }
 
+    @Test
+    void sequencersAreReadyAlthoughNoneCanReadOneDocument() {
+        var context = new ScheduleContext(0);
+        var run = new ClusterRun(context, pickSettings(context));
+        run.start();
+        run.runFor(Duration.ofSeconds(6));
+        List<SequencerHost> hosts = run.cluster.getRecord(Workload.getDocumentId(0)).replicas().stream()
+                .map(nodeId -> run.cluster.findSequencer(nodeId).orElseThrow())
+                .toList();
+
+        hosts.forEach(host -> corruptDocument(host, Workload.getDocumentId(1)));
+        hosts.forEach(SequencerHost::reportDamagedShards);
+        run.runFor(Duration.ofSeconds(1));
+
+        assertThat(hosts).noneMatch(SequencerHost::isReady);
+        run.waitUntil("readiness", Duration.ofSeconds(30), () -> hosts.stream().allMatch(SequencerHost::isReady));
+    }
+
     private static void corruptDocument(SequencerHost host, String documentId) {
         KeyValueStore store = host.getDisk().getStore();
         List<byte[]> keys = new ArrayList<>();

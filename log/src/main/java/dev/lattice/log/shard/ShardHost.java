@@ -237,6 +237,10 @@ public final class ShardHost {
                 .toList();
     }
 
+    public List<Integer> listUnrepairableShards() {
+        return repairs.listUnrepairableShards();
+    }
+
     public ReplicationStatus createReplicationStatus() {
         var ownerlessLogs = new TreeMap<Integer, ReplicaLog>();
         for (Replica replica : storage.getReplicas()) {

@@ -3,6 +3,7 @@ package dev.lattice.log.storage;
 import dev.lattice.log.EntryApplier;
 import dev.lattice.log.LogEntry;
 import dev.lattice.log.NodeContext;
+import dev.lattice.protocol.Feature;
 import dev.lattice.runtime.storage.KeyValueStore;
 import dev.lattice.runtime.storage.WriteBatch;
 import java.util.BitSet;
@@ -86,7 +87,8 @@ final class BackgroundApplier {
             return;
         }
         int shard = replica.getShard();
-        boolean isDamageTolerated = replica.isDamageTolerated();
+        boolean isDamageTolerated = replica.isDamageTolerated()
+                && context.environment().getClusterLevel().isEnabled(Feature.IN_PLACE_REPAIRS);
         LogPrefix prefix = replica.getTail().getPrefix(entries.getLastIndex());
         storeWriter.submitTask(
                 store -> writeEntries(store, shard, entries, prefix, isDamageTolerated),

@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -40,13 +41,16 @@ final class RangeRepair {
     private final byte[] endKey;
     private final BooleanSupplier isActive;
     private final Runnable onSourceFailure;
-    private final Runnable onFinished;
+
+    /** Receives whether every partition that the source can read was stored. */
+    private final Consumer<Boolean> onFinished;
 
     // The event loop and the apply thread use the following fields in turns.
     private final NavigableMap<byte[], byte[]> bufferedValues = new TreeMap<>(Arrays::compareUnsigned);
     private final NavigableMap<byte[], List<LogEntry>> laterEntries = new TreeMap<>(Arrays::compareUnsigned);
     private byte[] bufferStartKey;
     private long snapshotId;
+    private boolean hasSkippedPartition;
 
     /** {@link #laterEntries} has, by partition, the entries after the snapshot through this position. */
     private LogPosition checkedPosition = LogPosition.START;
@@ -60,7 +64,7 @@ final class RangeRepair {
             KeyRange range,
             BooleanSupplier isActive,
             Runnable onSourceFailure,
-            Runnable onFinished) {
+            Consumer<Boolean> onFinished) {
         this.onSourceFailure = onSourceFailure;
         this.context = context;
         this.storage = storage;
@@ -94,7 +98,7 @@ final class RangeRepair {
                                 .mapToLong(value -> value.length)
                                 .sum()
                         > MAX_BUFFERED_BYTES) {
-            onFinished.run();
+            onFinished.accept(false);
             return;
         }
         if (snapshotId == 0) {
@@ -110,7 +114,7 @@ final class RangeRepair {
     private void storePage(TransferResponse.RangePage page, long deadlineNanos) {
         boolean isBehind = replica.getTail().getBase().index() < checkedPosition.index();
         if (!isActive.getAsBoolean() || (isBehind && context.clock().getNanos() > deadlineNanos)) {
-            onFinished.run();
+            onFinished.accept(false);
         } else if (isBehind) {
             context.scheduleRetry(() -> storePage(page, deadlineNanos));
         } else {
@@ -121,10 +125,10 @@ final class RangeRepair {
                                 if (isWritten && !page.chunk().last()) {
                                     requestPage(page.nextKey());
                                 } else {
-                                    onFinished.run();
+                                    onFinished.accept(isWritten && !hasSkippedPartition);
                                 }
                             },
-                            failure -> onFinished.run());
+                            failure -> onFinished.accept(false));
         }
     }
 
@@ -139,6 +143,7 @@ final class RangeRepair {
         var replay = new WriteBatch();
         for (var partition : laterEntries.subMap(bufferStartKey, completeEndKey).entrySet()) {
             if (!tryReplayEntries(partition.getKey(), partition.getValue(), replay)) {
+                hasSkippedPartition = true;
                 replaceRange(batch, startKey, partition.getKey());
                 startKey = PartitionReader.getPartitionEnd(applier, partition.getKey());
             }

@@ -8,9 +8,11 @@ import dev.lattice.log.storage.PartitionReader.KeyRange;
 import dev.lattice.log.storage.Replica;
 import dev.lattice.log.storage.StorageFailures;
 import dev.lattice.log.storage.StoreFormat;
+import dev.lattice.protocol.Feature;
 import dev.lattice.runtime.storage.KeyValueStore;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
@@ -42,7 +44,9 @@ public final class ReplicaRepairs {
     private final long[] delayStartNanos;
     private final int[] passCounts;
     private final int[] readablePassCounts;
+    private final BitSet unrepairableShards = new BitSet();
     private boolean isRunning;
+    private boolean isPassComplete;
     private boolean isClosed;
 
     public ReplicaRepairs(
@@ -70,6 +74,9 @@ public final class ReplicaRepairs {
         long maxOverdueNanos = 0;
         for (Replica replica : storage.getReplicas()) {
             int shard = replica.getShard();
+            if (!replica.isDamageTolerated()) {
+                unrepairableShards.clear(shard);
+            }
             if (!isDamaged(replica)) {
                 delayStartNanos[shard] = nowNanos;
                 passCounts[shard] = 0;
@@ -97,13 +104,23 @@ public final class ReplicaRepairs {
         passCounts[shard] = Math.min(passCounts[shard], 2);
     }
 
+    /** Returns the shards whose replicas count toward a quorum, and whose last pass has stored all that any peer can read. */
+    public List<Integer> listUnrepairableShards() {
+        return unrepairableShards.stream()
+                .filter(shard -> storage.getReplica(shard).isIntact())
+                .boxed()
+                .toList();
+    }
+
     public void close() {
         isClosed = true;
     }
 
-    private static boolean isDamaged(Replica replica) {
+    private boolean isDamaged(Replica replica) {
         return replica.isDamageTolerated()
-                || (replica.getState().needsCopy() && replica.getTail().getLastIndex() > 0);
+                || (replica.getState().needsCopy()
+                        && replica.getTail().getLastIndex() > 0
+                        && context.environment().getClusterLevel().isEnabled(Feature.IN_PLACE_REPAIRS));
     }
 
     private void startPass(Replica replica) {
@@ -141,6 +158,7 @@ public final class ReplicaRepairs {
                                         .toList();
                                 // With fewer than two peers, the shard has no quorum without this replica.
                                 readablePassCounts[shard] += sourceIds.size() > 1 ? 1 : 0;
+                                isPassComplete = true;
                                 repairRanges(replica, ranges, sourceIds, 0, isActive);
                             }
                         },
@@ -165,6 +183,12 @@ public final class ReplicaRepairs {
     private void repairRanges(
             Replica replica, List<KeyRange> ranges, List<String> sourceIds, int pairIndex, BooleanSupplier isActive) {
         if (pairIndex == ranges.size() * sourceIds.size() || !isActive.getAsBoolean()) {
+            boolean isUnrepairable = isPassComplete && isActive.getAsBoolean();
+            if (!isUnrepairable && unrepairableShards.get(replica.getShard())) {
+                // A peer may only be restarting, and this node is not ready until the next complete pass.
+                expediteRepair(replica.getShard());
+            }
+            unrepairableShards.set(replica.getShard(), isUnrepairable);
             finishPass(replica.getShard());
             return;
         }
@@ -177,7 +201,10 @@ public final class ReplicaRepairs {
                         ranges.get(pairIndex % ranges.size()),
                         isActive,
                         () -> readablePassCounts[replica.getShard()] = 0,
-                        () -> repairRanges(replica, ranges, sourceIds, pairIndex + 1, isActive))
+                        isComplete -> {
+                            isPassComplete &= isComplete;
+                            repairRanges(replica, ranges, sourceIds, pairIndex + 1, isActive);
+                        })
                 .start();
     }
 
