@@ -1,6 +1,7 @@
 import { openDB, type IDBPDatabase } from "idb";
 import { createRandomId } from "../util/random.js";
 import type { AbandonedRecord, EditStore, RecordLock, StoredEdits } from "./edit-store.js";
+import { RevisionChain } from "./revision-chain.js";
 import { listUnloadRecordNames, UnloadRecord } from "./unload-records.js";
 
 const OBJECT_STORE = "unsavedEdits";
@@ -93,15 +94,19 @@ export class IndexedDbStore implements EditStore {
     let isLockable = true;
     const settledLock = webLock.catch(() => void (isLockable = false));
     let isStored = false;
+    const revisions = new RevisionChain();
     return {
       write: async (edits) => {
         isStored &&= edits !== null;
+        if (edits === null) revisions.clear();
+        else revisions.addRevision(edits);
         await unloadRecord.supersedeEdits(() => webLock.then(() => this.#writeRecord(key, edits)));
+        if (edits !== null) revisions.confirmRevision(edits);
         isStored = edits !== null;
       },
       writeSync: (edits) => {
         // Without Web Locks, no page could recover and delete the record.
-        if (isLockable) unloadRecord.writeEdits({ ...edits, followsStoredRecord: isStored });
+        if (isLockable) unloadRecord.writeEdits({ ...revisions.addRevision(edits), followsStoredRecord: isStored });
       },
       release: () => void settledLock.then((release) => release?.()),
     };

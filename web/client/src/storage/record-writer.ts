@@ -8,12 +8,6 @@ import type { Rejection } from "../types.js";
 import type { EditStore, RecordLock, StoredEdits } from "./edit-store.js";
 import type { StoreMonitor } from "./store-monitor.js";
 
-/** Writing a larger record synchronously would delay each keystroke, so that waits until the page unloads. */
-const MAX_SYNC_RECORD_LENGTH = 250_000;
-/** The approximate JSON length of a component without its text, and of a byte. */
-const OP_LENGTH = 32;
-const BYTE_LENGTH = 4;
-
 export interface RecordSource {
   readonly id: string;
   readonly error: LatticeError | null;
@@ -37,6 +31,7 @@ export class RecordWriter {
   #lastWrite: Promise<boolean> = Promise.resolve(true);
   #isWriteQueued = false;
   #isFlushQueued = false;
+  #hasFlushFailed = false;
   #revision = 0;
   /** Whether the store lacks the state of the last request. */
   #isDirty = false;
@@ -77,17 +72,8 @@ export class RecordWriter {
     this.#isFlushQueued = true;
     queueMicrotask(() => {
       this.#isFlushQueued = false;
-      if (this.#estimateRecordLength() <= MAX_SYNC_RECORD_LENGTH) void this.#flushRecord();
+      void this.#flushRecord();
     });
-  }
-
-  #estimateRecordLength(): number {
-    let length = 0;
-    for (const { text } of this.#source.getRejections()) length += text.length;
-    for (const { edit, originals } of this.#state.pendingEdits) {
-      length += edit.insertedLength + OP_LENGTH * edit.ops.length + BYTE_LENGTH * originals.length;
-    }
-    return length;
   }
 
   /** Stores the current state within this task, because a page that unloads runs no other. */
@@ -98,8 +84,10 @@ export class RecordWriter {
     try {
       // Firefox may run no further microtask in a tab that closes.
       (this.#lock ?? (await this.#acquireLock())).writeSync?.(record);
+      this.#hasFlushFailed = false;
     } catch {
       // The requested write stores the same state if the page stays, and reports a failure of the store.
+      this.#hasFlushFailed = true;
     }
   }
 
@@ -120,6 +108,8 @@ export class RecordWriter {
       (this.#lock ?? (await this.#acquireLock())).write(record),
     );
     if (outcome !== null && write === this.#lastWrite) this.#isDirty = false;
+    // The changes since this write may fit in the quota that the whole record exceeded.
+    if (outcome !== null && this.#hasFlushFailed) void this.#flushRecord();
     return outcome !== null;
   }
 

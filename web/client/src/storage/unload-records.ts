@@ -1,9 +1,23 @@
 // Copies of the records that are being written. A page that unloads aborts its IndexedDB transactions, but localStorage is synchronous.
+import { strFromU8, strToU8 } from "fflate";
 import type { StoredEdits } from "./edit-store.js";
+import { expandRecord, type CompactRecord } from "./revision-chain.js";
 
-interface UnloadItem extends StoredEdits {
+type UnloadItem = CompactRecord & {
   /** Whether IndexedDB held an earlier revision when the item was written. */
   readonly followsStoredRecord?: boolean;
+};
+
+function formatItem(item: UnloadItem): string {
+  return JSON.stringify(item, (_key, value: unknown) =>
+    value instanceof Uint8Array ? { latin1: strFromU8(value, true) } : value,
+  );
+}
+
+function parseItem(json: string): UnloadItem {
+  const reviveBytes = (_key: string, value: { latin1?: string } | null) =>
+    value?.latin1 === undefined ? value : strToU8(value.latin1, true);
+  return JSON.parse(json, reviveBytes) as UnloadItem;
 }
 
 /** Returns undefined in a worker. */
@@ -20,6 +34,8 @@ export class UnloadRecord {
   readonly #name: string;
   /** The value that this object last read or wrote. Another tab's may become visible after that tab's lock is released. */
   #value: string | null = null;
+  /** What IndexedDB held when the record was claimed, which the patches of such a late value need. */
+  #storedEdits: StoredEdits | undefined;
 
   constructor(name: string) {
     this.#name = name;
@@ -27,25 +43,18 @@ export class UnloadRecord {
 
   /** Returns the later of the item and `storedEdits`. localStorage reaches the disk late, so a crash can leave an outdated item. */
   readLatestEdits(storedEdits: StoredEdits | undefined): StoredEdits | undefined {
+    this.#storedEdits = storedEdits;
     this.#value = getStorage()?.getItem(this.#name) ?? null;
     if (this.#value === null) return storedEdits;
-    const { followsStoredRecord, resumeToken, originals, heldOriginal, ...edits } = JSON.parse(
-      this.#value,
-    ) as UnloadItem;
-    if (storedEdits ? (edits.revision ?? 0) < (storedEdits.revision ?? 0) : followsStoredRecord) {
-      this.#removeItem();
-      return storedEdits;
-    }
-    return {
-      ...edits,
-      heldOriginal: heldOriginal && Uint8Array.from(heldOriginal),
-      resumeToken: Uint8Array.from(resumeToken),
-      originals: originals?.map((bytes) => Uint8Array.from(bytes)),
-    };
+    const { followsStoredRecord, ...record } = parseItem(this.#value);
+    const isOutdated = storedEdits ? (record.revision ?? 0) < (storedEdits.revision ?? 0) : followsStoredRecord;
+    const edits = isOutdated ? undefined : expandRecord(record, storedEdits);
+    if (edits === undefined) this.#removeItem();
+    return edits ?? storedEdits;
   }
 
   writeEdits(edits: UnloadItem): void {
-    const value = JSON.stringify(edits, (_key, item: unknown) => (item instanceof Uint8Array ? [...item] : item));
+    const value = formatItem(edits);
     getStorage()?.setItem(this.#name, value);
     this.#value = value;
   }
@@ -59,7 +68,8 @@ export class UnloadRecord {
     if (currentValue === value) this.#removeItem();
     else if (currentValue !== this.#value) {
       // The record's own tab wrote this item, and the recovery did not see it. The next one must take it.
-      this.writeEdits({ ...(JSON.parse(currentValue) as UnloadItem), followsStoredRecord: false });
+      const edits = expandRecord(parseItem(currentValue), this.#storedEdits);
+      if (edits !== undefined) this.writeEdits({ ...edits, followsStoredRecord: false });
     }
   }
 

@@ -25,6 +25,21 @@ async function openEmptyPage(scenario: Scenario, profile: BrowserContext): Promi
   return page;
 }
 
+/** Returns a page that blocks the edit store until it is closed. */
+async function blockIndexedDb(scenario: Scenario, profile: BrowserContext): Promise<Page> {
+  const busyPage = await openEmptyPage(scenario, profile);
+  // Like a slow disk, an endless transaction delays all later ones.
+  await busyPage.evaluate(async () => {
+    const request = indexedDB.open("lattice");
+    await new Promise((resolve) => (request.onsuccess = resolve));
+    const store = request.result.transaction("unsavedEdits", "readwrite").objectStore("unsavedEdits");
+    const requestCount = () => void (store.count().onsuccess = requestCount);
+    await new Promise((resolve) => (store.count().onsuccess = resolve));
+    requestCount();
+  });
+  return busyPage;
+}
+
 test("an edit is saved once after its page has closed the document and navigated in the same task", async ({
   scenario,
 }) => {
@@ -55,16 +70,7 @@ test("the last keys of an offline tab are saved if it closes while IndexedDB is 
   const network = new FaultyNetwork();
   const profile = await scenario.createProfile({ network });
   const { editor } = await scenario.start("\n", { profile });
-  const busyPage = await openEmptyPage(scenario, profile);
-  // Like a slow disk, an endless transaction delays all later ones.
-  await busyPage.evaluate(async () => {
-    const request = indexedDB.open("lattice");
-    await new Promise((resolve) => (request.onsuccess = resolve));
-    const store = request.result.transaction("unsavedEdits", "readwrite").objectStore("unsavedEdits");
-    const requestCount = () => void (store.count().onsuccess = requestCount);
-    await new Promise((resolve) => (store.count().onsuccess = resolve));
-    requestCount();
-  });
+  const busyPage = await blockIndexedDb(scenario, profile);
   network.dropMessages("toServer", "toPage");
   await editor.select(0);
   await editor.type("Indemnity");
@@ -80,3 +86,48 @@ test("the last keys of an offline tab are saved if it closes while IndexedDB is 
     .poll(() => reopened.page.evaluate(() => JSON.stringify(localStorage)), POLL_OPTIONS)
     .not.toContain(scenario.documentId);
 });
+
+// The larger record exceeds the quota of localStorage.
+test.for([300_000, 6_000_000])(
+  "the keys after %i unsaved characters are saved if their tab closes without an unload event",
+  async (pastedLength, { scenario }) => {
+    await scenario.createDocument("\n");
+    const [profile, script] = await Promise.all([scenario.createProfile(), bundleSdk()]);
+    const options = { id: scenario.documentId, urls: scenario.cluster.gatewayUrls, token: inject("tokens").alice };
+    const openDocument = async (page: Page) => {
+      await page.evaluate(script);
+      return page.evaluateHandle(({ id, urls, token }) => {
+        // A busy Firefox can lose what a closing tab writes in this event.
+        addEventListener("pagehide", (event) => event.stopImmediatePropagation());
+        return new (globalThis as unknown as { sdk: typeof Sdk }).sdk.LatticeClient({ urls, token }).openDocument(id);
+      }, options);
+    };
+    const page = await openEmptyPage(scenario, profile);
+    const documentHandle = await openDocument(page);
+    await documentHandle.evaluate(async (liveDocument, length) => {
+      liveDocument.disconnect();
+      const half = { ops: [{ insert: "x".repeat(length / 2) }] };
+      for (const delta of [half, half]) liveDocument.submit(liveDocument.prepareEdit(delta)).catch(() => undefined);
+      const request = indexedDB.open("lattice");
+      await new Promise((resolve) => (request.onsuccess = resolve));
+      for (let recordCount = 0; recordCount === 0;) {
+        const countRequest = request.result.transaction("unsavedEdits").objectStore("unsavedEdits").count();
+        await new Promise((resolve) => (countRequest.onsuccess = resolve));
+        recordCount = countRequest.result;
+      }
+    }, pastedLength);
+    const busyPage = await blockIndexedDb(scenario, profile);
+    for (const ops of [[{ retain: pastedLength }, { insert: "Z" }], [{ insert: "A" }]]) {
+      await documentHandle.evaluate(
+        (liveDocument, key) => void liveDocument.submit({ ops: key }).catch(() => undefined),
+        ops,
+      );
+    }
+    await page.close();
+    await busyPage.close();
+
+    await openDocument(await openEmptyPage(scenario, profile));
+    const readSummary = async () => (await scenario.readText()).replace(/x+/g, ({ length }) => `[${length}]`);
+    await expect.poll(readSummary, { timeout: 60_000, interval: 500 }).toBe(`A[${pastedLength}]Z\n`);
+  },
+);
