@@ -32,6 +32,8 @@ interface Attempt {
   readonly hasTimedOut?: boolean;
 }
 
+type AttemptSender = (signal: AbortSignal, slowUpload: SlowUpload | null) => Promise<Attempt>;
+
 /**
  * Sends an authenticated request and receives the whole response. An idempotent one is retried on the other gateways
  * until the client's timeout, which does not run while a body makes progress.
@@ -47,9 +49,11 @@ export async function sendRequest(
   const isIdempotent = idempotent ?? IDEMPOTENT_METHODS.includes(method.toUpperCase());
   const json = body === undefined ? undefined : new TextEncoder().encode(JSON.stringify(body));
   const uploadMillis = (json?.length ?? 0) / MIN_BYTES_PER_MILLISECOND;
-  const maxDeadlineMillis = deadlineMillis + MAX_TIMEOUT_EXTENSION_MILLIS;
+  let maxDeadlineMillis = deadlineMillis + MAX_TIMEOUT_EXTENSION_MILLIS;
   const idempotencyKey = /^(GET|HEAD)$/i.test(method) ? null : crypto.getRandomValues(new Uint32Array(4)).join("-");
   let isOutcomeUnknown = false;
+  // A slow upload can outlast both the timeout and its token, and gets one more attempt.
+  let hasRestartedTimeout = false;
   // Behind a load balancer a probe may reach another gateway, so the first timeout is taken for a frozen one.
   let expectsSlowUpload = !isIdempotent;
   for (let failureCount = 0; ; failureCount++) {
@@ -66,13 +70,15 @@ export async function sendRequest(
       deadlineMillis - performance.now(),
       isIdempotent ? ATTEMPT_TIMEOUT_MILLIS : Infinity,
     );
-    const { result, transferMillis, isFromApi, hasTimedOut } = await fetchResponse(
-      url,
-      { method, headers, body: json },
-      signal,
-      timeoutMillis,
-      expectsSlowUpload ? { probeUrl: `${gatewayUrl}/healthz`, maxMillis: uploadMillis } : null,
-    );
+    const sendAttempt: AttemptSender = (attemptSignal, slowUpload) =>
+      fetchResponse(url, { method, headers, body: json }, attemptSignal, timeoutMillis, slowUpload);
+    const slowUpload = expectsSlowUpload ? { probeUrl: `${gatewayUrl}/healthz`, maxMillis: uploadMillis } : null;
+    const startMillis = performance.now();
+    const { result, transferMillis, isFromApi, hasTimedOut } = await (isIdempotent && slowUpload
+      ? sendHedgedAttempt(sendAttempt, signal, slowUpload)
+      : sendAttempt(signal, slowUpload));
+    const wasUploadSlow =
+      slowUpload !== null && !hasTimedOut && performance.now() - startMillis - transferMillis > timeoutMillis;
     expectsSlowUpload ||= hasTimedOut === true;
     if (result instanceof Response && result.ok) {
       if (isFromApi || !path.startsWith("/v1/")) return result;
@@ -84,7 +90,13 @@ export async function sendRequest(
 
     deadlineMillis = Math.min(deadlineMillis + transferMillis, maxDeadlineMillis);
     const error = result instanceof Response ? await readProblem(url, result) : result;
-    const isRetryable = !(result instanceof Response) || RETRYABLE_STATUSES.includes(result.status);
+    const renewsToken = error.code === "token_expired" && settings.canRefreshToken && !hasRestartedTimeout;
+    if (renewsToken || (wasUploadSlow && !hasRestartedTimeout)) {
+      hasRestartedTimeout = true;
+      deadlineMillis = performance.now() + settings.timeoutMillis;
+      maxDeadlineMillis = Math.max(maxDeadlineMillis, deadlineMillis);
+    }
+    const isRetryable = renewsToken || !(result instanceof Response) || RETRYABLE_STATUSES.includes(result.status);
     const retryAfterSeconds = result instanceof Response ? Number(result.headers.get("retry-after")) || 0 : 0;
     const delayMillis = retryAfterSeconds * 1000 + getBackoffMillis(failureCount);
     if (!isIdempotent || !isRetryable || performance.now() + delayMillis >= deadlineMillis) {
@@ -96,6 +108,31 @@ export async function sendRequest(
     isOutcomeUnknown ||= idempotencyKey !== null && !(result instanceof Response && result.status < 500);
     await waitForDelay(delayMillis, signal);
   }
+}
+
+/**
+ * Behind a load balancer, an upload to a frozen gateway looks like a slow one. So the request is repeated beside it, at
+ * doubling intervals, and a definite answer to such a hedged request ends the attempt.
+ */
+async function sendHedgedAttempt(
+  sendAttempt: AttemptSender,
+  callSignal: AbortSignal,
+  slowUpload: SlowUpload,
+): Promise<Attempt> {
+  const completion = new AbortController();
+  const signal = AbortSignal.any([callSignal, completion.signal]);
+  const sendHedgedRequests = async () => {
+    for (let delayMillis = ATTEMPT_TIMEOUT_MILLIS + PROBE_INTERVAL_MILLIS; ; delayMillis *= 2) {
+      await waitForDelay(delayMillis, signal);
+      const attempt = await sendAttempt(signal, null);
+      const { result } = attempt;
+      if (result instanceof Response && result.status < 500 && !ATTEMPT_SPECIFIC_STATUSES.includes(result.status))
+        return attempt;
+    }
+  };
+  // The hedged requests take a part of the link's bandwidth.
+  const upload = sendAttempt(signal, { ...slowUpload, maxMillis: 2 * slowUpload.maxMillis });
+  return Promise.race([upload, sendHedgedRequests()]).finally(() => completion.abort());
 }
 
 async function createHeaders(settings: Settings, timeoutMillis: number, signal: AbortSignal): Promise<Headers> {

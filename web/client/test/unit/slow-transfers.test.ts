@@ -52,7 +52,7 @@ it("leaves two silent gateways in time for a third, whatever the size of the bod
   expect(await readOutcome(request, 30_000)).toMatchObject({ status: 201 });
 });
 
-it.fails("retries a large write that a load balancer has sent to a frozen gateway twice", async () => {
+it("retries a large write that a load balancer has sent to a frozen gateway twice", async () => {
   let attemptCount = 0;
   vi.stubGlobal("fetch", async (url: string, { signal }: RequestInit) => {
     await waitForDelay(!url.endsWith("/healthz") && ++attemptCount < 3 ? 1_000_000 : 10, signal);
@@ -64,6 +64,43 @@ it.fails("retries a large write that a load balancer has sent to a frozen gatewa
   });
   expect(await readOutcome(request, 30_000)).toMatchObject({ status: 201 });
 });
+
+it("a refused hedged request does not end a slow upload, and none outlives the call", async () => {
+  const signals: AbortSignal[] = [];
+  vi.stubGlobal("fetch", async (url: string, { signal }: RequestInit) => {
+    if (url.endsWith("/healthz")) return new Response();
+    if (signals.push(signal!) === 3) return Response.json({ code: "rate_limited" }, { status: 429 });
+    await waitForDelay(50_000, signal);
+    return Response.json({}, { status: 201 });
+  });
+  const request = new LatticeClient(OPTIONS).request("/v1/documents/deal", {
+    method: "PUT",
+    body: "a".repeat(200_000),
+  });
+  expect(await readOutcome(request, 500_000)).toMatchObject({ status: 201 });
+  expect(signals.slice(3).map(({ aborted }) => aborted)).toEqual([true]);
+});
+
+it.for([
+  { code: "token_expired", status: 401, refusalCount: 1, expected: { status: 201 } },
+  { code: "unavailable", status: 503, refusalCount: 1, expected: { status: 201 } },
+  { code: "token_expired", status: 401, refusalCount: Infinity, expected: { code: "unavailable" } },
+])(
+  "repeats a slow upload once, with $refusalCount answers of $code",
+  async ({ code, status, refusalCount, expected }) => {
+    const receivedTokens = new Set<string | null>();
+    vi.stubGlobal("fetch", async (url: string, { signal, headers }: RequestInit) => {
+      if (url.endsWith("/healthz")) return new Response();
+      await waitForDelay(200_000, signal);
+      receivedTokens.add(new Headers(headers).get("authorization"));
+      return Response.json({ code }, { status: receivedTokens.size <= refusalCount ? status : 201 });
+    });
+    const client = new LatticeClient({ ...OPTIONS, token: () => Promise.resolve(`token-${Date.now()}`) });
+    const request = client.request("/v1/documents/deal", { method: "PUT", body: "a".repeat(800_000) });
+    expect(await readOutcome(request, 420_000)).toMatchObject(expected);
+    expect(receivedTokens.size).toBe(2);
+  },
+);
 
 it("ends a call after two long downloads have failed", async () => {
   vi.stubGlobal("fetch", () => {
