@@ -92,6 +92,7 @@ const DECODERS = {
     offset: reader.readVarint(),
     part: reader.readBytes(),
   }),
+  33: (reader: ByteReader) => ({ type: "resumeToken" as const, resumeToken: new Uint8Array(reader.readBytes()) }),
   40: (reader: ByteReader) => ({ type: "conflictsChanged" as const, users: readStrings(reader) }),
   41: (reader: ByteReader) => ({
     type: "marks" as const,

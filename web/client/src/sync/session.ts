@@ -137,6 +137,9 @@ export class Session implements StreamListener {
         this.#rejection ??= message;
         this.sender.stop();
         break;
+      case "resumeToken":
+        this.#state.resumeToken = message.resumeToken;
+        break;
       case "tokenAccepted":
         if ((message.role === "viewer") !== this.#isViewer) {
           this.#isViewer = message.role === "viewer";

@@ -1,5 +1,7 @@
-import { expect, it } from "vitest";
+import { expect, it, onTestFinished, vi } from "vitest";
+import { ByteWriter } from "../../src/protocol/byte-writer.js";
 import { advanceTime, createToken, FakeCluster, insertAt, useFakeTimers } from "../support/fake-cluster.js";
+import { FakeConnection } from "../support/fake-gateway.js";
 
 useFakeTimers();
 
@@ -88,4 +90,15 @@ it("saves a key once if the role returns before the connection of the new client
   await advanceTime(10_000);
 
   expect([document.status, cluster.log.getText()]).toEqual(["saved", "B\n"]);
+});
+
+it("resumes with a resume token that the gateway has renewed", async () => {
+  const cluster = new FakeCluster("\n");
+  const connection = cluster.getConnection(await cluster.openDocument());
+  const sendSpy = vi.spyOn(FakeConnection.prototype, "send");
+  onTestFinished(() => sendSpy.mockRestore());
+  connection.sendMessage(33, new ByteWriter().writeString("1-renewed"));
+  connection.disconnect();
+  await advanceTime(1000);
+  expect(new TextDecoder().decode(sendSpy.mock.calls[0]![0])).toContain("1-renewed");
 });

@@ -28,9 +28,11 @@ class SecretRotationTest {
             try (var client = new LatticeClient(settings, () -> cluster.createEditorToken("alice"))) {
                 SharedDocument document = client.openDocument("deal").get();
 
+                cluster.getCluster().killNode("gateway-2");
                 editAcrossNewSecret(cluster, document, "a");
                 assertThat(cluster.readText("deal")).isEqualTo("Xafee\n");
 
+                cluster.getCluster().killNode("gateway-2");
                 cluster.runAdmin("rotate-resume-key").assertSuccess("The resume key is replaced.");
                 assertThatThrownBy(() -> editAcrossNewSecret(cluster, document, "b"))
                         .hasMessageContaining("requires its resume token");
@@ -39,7 +41,6 @@ class SecretRotationTest {
     }
 
     private void editAcrossNewSecret(TestCluster cluster, SharedDocument document, String text) throws Exception {
-        cluster.getCluster().killNode("gateway-2");
         CompletableFuture<Long> saved = document.edit(content -> Delta.insertAt(0, text));
         cluster.submitEdit("deal", "other-" + text, 1, 1, "[{\"insert\":\"X\"}]");
         Files.writeString(dataDirectory.resolve("jwt-secret"), text.repeat(64));

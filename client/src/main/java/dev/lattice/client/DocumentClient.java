@@ -296,6 +296,8 @@ public final class DocumentClient {
                 && rejection.clientId().equals(clientId)) {
             rejected = rejection;
             sender.stop();
+        } else if (message instanceof ServerMessage.ResumeToken renewal) {
+            resumeToken = renewal.resumeToken();
         } else if (message instanceof ServerMessage.TokenAccepted accepted
                 && !accepted.role().equals(role)) {
             role = accepted.role();

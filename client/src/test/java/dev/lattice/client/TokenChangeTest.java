@@ -29,6 +29,16 @@ class TokenChangeTest {
     }
 
     @Test
+    void resumesWithRenewedResumeToken() {
+        FakeSocket socket = fixture.openDocument("\n");
+
+        socket.deliverMessages(new ServerMessage.ResumeToken(new byte[] {7, 8}));
+        socket.listener.onClose("Connection reset");
+
+        assertThat(fixture.waitForOpenMessage().getOpenMessage().resumeToken()).containsExactly(7, 8);
+    }
+
+    @Test
     void viewerHandsBackSentEditsOnlyAfterTheOwnerRejectsThem() {
         FakeSocket first = fixture.openDocument("\n");
         fixture.submit(Delta.insertAt(0, "A"));

@@ -85,7 +85,11 @@ public final class GatewayCore {
                 hub.closeRevokedSessions();
             }
         });
-        router.setResumeKeyListener(resumeTokens::setClusterKey);
+        router.setResumeKeyListener(key -> {
+            if (resumeTokens.setClusterKey(key)) {
+                hub.renewResumeTokens();
+            }
+        });
         // A cell's gateways can appear after its clients have opened, as in a conversion to cells.
         health.setArrivalListener(hub::sendMissingRoutes);
         router.start();

@@ -40,6 +40,39 @@ class OpenAndResumeTest {
     }
 
     @Test
+    void openConnectionGetsResumeTokenForEachClusterKey() {
+        FakeConnection connection = fixture.openEditor("alice");
+        long generation =
+                connection.received.getLast(ServerMessage.Opened.class).generation();
+        fixture.first.commitInsert(DOCUMENT, "x");
+        for (int version : List.of(1, 1, 2)) {
+            fixture.first.broadcastMessage(new OwnerMessage.ResumeKey(version, createSecret(version)));
+            fixture.runMillis(50);
+        }
+
+        List<ServerMessage.ResumeToken> renewals = connection.received.getAll(ServerMessage.ResumeToken.class);
+        assertThat(renewals).hasSize(2);
+        GatewayFixture restarted = restartWithKeys(9, 2);
+        FakeConnection resumed = restarted.startOpen(
+                restarted.createEditorToken("alice"),
+                generation,
+                1,
+                renewals.get(1).resumeToken(),
+                false);
+        restarted.runMillis(50);
+        assertThat(resumed.received.getSeq()).isEqualTo(2);
+    }
+
+    @Test
+    void resumesWithTokenOfEarlierSecretThatIsNowTheClusterKey() {
+        var previous = new GatewayFixture(1, UserLimits.DEFAULT, new GatewayIdentity("gateway"), 3, createSecret(1));
+
+        FakeConnection resumed = resumeFromFirstVersion(restartWithKeys(2, 1), previous.openEditor("alice"));
+
+        assertThat(resumed.received.getSeq()).isEqualTo(2);
+    }
+
+    @Test
     void resumeIsRetriedUntilTheGatewayHasTheClustersKey() {
         FakeConnection previous = restartWithKeys(1, 2).openEditor("alice");
 

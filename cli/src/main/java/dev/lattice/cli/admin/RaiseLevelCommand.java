@@ -1,12 +1,18 @@
 package dev.lattice.cli.admin;
 
+import dev.lattice.cli.security.CredentialsCommand;
+import dev.lattice.cli.security.SecretFiles;
 import dev.lattice.coordination.zookeeper.ClusterAdmin;
 import dev.lattice.coordination.zookeeper.Ensemble;
 import dev.lattice.coordination.zookeeper.EnsembleAdmin;
 import dev.lattice.protocol.FeatureLevel;
+import dev.lattice.protocol.cluster.ResumeKeyRecord;
+import dev.lattice.runtime.netty.ClusterCredentials;
 import java.io.IOException;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
@@ -30,6 +36,7 @@ final class RaiseLevelCommand implements Callable<Integer> {
                     "LEVEL=%d must be from %d to %d".formatted(level, FeatureLevel.INITIAL, FeatureLevel.HIGHEST));
         }
         Ensemble ensemble = cluster.loadEnsemble();
+        ResumeKeyRecord resumeKey = createFirstResumeKey(ensemble.credentials());
         try (var admin = new ClusterAdmin(ensemble);
                 var ensembleAdmin = new EnsembleAdmin(ensemble)) {
             int currentLevel = admin.readConfig().featureLevel();
@@ -42,10 +49,22 @@ final class RaiseLevelCommand implements Callable<Integer> {
                         ensemble.members(), ensembleAdmin.fetchReports(), admin.observeCluster()));
                 admin.raiseFeatureLevel(level);
             }
-            admin.createResumeKey();
+            admin.createResumeKey(resumeKey);
         }
         System.out.println("The feature level is " + level + ".");
         return 0;
+    }
+
+    /**
+     * Returns the secret of {@code credentials}, so that the resume tokens of earlier levels outlive them. Without
+     * credentials those tokens are signed with the JWT secret, which must not leave the gateways.
+     */
+    static ResumeKeyRecord createFirstResumeKey(@Nullable ClusterCredentials credentials) {
+        if (credentials == null) {
+            return ResumeKeyRecord.generateKey();
+        }
+        byte[] secret = SecretFiles.readSecret(credentials.directory().resolve(CredentialsCommand.RESUME_SECRET_FILE));
+        return new ResumeKeyRecord(HexFormat.of().formatHex(secret));
     }
 
     private void requireSupport(ClusterReleases releases) {

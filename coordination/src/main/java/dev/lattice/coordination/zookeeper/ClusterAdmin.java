@@ -56,15 +56,14 @@ public final class ClusterAdmin implements AutoCloseable {
             case ALREADY_EXISTS -> false;
             case FAILED -> throw new AdminException("Cannot create the cluster: " + result.detail());
         };
-        createResumeKey();
+        createResumeKey(ResumeKeyRecord.generateKey());
         return isCreated;
     }
 
     /** Creates the cluster's resume key, unless it has one or its feature level is too low. */
-    public void createResumeKey() {
+    public void createResumeKey(ResumeKeyRecord record) {
         if (Feature.RESUME_KEY.isEnabledAt(readConfig().featureLevel())) {
             var deadline = new Deadline(REQUEST_TIMEOUT);
-            ResumeKeyRecord record = ResumeKeyRecord.generateKey();
             while (blockingStore.compareAndSet(
                             MetadataTable.RESUME_KEYS, ResumeKeyRecord.KEY, MetadataStore.ABSENT, record)
                     == Outcome.UNKNOWN) {

@@ -33,12 +33,14 @@ public final class ResumeTokens {
         macs = List.of(createMac(secret));
     }
 
-    /** Ignores a {@code key} that is older than the one from another sequencer. */
-    public void setClusterKey(OwnerMessage.ResumeKey key) {
-        if (key.version() > clusterKeyVersion) {
-            clusterKeyVersion = key.version();
-            macs = List.of(macs.get(0), createMac(key.secret()));
+    /** Ignores a {@code key} that is older than the one from another sequencer. Returns whether the key has changed. */
+    public boolean setClusterKey(OwnerMessage.ResumeKey key) {
+        if (key.version() <= clusterKeyVersion) {
+            return false;
         }
+        clusterKeyVersion = key.version();
+        macs = List.of(macs.get(0), createMac(key.secret()));
+        return true;
     }
 
     /** Returns whether {@code token} has a signature of the cluster's key, which this gateway has yet to receive. */
@@ -67,14 +69,19 @@ public final class ResumeTokens {
             return false;
         }
         byte[] expected = issueToken(user, documentId, generation, readSeq(token));
-        for (int start = Long.BYTES; start < Math.min(token.length, expected.length); start += SIGNATURE_BYTES) {
-            int end = start + SIGNATURE_BYTES;
-            if (MessageDigest.isEqual(
-                    Arrays.copyOfRange(token, start, end), Arrays.copyOfRange(expected, start, end))) {
-                return true;
+        // The first key of an upgraded cluster is its gateways' secret, so either key may have made either signature.
+        for (int offset = Long.BYTES; offset < token.length; offset += SIGNATURE_BYTES) {
+            for (int expectedOffset = Long.BYTES; expectedOffset < expected.length; expectedOffset += SIGNATURE_BYTES) {
+                if (MessageDigest.isEqual(readSignature(token, offset), readSignature(expected, expectedOffset))) {
+                    return true;
+                }
             }
         }
         return false;
+    }
+
+    private static byte[] readSignature(byte[] token, int offset) {
+        return Arrays.copyOfRange(token, offset, offset + SIGNATURE_BYTES);
     }
 
     /** Returns the earliest version that the holder of {@code grant} and {@code token} may read. */

@@ -1,6 +1,7 @@
 package dev.lattice.gateway.stream;
 
 import dev.lattice.gateway.auth.Grant;
+import dev.lattice.gateway.auth.ResumeTokens;
 import dev.lattice.gateway.auth.Role;
 import dev.lattice.gateway.auth.UserQuotas;
 import dev.lattice.gateway.common.RefusalException;
@@ -24,6 +25,7 @@ import dev.lattice.protocol.link.DocumentActivity;
 import dev.lattice.protocol.link.OwnerMessage;
 import dev.lattice.runtime.budget.Job;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
@@ -314,6 +316,20 @@ final class ClientSession extends TimerWheel.Task implements ConnectionListener,
     /** Sends a new route after the document has moved, so the client's earlier choice no longer counts. */
     void sendChangedRoute() {
         sendRoute(0);
+    }
+
+    /** Sends a new resume token if the keys have changed. The client holds no token for a snapshot until that is complete. */
+    void renewResumeToken() {
+        if (state != State.OPEN || Objects.requireNonNull(reader).isSendingSnapshot()) {
+            return;
+        }
+        long generation = Objects.requireNonNull(stream).getGeneration();
+        byte[] token =
+                context.resumeTokens().issueToken(getUser(), documentId, generation, ResumeTokens.readSeq(resumeToken));
+        if (!Arrays.equals(token, resumeToken)) {
+            resumeToken = token;
+            sendControl(new ServerMessage.ResumeToken(token).toBytes());
+        }
     }
 
     boolean lacksRoute() {

@@ -76,6 +76,11 @@ public final class StreamHub {
         sessions.stream().filter(ClientSession::lacksRoute).forEach(this::requestRoute);
     }
 
+    /** Gives every client a resume token with the current keys, because a connection can outlive several rotations. */
+    public void renewResumeTokens() {
+        sessions.forEach(session -> moves.add(session::renewResumeToken));
+    }
+
     /** Returns the clients and the slow edits of a document, for an operator. */
     public DocumentActivity inspectDocument(String gatewayId, String documentId, long maxAgeMillis) {
         DocumentStream stream = streams.get(documentId);

@@ -187,6 +187,7 @@ final class StreamReader {
             if (snapshotOffset == part.totalBytes()) {
                 releaseSnapshot();
                 context.loop().execute(session::sendFirstRoute);
+                context.loop().execute(session::renewResumeToken);
             }
             return part.toBytes();
         }

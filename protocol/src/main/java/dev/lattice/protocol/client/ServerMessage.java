@@ -57,6 +57,7 @@ public sealed interface ServerMessage extends TypedMessage {
                         fields.hasRemaining() && fields.readBoolean(),
                         fields.hasRemaining() && fields.readBoolean());
             case TokenAccepted.TYPE -> new TokenAccepted(fields.readString(), fields.readVarint());
+            case ResumeToken.TYPE -> new ResumeToken(fields.readBytes());
             case Frozen.TYPE -> new Frozen(fields.readVarint());
             case Queued.TYPE -> new Queued();
             case Pong.TYPE -> new Pong(fields.readVarint());
@@ -320,6 +321,21 @@ public sealed interface ServerMessage extends TypedMessage {
         @Override
         public void writeFields(ByteWriter writer) {
             writer.writeString(role).writeVarint(expiresInMillis);
+        }
+    }
+
+    /** Replaces the resume token of OPENED after the cluster's key has changed. It never precedes the end of the snapshot. */
+    record ResumeToken(byte[] resumeToken) implements ServerMessage {
+        public static final int TYPE = 33;
+
+        @Override
+        public int getType() {
+            return TYPE;
+        }
+
+        @Override
+        public void writeFields(ByteWriter writer) {
+            writer.writeBytes(resumeToken);
         }
     }
 

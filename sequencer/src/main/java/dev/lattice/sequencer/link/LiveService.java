@@ -43,9 +43,11 @@ public final class LiveService {
     }
 
     public void setResumeKey(Versioned<ResumeKeyRecord> stored) {
-        resumeKey = new OwnerMessage.ResumeKey(
+        var key = new OwnerMessage.ResumeKey(
                 stored.version(), HexFormat.of().parseHex(stored.value().hexSecret()));
-        broadcastMessage(resumeKey);
+        resumeKey = key;
+        // A session that awaits its HELLO has received the previous key.
+        List.copyOf(sessions).forEach(session -> session.sendMessage(key));
     }
 
     void addSession(LiveSession session) {
