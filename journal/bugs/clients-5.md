@@ -7,7 +7,7 @@ A model tester found it in release 0.3.0. No option changed that.
 **Fix.** After one timeout, an attempt counts answers from its gateway's `/healthz` as progress, for as long as its body needs at 3 kB/s.
 
 **Failed attempt.** Giving every later attempt that time without a probe. Another model tester showed that a write of 357 kB then waited 132 s at a silent gateway, and never tried a healthy one.
-Behind a load balancer that can still happen if two attempts in a row reach a frozen gateway, because another one answers the probes. That is open, with a test that is expected to fail: through `fetch`, such a write and a slow one look the same.
+Behind a load balancer, that needed [another fix](upload-waits-at-frozen-gateway.md).
 
 **Test.** `web/client/test/unit/slow-transfers.test.ts`.
 

@@ -22,4 +22,4 @@ A claim now leaves a record whose lock is requested, and a write removes only th
 
 **Test.** `web/editor/test/cluster/unloading.test.ts`, in both browsers, which closes the tab without `beforeunload`, and the SDK's `indexed-db-store.test.ts`. An endless transaction in another tab makes the loss of the last keys deterministic.
 
-**Cost.** One synchronous write for each keystroke. At 900,000 pending characters a key took 34 ms instead of 13 on a loaded machine, so a record of over 250,000 is written only at `close()`, `beforeunload` and `pagehide`, and one beyond the quota depends on IndexedDB.
+**Cost.** One synchronous write for each keystroke. At 900,000 pending characters a key took 34 ms instead of 13 on a loaded machine, so a record of over 250,000 is [written as patches](large-record-loses-last-keys.md).

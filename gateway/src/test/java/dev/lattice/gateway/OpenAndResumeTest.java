@@ -21,6 +21,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class OpenAndResumeTest {
     private final GatewayFixture fixture = new GatewayFixture();
@@ -70,6 +71,18 @@ class OpenAndResumeTest {
         FakeConnection resumed = resumeFromFirstVersion(restartWithKeys(2, 1), previous.openEditor("alice"));
 
         assertThat(resumed.received.getSeq()).isEqualTo(2);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "No remaining key verifies the token: history_forbidden",
+            withExceptions = AssertionError.class)
+    void resumesWithTokenOfReplacedJwtSecretFromBelowLevel4() {
+        var previous = new GatewayFixture(1, UserLimits.DEFAULT, new GatewayIdentity("gateway"), 3, createSecret(1));
+
+        FakeConnection resumed = resumeFromFirstVersion(restartWithKeys(2, 3), previous.openEditor("alice"));
+
+        assertThat(resumed.received.getAll(ServerMessage.Failure.class)).isEmpty();
     }
 
     @Test
