@@ -4,6 +4,10 @@
 
 **Cause.** A gateway stores nothing, and is not told its cluster's ID. `ShardRouter` does not count seeds that do not answer.
 
-**Test.** `ClusterIdentityTest.doesNotServeClusterOfOneSeedOnceTheOtherSeedsAnswer`, which is expected to fail.
+**Fix.** A gateway needs a majority of all its seeds. One that does not answer counts for a cluster that advertises its address.
 
-**Open.** Until another seed answers, the gateway sees exactly what it sees when most of its own seeds are down or removed, and then it must start. Stopping once it is outvoted would only shorten the error. A complete fix needs the cluster's ID in the gateway's configuration. Neither was built.
+**Regression.** Two reproduction scripts then failed in their setup: their gateway lists three running and three planned sequencers, as an operator's does before a migration, and never started. Half of the seeds now suffices if at least two answer, all for one cluster, and the others have failed.
+
+**Tests.** `ClusterIdentityTest`: `doesNotServeClusterOfOneSeedOnceTheOtherSeedsAnswer` and `startsWithHalfOfItsSeedsUnlessOnlyOneAnswers`.
+
+**Cost.** A gateway of whose seeds most are unknown to the cluster waits, and logs why.

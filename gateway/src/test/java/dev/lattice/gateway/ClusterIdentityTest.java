@@ -110,6 +110,35 @@ class ClusterIdentityTest {
     }
 
     @Test
+    void startsWithHalfOfItsSeedsUnlessOnlyOneAnswers() {
+        ShardRouter router = startRouter("s1", "s2", "planned-1", "planned-2");
+        var process = new SimulatedProcess(fixture.simulation, "other");
+        var otherRouter = new ShardRouter(
+                process,
+                fixture.network.attachProcess(process),
+                new GatewayIdentity("other"),
+                List.of("s1", "planned-1"));
+        otherRouter.start();
+        fixture.runMillis(10_000);
+
+        assertThat(router.isReady()).isTrue();
+        assertThat(otherRouter.isReady()).isFalse();
+    }
+
+    @Test
+    void servesNoClusterIfHalfOfItsSeedsAnswerFirstForAnother() {
+        startSequencer("foreign-1", 2);
+        startSequencer("foreign-2", 2);
+        fixture.firstProcess.pause();
+        ShardRouter router = startRouter("foreign-1", "foreign-2", "s1", "down");
+        fixture.runMillis(500);
+        fixture.firstProcess.resume();
+        fixture.runMillis(30_000);
+
+        assertThat(router.isReady()).isFalse();
+    }
+
+    @Test
     void startsAlthoughMostSeedsAreSilentOrDown() {
         var silentProcess = new SimulatedProcess(fixture.simulation, "silent");
         new FakeSequencer(

@@ -235,9 +235,18 @@ public final class ShardRouter {
         }
         List<Long> clusterIds = clusterIdsBySeed.values().stream()
                 .distinct()
-                .filter(clusterId -> 2 * countSeeds(clusterId) > linksByAddress.size())
+                .filter(clusterId -> 2 * countSeeds(clusterId) + (areSeedsUnanimous() ? 1 : 0) > linksByAddress.size())
                 .toList();
         return clusterIds.size() == 1 ? clusterIds.get(0) : ClusterIdentity.UNKNOWN_ID;
+    }
+
+    /** Returns whether several seeds have answered for one cluster, and all others have failed. Half of all seeds then suffices. */
+    private boolean areSeedsUnanimous() {
+        return clusterIdsBySeed.size() > 1
+                && Set.copyOf(clusterIdsBySeed.values()).size() == 1
+                && linksByAddress.values().stream()
+                        .allMatch(
+                                seed -> clusterIdsBySeed.containsKey(seed.getAddress()) || seed.getFailureCount() > 0);
     }
 
     private long countSeeds(long clusterId) {
