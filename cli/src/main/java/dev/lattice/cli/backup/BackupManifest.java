@@ -1,5 +1,6 @@
 package dev.lattice.cli.backup;
 
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -41,6 +42,7 @@ record BackupManifest(
             new ObjectMapper().addMixIn(StoredRevocation.class, RevocationFormat.class);
 
     /** Release 0.3.0 refuses a manifest with an unknown property. */
+    @JsonIgnoreProperties("requestIds")
     interface RevocationFormat {
         @JsonInclude(JsonInclude.Include.NON_EMPTY)
         String requester();

@@ -2,8 +2,10 @@ package dev.lattice.cli.backup;
 
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.concurrent.ConcurrentSkipListMap;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 
@@ -17,7 +19,7 @@ public final class VerifyCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException, InterruptedException {
-        List<ShardVerifier.Result> results;
+        var resultsByShard = new ConcurrentSkipListMap<Integer, ShardVerifier.Result>();
         List<String> problems = new ArrayList<>();
         try (var cluster = new ClusterAccess(options)) {
             int shardCount = cluster.readConfig().shardCount();
@@ -25,11 +27,17 @@ public final class VerifyCommand implements Callable<Integer> {
                 problems.add("The cluster's restore is incomplete, so documents may be missing. Repeat it.");
             }
             List<Long> commitIndexes = cluster.readCommitIndexes(shardCount);
-            results = cluster.processShards(
-                    "Verifying",
-                    shardCount,
-                    cluster.retryTask(shard -> ShardVerifier.verifyShard(cluster, shard, commitIndexes.get(shard))));
+            try {
+                cluster.processShards("Verifying", shardCount, shard -> {
+                    resultsByShard.put(shard, ShardVerifier.verifyShard(cluster, shard, commitIndexes.get(shard)));
+                    return shard;
+                });
+            } catch (ClusterAccess.RetryTimeoutException failure) {
+                problems.add("%d of %d shards were not verified. %s"
+                        .formatted(shardCount - resultsByShard.size(), shardCount, failure.getMessage()));
+            }
         }
+        Collection<ShardVerifier.Result> results = resultsByShard.values();
         results.forEach(result -> problems.addAll(result.problems()));
         problems.forEach(System.out::println);
         System.out.printf(

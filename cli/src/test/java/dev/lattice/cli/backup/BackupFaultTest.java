@@ -66,6 +66,19 @@ class BackupFaultTest {
     }
 
     @Test
+    void verificationCompletesItsReportWithoutASequencer() throws Exception {
+        try (var cluster = new TestCluster(directory.resolve("source"), 1, 1)) {
+            cluster.getCluster().stopNode("sequencer-2");
+            cluster.createDocument("contract", "{\"text\":\"a\"}");
+
+            CommandResult result = cluster.runAdmin("verify", "--retry-timeout=10s");
+
+            result.assertFailure("FAILED: 0 documents, 1 problems");
+            assertThat(result.output()).contains("1 of 1 shards were not verified", "sequencer-2");
+        }
+    }
+
+    @Test
     void backupOmitsOnlyDocumentsThatNoneCanRead() throws Exception {
         List<String> texts =
                 IntStream.range(0, 8).mapToObj(BackupFaultTest::createText).toList();

@@ -3,6 +3,7 @@ package dev.lattice.cli.backup;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.lattice.protocol.FeatureLevel;
 import dev.lattice.protocol.cluster.Revocation;
 import dev.lattice.protocol.cluster.StoredRevocation;
@@ -24,6 +25,21 @@ class BackupManifestTest {
 
     @TempDir
     Path directory;
+
+    @Test
+    void revocationHasOnlyThePropertiesThatEarlierReleasesRead() throws IOException {
+        var revocation = MANIFEST.revocations().get(0).addRequestIds(List.of(7L));
+        new BackupManifest(2, "backup", 1, MANIFEST.startedAt(), List.of(revocation), List.of())
+                .writeManifest(directory);
+
+        assertThat(new ObjectMapper()
+                        .readTree(directory.resolve("manifest.json").toFile())
+                        .at("/revocations/0")
+                        .fieldNames())
+                .toIterable()
+                .containsExactlyInAnyOrder("user", "documentId", "issuedBeforeMillis");
+        assertThat(BackupManifest.readManifest(directory).revocations()).isEqualTo(MANIFEST.revocations());
+    }
 
     @Test
     void secondBackupCannotUseDirectoryBeforeOrAfterFirstHasWritten() throws IOException {
