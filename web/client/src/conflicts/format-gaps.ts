@@ -1,26 +1,52 @@
-import type { Edit } from "../delta/edit.js";
+import { Edit, getOpLength } from "../delta/edit.js";
+import { getHunks, type Range } from "../delta/hunks.js";
+import { isLineAttribute } from "../delta/schema.js";
 import type { PendingEdit } from "../sync/sync-state.js";
+import { findPartitionIndex } from "../util/binary-search.js";
 
-function changesMeaning({ ops }: Edit): boolean {
-  return ops.some(
-    ({ retain, attributes }) => retain && attributes && ("strike" in attributes || "script" in attributes),
+function hasFormat({ ops, baseLength, deletedLength }: Edit): boolean {
+  return baseLength > deletedLength && ops.some(({ retain, attributes }) => retain && attributes);
+}
+
+function findFormattedRanges(edit: Edit): (Range & { isInline: boolean })[] {
+  const ranges = [];
+  let index = edit.index;
+  for (const op of edit.ops) {
+    const start = index;
+    if (op.insert === undefined) index += getOpLength(op);
+    if (op.retain === undefined || op.attributes === undefined) continue;
+    ranges.push({ start, end: index, isInline: !Object.keys(op.attributes).every(isLineAttribute) });
+  }
+  return ranges;
+}
+
+function overlapsRange(ranges: readonly Range[], from: number, to: number): boolean {
+  return (ranges[findPartitionIndex(ranges, ({ end }) => end <= from)]?.start ?? Infinity) < to;
+}
+
+function changesFormattedText(edit: Edit, formatEdit: Edit): boolean {
+  const ranges = findFormattedRanges(formatEdit);
+  const inlineRanges = ranges.filter(({ isInline }) => isInline);
+  return (
+    ranges.length > 0 &&
+    getHunks(edit).some(({ from, to }) =>
+      from < to ? overlapsRange(ranges, from, to) : overlapsRange(inlineRanges, from - 1, to + 1),
+    )
   );
 }
 
-/** Returns whether one side may insert within text whose strikethrough or script the other changes. The owner decides. */
+/**
+ * Returns whether one side deletes text that the other formats, or inserts at it. The owner decides whether a format is lost.
+ * Call before `pendingEdits` are transformed past `logged`.
+ */
 export function mayLeaveFormatGap(logged: Edit, pendingEdits: readonly PendingEdit[]): boolean {
-  const formatsText = pendingEdits.length > 0 && changesMeaning(logged);
-  let [start, end] = [logged.index, logged.index + logged.baseLength + logged.lengthChange];
-  for (const { edit } of pendingEdits) {
-    if (edit.index > end) continue;
-    const touchesEntry = start <= edit.index + edit.baseLength;
-    if (
-      touchesEntry &&
-      ((formatsText && edit.insertedLength > 0) || (logged.insertedLength > 0 && changesMeaning(edit)))
-    )
-      return true;
-    start = touchesEntry ? Math.min(start, edit.index) : start + edit.lengthChange;
-    end = Math.max(end, edit.index + edit.baseLength) + edit.lengthChange;
-  }
-  return false;
+  if (pendingEdits.length === 0 || !(hasFormat(logged) || pendingEdits.some(({ edit }) => hasFormat(edit))))
+    return false;
+  const remote = logged.clone();
+  return pendingEdits.some(({ edit, isContinuation }) => {
+    const touches = remote.index <= edit.index + edit.baseLength && edit.index <= remote.index + remote.baseLength;
+    if (touches && (changesFormattedText(edit, remote) || changesFormattedText(remote, edit))) return true;
+    Edit.transformPair(remote, edit.clone(), isContinuation);
+    return false;
+  });
 }

@@ -282,7 +282,7 @@ export class LiveDocument extends Emitter<Api.DocumentEvents> implements Api.Lat
   }
 
   prepareRemoteEntry(logged: Edit): void {
-    this.#editor.lineFormats.prepareEntry(logged);
+    this.#editor.prepareRemoteEntry(logged);
   }
 
   handleRemoteEntry(author: Author, logged: Edit, local: Edit): void {

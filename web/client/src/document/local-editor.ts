@@ -135,6 +135,12 @@ export class LocalEditor {
     return edit.toDelta();
   }
 
+  /** Call before the pending edits are transformed past `logged`. */
+  prepareRemoteEntry(logged: Edit): void {
+    if (mayLeaveFormatGap(logged, this.#state.pendingEdits)) this.#state.originals.requestCheck();
+    this.lineFormats.prepareEntry(logged);
+  }
+
   /**
    * Applies a remote entry, which is `local` for the local copy, and returns the whole change to that copy. This includes
    * any own edit that repairs line formats, or that deletes one copy of text that a pending undo restores too.
@@ -148,7 +154,6 @@ export class LocalEditor {
     ) {
       this.#state.originals.requestCheck();
     }
-    if (mayLeaveFormatGap(logged, this.#state.pendingEdits)) this.#state.originals.requestCheck();
     if (logged.deletedLength > local.deletedLength) this.#checkSharedCut(local);
     this.#copy.applyEntry(logged);
     this.#followEdit(local, author);

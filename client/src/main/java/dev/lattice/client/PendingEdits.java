@@ -175,8 +175,7 @@ final class PendingEdits {
         for (int index = 0; index < edits.size(); index++) {
             if (originals.hasOriginal()
                     && (LineEdits.mayDisplaceAppend(change, edits.get(index).delta)
-                            || !FormatGaps.findGapIndexes(change, edits.get(index).delta)
-                                    .isEmpty())) {
+                            || FormatGaps.hasGap(change, edits.get(index).delta))) {
                 originals.requestCheck();
             }
             Edit edit = edits.get(index);

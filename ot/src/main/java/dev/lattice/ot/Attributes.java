@@ -182,11 +182,6 @@ public final class Attributes {
         return false;
     }
 
-    /** Returns whether it sets or removes a strikethrough, a superscript or a subscript. */
-    boolean changesMeaning() {
-        return getCode(codes, AttributeKey.STRIKE) != CODE_ABSENT || getCode(codes, AttributeKey.SCRIPT) != CODE_ABSENT;
-    }
-
     boolean setsInlineAttribute() {
         return setsInlineAttribute;
     }

@@ -37,7 +37,11 @@ final class HiddenText {
     }
 
     static boolean isHidden(DocumentText maskedBase, Overlap overlap) {
-        return maskedBase.subSequence(overlap.start(), overlap.end()).contains(PLACEHOLDER);
+        return hasPlaceholder(maskedBase.subSequence(overlap.start(), overlap.end()));
+    }
+
+    static boolean hasPlaceholder(String maskedText) {
+        return maskedText.contains(PLACEHOLDER);
     }
 
     private static boolean mayBeCut(WordChange change) {

@@ -115,9 +115,15 @@ public final class OriginalChecker {
                             marks.subList(earlierMarkCount, marks.size()),
                             random));
                 }
-                if (batch != null) {
+                if (batch != null && FormatGaps.hasGap(batch.mine(), batch.theirs())) {
+                    var formats = new FormatComparison(
+                            batch,
+                            bases.readVersion(reader, batch.baseSeq(), meter),
+                            batch.baseSeq() < check.originals().firstReadableSeq(),
+                            meter);
                     marks.addAll(markRanges(
-                            findFormatGaps(batch), batch, marks.subList(earlierMarkCount, marks.size()), random));
+                            formats.listRanges(), batch, marks.subList(earlierMarkCount, marks.size()), random));
+                    formats.listCutTexts().forEach(text -> marks.add(createCutMark(createId(random), batch, text)));
                 }
                 meter.releaseBytes(meter.getByteCount() - heldBytes);
             }
@@ -134,18 +140,12 @@ public final class OriginalChecker {
         return new LineFormatComparison(batch, base, merged, meter).findWrongLines();
     }
 
-    private static List<Range> findFormatGaps(Batch batch) {
-        List<Integer> indexes = FormatGaps.findGapIndexes(batch.mine(), batch.theirs());
-        return indexes.size() > MarkTable.MAX_OPEN_COUNT
-                ? List.of(mapInserts(batch, indexes.get(0), indexes.get(indexes.size() - 1)))
-                : indexes.stream().map(index -> mapInserts(batch, index, index)).toList();
-    }
-
-    /** Returns what lies, after the batch, between the base's characters before {@code start} and at {@code end}. */
-    private static Range mapInserts(Batch batch, int start, int end) {
-        return new Range(
-                batch.myIndexes().mapEnd(batch.mine().transformPosition(start, true)),
-                batch.myIndexes().mapStart(batch.mine().transformPosition(end, false)));
+    /** Returns an ended mark, which opens where {@code text} is pasted. */
+    private static StoredMark createCutMark(long id, Batch batch, String text) {
+        var conflict =
+                new Conflict(id, batch.lastSeq(), 0, 0, List.of(batch.client().user()), List.of());
+        return new StoredMark(conflict, false, false, null, text)
+                .withDetails(new StoredMark.Details(1, false, false, batch.lastSeq(), null));
     }
 
     /** Omits the ranges that one of {@code wordMarks} covers. */

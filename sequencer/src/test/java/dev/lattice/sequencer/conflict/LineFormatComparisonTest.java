@@ -56,7 +56,7 @@ class LineFormatComparisonTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"strike, 2, XY", "strike, 0, ''", "strike, 4, ''", "bold, 2, ''"})
+    @CsvSource({"strike, 2, XY", "strike, 0, XY", "strike, 4, XY", "strike, 5, ''", "bold, 2, XY"})
     void marksInsertWithinConcurrentStrikethrough(String key, int index, String expected) {
         Delta format = Delta.builder().retain(4, Attributes.of(key, true)).build();
 

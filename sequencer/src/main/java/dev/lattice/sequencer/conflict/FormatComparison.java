@@ -1,0 +1,156 @@
+package dev.lattice.sequencer.conflict;
+
+import dev.lattice.ot.Delta;
+import dev.lattice.ot.Document;
+import dev.lattice.ot.FormatGaps;
+import dev.lattice.ot.FormatGaps.Gap;
+import dev.lattice.runtime.budget.CostMeter;
+import dev.lattice.runtime.budget.TextSearch;
+import dev.lattice.sequencer.conflict.BatchReplay.Batch;
+import dev.lattice.sequencer.conflict.LineFormatComparison.Range;
+import java.util.Comparator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+
+/** Finds the text that lacks one side's format, because the other side inserted, replaced or moved it. */
+final class FormatComparison {
+    /** A formatted passage is recognized elsewhere by up to this many deleted characters on each side of its start. */
+    private static final int CONTEXT_LENGTH = 32;
+
+    private static final int GAP_BYTES = 256;
+
+    private final DocumentText unmaskedBase;
+    private final DocumentText base;
+    private final boolean isRestricted;
+    private final CostMeter meter;
+    private final Set<Range> ranges =
+            new TreeSet<>(Comparator.comparingInt(Range::start).thenComparingInt(Range::end));
+    private final Set<String> cutTexts = new LinkedHashSet<>();
+
+    /** For {@code isRestricted}, see {@link HiddenText}. */
+    FormatComparison(Batch batch, Document baseContent, boolean isRestricted, CostMeter meter) {
+        this.isRestricted = isRestricted;
+        this.meter = meter;
+        unmaskedBase = new DocumentText(baseContent, meter);
+        base = isRestricted ? HiddenText.maskBase(unmaskedBase, batch.theirs(), meter) : unmaskedBase;
+        compareSides(batch.mine(), batch.myIndexes(), batch.theirs());
+        compareSides(batch.theirs(), batch.theirIndexes(), batch.mine());
+    }
+
+    /** Returns them in order, in the version after the batch. */
+    List<Range> listRanges() {
+        return List.copyOf(ranges);
+    }
+
+    /** Returns the deleted texts that lack a format if they are pasted later. */
+    List<String> listCutTexts() {
+        return cutTexts.stream().limit(MarkTable.MAX_OPEN_COUNT).toList();
+    }
+
+    private void compareSides(Delta edit, IndexMap mergedIndexes, Delta formatEdit) {
+        IndexMap sideIndexes = IndexMap.fromDelta(edit);
+        DocumentText sideText = base.createVersion(edit);
+        Set<String> deletedTexts = new LinkedHashSet<>();
+        for (Gap gap : FormatGaps.findGaps(edit, formatEdit)) {
+            meter.addBytes(GAP_BYTES);
+            if (gap.start() == gap.end()
+                    ? !isEnclosed(gap, sideText, sideIndexes)
+                    : keepsLineText(gap) || !changesFormat(gap)) {
+                continue;
+            }
+            if (gap.lacksFormat()) {
+                addRange(mergedIndexes, sideIndexes.mapEnd(gap.start()), sideIndexes.mapStart(gap.end()));
+            } else {
+                deletedTexts.add(readContext(gap));
+            }
+        }
+        deletedTexts.remove("");
+        List<TextChange> inserts = TextChange.listChanges(edit).stream()
+                .filter(change -> !change.text().isBlank())
+                .toList();
+        for (String text : deletedTexts) {
+            boolean isPasted = false;
+            for (TextChange insert : inserts) {
+                int start = sideIndexes.mapEnd(insert.start());
+                Range copy = findCopy(text, insert);
+                isPasted |= addRange(mergedIndexes, start + copy.start(), start + copy.end());
+            }
+            if (!isPasted && !isRestricted && text.length() >= WordAlignment.MIN_MOVED_LENGTH) {
+                cutTexts.add(text);
+            }
+        }
+    }
+
+    /** Returns whether an insert has the format on both sides, apart from a newline, or extends a formatted word. */
+    private boolean isEnclosed(Gap gap, DocumentText sideText, IndexMap sideIndexes) {
+        int index = gap.start();
+        boolean followsFormat = gap.formatStart() == index - 1;
+        boolean precedesFormat = gap.formatEnd() == index + 1;
+        if (followsFormat && precedesFormat) {
+            return true;
+        }
+        return followsFormat
+                ? !sideText.isBoundary(sideIndexes.mapEnd(index))
+                        || (gap.formatEnd() > index && base.charAt(index) == '\n')
+                : !sideText.isBoundary(sideIndexes.mapStart(index))
+                        || (gap.formatStart() < index && base.isLineStart(index));
+    }
+
+    /** A format that was undone is still an attribute of its side's edit. */
+    private boolean changesFormat(Gap gap) {
+        Delta content = unmaskedBase.getSlice(gap.formatStart(), gap.formatEnd());
+        Delta format = Delta.builder()
+                .retain(gap.formatEnd() - gap.formatStart(), gap.format())
+                .build();
+        return !content.compose(format).equals(content);
+    }
+
+    /** Returns whether the gap only joins a formatted line to the next, which is a matter of {@link LineFormatComparison}. */
+    private boolean keepsLineText(Gap gap) {
+        if (base.charAt(gap.formatStart()) != '\n') {
+            return false;
+        }
+        int lineStart = gap.formatStart();
+        while (lineStart > gap.start() && !base.isLineStart(lineStart)) {
+            lineStart--;
+        }
+        return lineStart == gap.formatStart() || !base.isLineStart(lineStart);
+    }
+
+    private String readContext(Gap gap) {
+        int start = Math.max(gap.start(), gap.formatStart() - CONTEXT_LENGTH);
+        int end = Math.min(gap.end(), gap.formatStart() + CONTEXT_LENGTH);
+        return base.subSequence(
+                        base.findBoundary(start, Math.max(gap.start(), start - CONTEXT_LENGTH)),
+                        base.findBoundary(end, Math.min(gap.end(), end + CONTEXT_LENGTH)))
+                .strip();
+    }
+
+    /** Returns the part of {@code insert} that may be {@code deletedText}, or an empty range. */
+    private Range findCopy(String deletedText, TextChange insert) {
+        String text = insert.text();
+        meter.addCost(1);
+        boolean isLong = deletedText.length() >= WordAlignment.MIN_MOVED_LENGTH;
+        // A paste may add a space on each side.
+        if (text.length() < deletedText.length()
+                || (!isLong && (!insert.isInsert() || text.length() > deletedText.length() + 2))) {
+            return new Range(0, 0);
+        }
+        if (isRestricted && HiddenText.hasPlaceholder(deletedText)) {
+            return new Range(0, text.length());
+        }
+        int index = TextSearch.findFirstIndex(text, deletedText, meter);
+        return index < 0 ? new Range(0, 0) : new Range(index, index + deletedText.length());
+    }
+
+    /** Takes a range of one side's version, and returns whether any of it is in the merged version. */
+    private boolean addRange(IndexMap mergedIndexes, int sideStart, int sideEnd) {
+        var range = new Range(mergedIndexes.mapStart(sideStart), mergedIndexes.mapEnd(sideEnd));
+        if (range.start() < range.end()) {
+            ranges.add(range);
+        }
+        return range.start() < range.end();
+    }
+}
