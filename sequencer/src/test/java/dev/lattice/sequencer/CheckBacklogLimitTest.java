@@ -47,6 +47,33 @@ class CheckBacklogLimitTest {
         assertThat(fixture.getMetric("conflict.checks")).isEqualTo(initialCheckCount + 8);
     }
 
+    @Test
+    void countsNoDeletionThatOnlyAwaitsAPaste() {
+        fixture.clusterLevel.raiseTo(FeatureLevel.HIGHEST);
+        gateway.createDocument(DOCUMENT_ID, CLAUSE.repeat(USER_COUNT * CLAUSES_PER_USER));
+        DeltaBuilder deletion = Delta.builder();
+        for (int index = 0; index < USER_COUNT * CLAUSES_PER_USER; index++) {
+            deletion.delete(CLAUSE.indexOf("week")).retain("week\n".length());
+        }
+        gateway.call(
+                DOCUMENT_ID,
+                new DocumentRequest.SubmitEdit(
+                        "alice", "c", 1, 1, DeltaCodec.encode(deletion.build()), Originals.NONE));
+        fixture.log.commitsEntries = false;
+        for (int index = 0; index < USER_COUNT; index++) {
+            gateway.sendRequest(
+                    DOCUMENT_ID, createReplacement("user-" + index, index * CLAUSES_PER_USER, CLAUSES_PER_USER, ""));
+        }
+        fixture.runForMillis(500);
+
+        fixture.log.commitsEntries = true;
+        fixture.runForMillis(5000);
+
+        var listed = (DocumentResponse.Conflicts) gateway.call(DOCUMENT_ID, new DocumentRequest.ListConflicts(""));
+        assertThat(listed.conflicts()).isEmpty();
+        assertThat(fixture.getMetric("conflict.checks")).isEqualTo(USER_COUNT);
+    }
+
     private static DocumentRequest createReplacement(String user, int firstClause, int clauseCount, String price) {
         DeltaBuilder builder = Delta.builder().retain(firstClause * CLAUSE.length() + 4);
         for (int index = 0; index < clauseCount; index++) {

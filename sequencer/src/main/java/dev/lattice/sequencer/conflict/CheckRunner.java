@@ -22,7 +22,7 @@ final class CheckRunner {
     /** A check that its user's share refuses this often marks the whole document, so that a freeze gets an answer. */
     private static final int MAX_ATTEMPT_COUNT = 30;
 
-    /** After this many marks from one backlog, its other checks mark the whole document. They could only widen marks, for minutes. */
+    /** After this many open marks from one backlog, its other checks mark the whole document. They could only widen marks, for minutes. */
     private static final int MAX_BACKLOG_MARK_COUNT = 5 * MarkTable.MAX_OPEN_COUNT;
 
     private final DocumentLog document;
@@ -142,7 +142,7 @@ final class CheckRunner {
 
     private void finishCheck(PendingCheck check, List<StoredMark> marks) {
         lastCheckedSeq = check.seq();
-        backlogMarkCount += marks.size();
+        backlogMarkCount += (int) marks.stream().filter(StoredMark::isOpen).count();
         isRunning = false;
         onChecked.accept(check.seq(), marks);
         if (!isRunning) {

@@ -538,10 +538,16 @@ final class Mark {
             match = new PasteSearch(part, entry).findByLength(start, end);
         } else if (part != null) {
             match = new PasteSearch(part, entry).findPart(start);
-            cutPart = match == null ? part : null;
+            cutPart = match == null || isPartOf(part, match) ? part : null;
         }
         if (match == null && passage != null && isHidden(passage, entry)) {
             match = new PasteSearch(passage, entry).findByLength(start, end);
+        } else if (match == null && passage != null && !passage.samples().isEmpty()) {
+            match = new PasteSearch(passage, entry).findPart(start);
+            if (match != null && !isPartOf(passage, match) && !isCovered(match, marks)) {
+                moveMark(passage, match, passage.text(), true);
+                return null;
+            }
         }
         if (match == null || isCovered(match, marks)) {
             return null;
@@ -554,6 +560,11 @@ final class Mark {
         paste.needsCheckpoint = true;
         needsCheckpoint = true;
         return paste;
+    }
+
+    /** Returns whether {@code match} lacks so much of a long {@code passage} that another paste may have the rest. */
+    private static boolean isPartOf(CutPassage passage, Match match) {
+        return !passage.samples().isEmpty() && 4L * (match.end() - match.start()) < 3L * passage.length();
     }
 
     private boolean isCovered(Match match, Collection<Mark> marks) {
@@ -725,6 +736,7 @@ final class Mark {
             match = new Match(start, end, false, 0);
         }
         if (match != null
+                && (deletion != null || !isPartOf(passage, match))
                 && isUnmarked.test(match)
                 && (passage.wasOpen() || match.end() - match.start() == passage.length())) {
             moveMark(passage, match, passage.text(), passage.wasOpen());

@@ -6,7 +6,9 @@ import dev.lattice.runtime.budget.TextSearch;
 import dev.lattice.sequencer.history.WordBoundaries;
 import dev.lattice.sequencer.store.CutPassage;
 import java.util.Comparator;
+import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Searches the inserts of one entry for a passage that was deleted, by the text that was deleted with it. */
@@ -27,6 +29,9 @@ record PassageSearch(CutPassage cut, EntryChanges entry) {
 
     /** A passage whose text is too long to keep is searched for by this much of its start. */
     private static final int PREFIX_LENGTH = 16;
+
+    private static final int SAMPLE_LENGTH = 24;
+    private static final int MAX_SAMPLE_COUNT = 16;
 
     /**
      * A range of the version after the entry.
@@ -66,7 +71,8 @@ record PassageSearch(CutPassage cut, EntryChanges entry) {
         int length = end - start;
         int deletedLength = change.end() - change.start();
         if (text != null && deletedLength == length) {
-            return new CutPassage(entry.user, entry.seq - 1, isOpen, text, length, "", "", 0, 1, -1, deletedLength);
+            return new CutPassage(
+                    entry.user, entry.seq - 1, isOpen, text, length, "", "", 0, 1, -1, deletedLength, List.of());
         }
         DocumentText base = entry.readBase();
         String key = text == null ? readRange(base, start, start + Math.min(length, PREFIX_LENGTH)) : text;
@@ -76,8 +82,19 @@ record PassageSearch(CutPassage cut, EntryChanges entry) {
                 .stripLeading();
         String after = readRange(base, keyEnd, Math.min(change.end(), keyEnd + MAX_CONTEXT_LENGTH))
                 .stripTrailing();
-        var uncounted =
-                new CutPassage(entry.user, entry.seq - 1, isOpen, key, length, before, after, 0, 0, -1, deletedLength);
+        var uncounted = new CutPassage(
+                entry.user,
+                entry.seq - 1,
+                isOpen,
+                key,
+                length,
+                before,
+                after,
+                0,
+                0,
+                -1,
+                deletedLength,
+                text == null ? readSamples(base, start, end) : List.of());
         try {
             return deletedLength > Schema.MAX_EDIT_INSERTED_LENGTH
                     ? uncounted
@@ -90,7 +107,7 @@ record PassageSearch(CutPassage cut, EntryChanges entry) {
 
     /** Describes a passage whose context is not known. Any paste with {@code text} as whole words has it. */
     static CutPassage describeText(String text, long baseSeq) {
-        return new CutPassage("", baseSeq, true, text, text.length(), "", "", 0, 0, -1, 0);
+        return new CutPassage("", baseSeq, true, text, text.length(), "", "", 0, 0, -1, 0, List.of());
     }
 
     /**
@@ -137,6 +154,14 @@ record PassageSearch(CutPassage cut, EntryChanges entry) {
         return base.subSequence(from, from < end && Character.isHighSurrogate(base.charAt(end - 1)) ? end - 1 : end);
     }
 
+    private static List<String> readSamples(DocumentText base, int start, int end) {
+        int count = Math.min(MAX_SAMPLE_COUNT, (end - start) / SAMPLE_LENGTH);
+        return IntStream.range(0, count)
+                .map(index -> start + (end - start) / count * index)
+                .mapToObj(index -> readRange(base, index, index + SAMPLE_LENGTH))
+                .toList();
+    }
+
     private CutPassage countOccurrences(String deletedText, int passageIndex, @Nullable String markedText) {
         var totals = new Object() {
             int earlierCount;
@@ -166,7 +191,8 @@ record PassageSearch(CutPassage cut, EntryChanges entry) {
                 totals.earlierCount,
                 totals.count,
                 totals.otherContextLength,
-                cut.deletedLength());
+                cut.deletedLength(),
+                cut.samples());
     }
 
     private @Nullable Match findInInsert(TextChange insert, String text, boolean isRevision) {
@@ -239,7 +265,7 @@ record PassageSearch(CutPassage cut, EntryChanges entry) {
             // A revision may have lengthened the part of the passage that is not compared.
             int end = occurrence.index()
                     + length
-                    + (isPrefix && !insert.isInsert() ? Math.max(0, insert.getLengthChange()) : 0);
+                    + (isPrefix ? Math.max(0, insert.text().length() - cut.deletedLength()) : 0);
             var match = new Match(
                     resultIndex + occurrence.index(),
                     resultIndex + Math.min(end, insert.text().length()),

@@ -1,9 +1,11 @@
 package dev.lattice.sequencer.conflict;
 
 import dev.lattice.runtime.budget.CostMeter;
+import dev.lattice.runtime.budget.TextSearch;
 import dev.lattice.sequencer.conflict.PassageSearch.Match;
 import dev.lattice.sequencer.store.CutPassage;
 import java.util.Comparator;
+import java.util.IntSummaryStatistics;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -41,13 +43,13 @@ record PasteSearch(CutPassage cut, EntryChanges entry) {
         return PassageSearch.describePassage(entry, deletion, from, to, true, text, null);
     }
 
-    /** Returns where the entry pastes a part that {@link #describePart} has described, or null. Blocks. */
+    /** Returns where the entry pastes the text of {@code cut}, or a part of a long one, or null. Blocks. */
     @Nullable
     Match findPart(int oldIndex) {
         var search = new PassageSearch(cut, entry);
         try {
             Match match = search.findText(cut.text(), oldIndex, false);
-            return match != null && isDistinct(match) ? match : null;
+            return match != null && isDistinct(match) ? match : findSamples();
         } catch (CostMeter.TooCostlyException exception) {
             return search.coverInserts();
         }
@@ -67,6 +69,25 @@ record PasteSearch(CutPassage cut, EntryChanges entry) {
                 if (length >= WordAlignment.MIN_MOVED_LENGTH || (index <= end && start <= index + length)) {
                     return new Match(index, index + length, false, 0);
                 }
+            }
+        }
+        return null;
+    }
+
+    /** Returns what may be a long passage in the first insert that has two of its samples, or null. Throws like the entry's meter. */
+    private @Nullable Match findSamples() {
+        if (cut.samples().isEmpty() || !entry.knowsContext(cut)) {
+            return null;
+        }
+        for (TextChange insert : entry.inserts) {
+            IntSummaryStatistics indexes = cut.samples().stream()
+                    .mapToInt(sample -> TextSearch.findFirstIndex(insert.text(), sample, entry.meter))
+                    .filter(index -> index >= 0)
+                    .summaryStatistics();
+            if (indexes.getCount() >= 2) {
+                int offset = entry.getResultIndex(insert);
+                int end = Math.min(insert.text().length(), indexes.getMax() + cut.length());
+                return new Match(offset + Math.max(0, indexes.getMin() - cut.length()), offset + end, false, 0);
             }
         }
         return null;

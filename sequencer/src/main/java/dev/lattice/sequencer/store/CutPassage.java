@@ -3,6 +3,7 @@ package dev.lattice.sequencer.store;
 import dev.lattice.protocol.codec.ByteReader;
 import dev.lattice.protocol.codec.ByteWriter;
 import dev.lattice.protocol.codec.Encodable;
+import java.util.List;
 
 /**
  * Identifies the passage of a mark within deleted text, so that a later insert of that text can be searched for it.
@@ -17,6 +18,7 @@ import dev.lattice.protocol.codec.Encodable;
  * @param occurrenceCount how many there were, or 0 if they were not counted
  * @param otherContextLength the most characters of {@code before} and {@code after} that another occurrence had too, or -1
  * @param deletedLength the length of all that was deleted with the passage, or 0 if that is not known
+ * @param samples evenly spaced parts of a passage of which {@code text} is only the start
  */
 public record CutPassage(
         String user,
@@ -29,7 +31,8 @@ public record CutPassage(
         int occurrenceIndex,
         int occurrenceCount,
         int otherContextLength,
-        int deletedLength)
+        int deletedLength,
+        List<String> samples)
         implements Encodable {
     static CutPassage readFrom(ByteReader reader) {
         return new CutPassage(
@@ -43,7 +46,8 @@ public record CutPassage(
                 reader.readVarint32(),
                 reader.readVarint32(),
                 reader.readVarint32() - 1,
-                reader.readVarint32());
+                reader.readVarint32(),
+                reader.readList(ByteReader::readString));
     }
 
     public boolean isSamePassage(CutPassage other) {
@@ -71,6 +75,6 @@ public record CutPassage(
                 .writeVarint(length);
         writer.writeString(before).writeString(after);
         writer.writeVarint(occurrenceIndex).writeVarint(occurrenceCount).writeVarint(otherContextLength + 1L);
-        writer.writeVarint(deletedLength);
+        writer.writeVarint(deletedLength).writeList(samples, ByteWriter::writeString);
     }
 }

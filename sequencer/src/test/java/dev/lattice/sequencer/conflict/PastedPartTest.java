@@ -17,6 +17,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 class PastedPartTest {
     private static final String CLAUSE = "The term is twelve months thirty weeks from delivery.\n";
     private static final String PASSAGE = "twelve months thirty weeks";
+    private static final String LONG_PASSAGE =
+            IntStream.range(0, 100).mapToObj(index -> "word" + index).collect(Collectors.joining(" "));
 
     private final StringBuilder text = new StringBuilder();
     private MarkFixture fixture;
@@ -72,13 +74,44 @@ class PastedPartTest {
 
     @Test
     void marksAPartOfALongPassage() {
-        String passage =
-                IntStream.range(0, 100).mapToObj(index -> "word" + index).collect(Collectors.joining(" "));
-        markPassage(passage + "\n", passage);
+        markPassage(LONG_PASSAGE + "\n", LONG_PASSAGE);
         deleteText("carol", "word50 word51 ");
         pasteText("dave", "word50 word51 ");
 
-        assertThat(listMarkedTexts()).containsExactly(passage.replace("word50 word51 ", ""), "word50 word51");
+        assertThat(listMarkedTexts()).containsExactly(LONG_PASSAGE.replace("word50 word51 ", ""), "word50 word51");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"word0 ", "word50 "})
+    void marksAllOfALongPassageThatIsPastedWithARevision(String revisedWord) {
+        markPassage(LONG_PASSAGE + "\n", LONG_PASSAGE);
+        deleteText("carol", LONG_PASSAGE + "\n");
+        String revision = LONG_PASSAGE.replace(revisedWord, "several other words ");
+        pasteText("dave", revision);
+
+        assertThat(listMarkedTexts()).containsExactly(revision);
+    }
+
+    @Test
+    void marksBothHalvesOfALongPassageThatArePastedInTurn() {
+        markPassage(LONG_PASSAGE + "\n", LONG_PASSAGE);
+        deleteText("carol", LONG_PASSAGE + "\n");
+        String firstHalf = LONG_PASSAGE.substring(0, LONG_PASSAGE.indexOf("word50"));
+        String secondHalf = LONG_PASSAGE.substring(firstHalf.length());
+        insertText("carol", text.indexOf("Fees"), firstHalf);
+        pasteText("carol", secondHalf);
+
+        assertThat(listMarkedTexts()).containsExactly(firstHalf, secondHalf);
+    }
+
+    @Test
+    void confirmsNoGuessAtAPartOfALongPassage() {
+        markPassage(LONG_PASSAGE + "\n", LONG_PASSAGE);
+        deleteText("carol", LONG_PASSAGE + "\n");
+        fixture.logReadAccess("guest", fixture.getSeq());
+        pasteText("guest", LONG_PASSAGE.substring(100, 400));
+
+        assertThat(listMarkedTexts()).isEmpty();
     }
 
     @Test
