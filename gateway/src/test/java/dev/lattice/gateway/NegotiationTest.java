@@ -3,6 +3,7 @@ package dev.lattice.gateway;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lattice.ot.Delta;
+import dev.lattice.protocol.Announcement;
 import dev.lattice.protocol.FeatureLevel;
 import dev.lattice.protocol.client.ClientMessage;
 import dev.lattice.protocol.client.ServerMessage;
@@ -95,16 +96,42 @@ class NegotiationTest {
         assertThat(isAnnounced(openClient(4, 1), 0, 1, 0)).isFalse();
     }
 
+    @Test
+    void announcesEveryEditOfALevel3ClientThatMayBeAnUndo() {
+        FakeConnection older = openClient(3, 1);
+        isAnnounced(older, 0, 1, 0);
+        byte[] insert = DeltaCodec.encode(Delta.insertAt(0, "x"));
+        byte[] replacement =
+                DeltaCodec.encode(Delta.builder().insert("x").delete(1).build());
+        byte[] carrier = Arrays.copyOf(insert, insert.length + 1);
+
+        assertThat(isAnnounced(older, new ClientMessage.Submit(2, 2, 0, insert, false, 0)))
+                .isTrue();
+        assertThat(isAnnounced(older, new ClientMessage.Submit(3, 3, 0, replacement, true, 0)))
+                .isTrue();
+        assertThat(isAnnounced(older, new ClientMessage.Submit(4, 4, 0, carrier, false, 1)))
+                .isTrue();
+        assertThat(isAnnounced(older, new ClientMessage.Submit(5, 5, 0, insert, true, 0)))
+                .isFalse();
+        assertThat(isAnnounced(openClient(4, 1), new ClientMessage.Submit(6, 6, 0, insert, false, 0)))
+                .isFalse();
+    }
+
     /** Submits an edit, and returns whether it reaches the owner with an announcement. */
     private boolean isAnnounced(FakeConnection client, long attempt, long baseSeq, int originalsBytes) {
+        byte[] keystroke = DeltaCodec.encode(Delta.insertAt(0, "x"));
+        byte[] bytes = Arrays.copyOf(keystroke, keystroke.length + originalsBytes);
+        return isAnnounced(
+                client, new ClientMessage.Submit(++lastClientSeq, baseSeq, attempt, bytes, true, originalsBytes));
+    }
+
+    private boolean isAnnounced(FakeConnection client, ClientMessage.Submit submit) {
         fixture.first.messages.clear();
-        byte[] bytes = Arrays.copyOf(CONTINUATION.delta(), CONTINUATION.delta().length + originalsBytes);
-        client.sendToGateway(new ClientMessage.Submit(++lastClientSeq, baseSeq, attempt, bytes, false, originalsBytes));
+        client.sendToGateway(submit);
         fixture.runMillis(50);
-        return GatewayFixture.selectByType(fixture.first.messages, GatewayMessage.Submit.class)
+        return Announcement.isPrefixOf(GatewayFixture.selectByType(fixture.first.messages, GatewayMessage.Submit.class)
                 .get(0)
-                .originals()
-                .hasAnnouncement();
+                .originals());
     }
 
     /** Sends the OPEN of a client that knows no levels, followed by {@code appendedFields}. */

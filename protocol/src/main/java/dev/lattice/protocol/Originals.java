@@ -20,9 +20,6 @@ public record Originals(byte[] encoded, long firstReadableSeq) {
     /** No original starts with this byte, because its {@code baseSeq} is positive. */
     private static final int SEPARATOR = 0;
 
-    /** An original without edits. */
-    private static final byte[] ANNOUNCEMENT = new Original(1, 0, List.of()).toBytes();
-
     /** Follows the original of a client that does not repair line formats. An owner of 0.3.0 ignores it, because it has no edits. */
     private static final byte[] LINE_FORMAT_REQUEST = new Original(1, 1, List.of()).toBytes();
 
@@ -93,16 +90,6 @@ public record Originals(byte[] encoded, long firstReadableSeq) {
                 .writeRaw(original.toBytes())
                 .toByteArray();
         return new Originals(appendProvisional(encoded, timely), firstReadableSeq);
-    }
-
-    /** Replaces empty originals by the notice that a later edit may carry this edit's original. */
-    public Originals toAnnouncement() {
-        return new Originals(ANNOUNCEMENT, firstReadableSeq);
-    }
-
-    public boolean hasAnnouncement() {
-        return encoded.length >= ANNOUNCEMENT.length
-                && Arrays.equals(encoded, 0, ANNOUNCEMENT.length, ANNOUNCEMENT, 0, ANNOUNCEMENT.length);
     }
 
     public boolean isEmpty() {

@@ -77,6 +77,31 @@ class ConflictTest {
     }
 
     @Test
+    void refusesToListConflictsUntilTheSavedEditsAreChecked() {
+        int backlogCount = 400;
+        gateway.subscribe(DOCUMENT_ID);
+        replaceText("alice", 1, 3, "300", 1);
+        fixture.log.commitsEntries = false;
+        for (int index = 0; index < backlogCount; index++) {
+            gateway.submitEdit("c" + index, 1, 1, Delta.EMPTY, Originals.encodeEdit(1, 1, Delta.EMPTY));
+        }
+        fixture.runForMillis(500);
+        gateway.submitEdit(
+                "late", 1, 1, Delta.builder().retain(4).insert("500").delete(3).build());
+        fixture.runForMillis(100);
+        fixture.disk.setMaxDelay(Duration.ofMillis(100));
+        fixture.log.commitsEntries = true;
+        fixture.runForMillis(500);
+
+        long listId = gateway.sendRequest(DOCUMENT_ID, new DocumentRequest.ListConflicts(""));
+        fixture.runForMillis(20_000);
+
+        assertThat(getErrorCode(gateway.awaitResponse(listId))).isEqualTo(ErrorCode.OVERLOADED);
+        fixture.runForMillis(120_000);
+        assertThat(listConflicts("")).hasSize(1);
+    }
+
+    @Test
     void freezesOnlyAfterAResolutionOrOnRequest() {
         mergePrices(1);
         assertThat(getErrorCode(gateway.call(DOCUMENT_ID, new DocumentRequest.Freeze("admin", 0))))

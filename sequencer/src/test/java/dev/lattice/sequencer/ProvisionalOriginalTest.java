@@ -3,6 +3,7 @@ package dev.lattice.sequencer;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lattice.ot.Delta;
+import dev.lattice.protocol.Announcement;
 import dev.lattice.protocol.Conflict;
 import dev.lattice.protocol.ErrorCode;
 import dev.lattice.protocol.FeatureLevel;
@@ -159,7 +160,7 @@ class ProvisionalOriginalTest {
                 1,
                 2,
                 Delta.insertAt(7, "500"),
-                Originals.NONE.toAnnouncement().encoded());
+                Announcement.addTo(Originals.NONE).encoded());
         fixture.runForMillis(100);
         long freezeId = gateway.sendRequest(DOCUMENT_ID, new DocumentRequest.Freeze("admin", 0));
         fixture.runForMillis(500);
@@ -295,21 +296,6 @@ class ProvisionalOriginalTest {
         fixture.runForMillis(100);
 
         assertThat(listConflicts()).isEmpty();
-    }
-
-    @Test
-    void freezesAlthoughOtherClientsKeepChangingAdjacentWords() {
-        fixture.clusterLevel.raiseTo(FeatureLevel.HIGHEST);
-        gateway.submitEdit("a", 1, 1, Delta.insertAt(0, "a "));
-        gateway.submitEdit("b", 1, 1, Delta.insertAt(0, "b "));
-        fixture.runForMillis(100);
-        long freezeId = gateway.sendRequest(DOCUMENT_ID, new DocumentRequest.Freeze("admin", 0));
-        for (int index = 0; index < 20; index++) {
-            fixture.runForMillis(1000);
-            gateway.submitEdit("c" + index, 1, 3 + index, Delta.insertAt(0, "c "));
-        }
-
-        assertThat(gateway.awaitResponse(freezeId)).isInstanceOf(DocumentResponse.Frozen.class);
     }
 
     @Test

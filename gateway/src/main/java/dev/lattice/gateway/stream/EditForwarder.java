@@ -5,6 +5,7 @@ import dev.lattice.gateway.auth.UserQuotas;
 import dev.lattice.gateway.common.RefusalException;
 import dev.lattice.gateway.routing.AuthorNames;
 import dev.lattice.gateway.routing.Subscription;
+import dev.lattice.protocol.Announcement;
 import dev.lattice.protocol.ErrorCode;
 import dev.lattice.protocol.Feature;
 import dev.lattice.protocol.Limits;
@@ -164,26 +165,26 @@ final class EditForwarder {
                         && sentName.equals(session.getGrant().name())
                 ? ""
                 : AuthorNames.selectName(context.clusterLevel(), session.getGrant());
-        boolean announcesOriginal = !session.isEnabled(Feature.PROVISIONAL_ORIGINALS)
+        ClientMessage.Submit edit = submit;
+        Originals originals;
+        if (submit.originalsBytes() == 0) {
+            originals = getEmptyOriginals();
+        } else {
+            byte[] bytes = submit.delta();
+            int deltaBytes = bytes.length - submit.originalsBytes();
+            edit = submit.withDelta(Arrays.copyOf(bytes, deltaBytes));
+            originals = context.clusterLevel().isEnabled(Feature.CONFLICT_CHECKS)
+                    ? new Originals(Arrays.copyOfRange(bytes, deltaBytes, bytes.length), session.findFirstReadableSeq())
+                    : Originals.NONE;
+        }
+        if (!session.isEnabled(Feature.PROVISIONAL_ORIGINALS)
                 && session.isEnabled(Feature.CONFLICT_CHECKS)
                 && context.clusterLevel().isEnabled(Feature.PROVISIONAL_ORIGINALS)
-                && announcer.expectsOriginal(submit, context.loop().getNanoTime());
-        if (submit.originalsBytes() == 0) {
-            Originals originals = announcesOriginal ? getEmptyOriginals().toAnnouncement() : getEmptyOriginals();
-            return subscription.submitEdit(session.getConnectionId(), user, clientId, submit, originals, authorName);
+                && (announcer.expectsOriginal(submit, context.loop().getNanoTime())
+                        || Announcement.mayContainUndo(edit.delta(), edit.continuation()))) {
+            originals = Announcement.addTo(originals);
         }
-        byte[] bytes = submit.delta();
-        int deltaBytes = bytes.length - submit.originalsBytes();
-        return subscription.submitEdit(
-                session.getConnectionId(),
-                user,
-                clientId,
-                submit.withDelta(Arrays.copyOf(bytes, deltaBytes)),
-                context.clusterLevel().isEnabled(Feature.CONFLICT_CHECKS)
-                        ? new Originals(
-                                Arrays.copyOfRange(bytes, deltaBytes, bytes.length), session.findFirstReadableSeq())
-                        : Originals.NONE,
-                authorName);
+        return subscription.submitEdit(session.getConnectionId(), user, clientId, edit, originals, authorName);
     }
 
     /** Verifies the resume token only once. A version that the user could read on this connection is no secret later. */

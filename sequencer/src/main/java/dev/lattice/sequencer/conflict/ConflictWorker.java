@@ -89,11 +89,9 @@ public final class ConflictWorker implements DocumentLog.Listener {
         onCommitted();
     }
 
-    /** Returns, during a query, whether no appended entry, pending check or queued mark can open a further conflict. */
-    public boolean isCurrent() {
-        return !document.hasPendingCheck()
-                && inbox.additions.isEmpty()
-                && (table.isEmpty() || table.getSeq() == document.getAssignedSeq());
+    /** Returns, during a query, whether a pending check or a queued mark can add a conflict. */
+    public boolean expectsMarks() {
+        return document.hasPendingCheck() || !inbox.additions.isEmpty();
     }
 
     public boolean isOverloaded() {

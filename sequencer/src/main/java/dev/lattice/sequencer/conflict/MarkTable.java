@@ -1,6 +1,7 @@
 package dev.lattice.sequencer.conflict;
 
 import dev.lattice.protocol.Conflict;
+import dev.lattice.protocol.Entry;
 import dev.lattice.protocol.codec.DeltaCodec;
 import dev.lattice.sequencer.store.ConflictReader;
 import dev.lattice.sequencer.store.DocumentReader;
@@ -100,6 +101,30 @@ public final class MarkTable {
 
     public long countOpenMarks() {
         return streamOpenMarks().count();
+    }
+
+    /** Returns whether {@code entries}, which follow this version, are certain to reopen no mark. Reads no content. */
+    public boolean isUnaffectedBy(List<Entry> entries) {
+        List<List<TextChange>> edits = entries.stream()
+                .map(entry -> TextChange.listChanges(DeltaCodec.decode(entry.delta())))
+                .toList();
+        return marks.values().stream().noneMatch(mark -> mayReopen(mark, edits));
+    }
+
+    /** A keystroke reopens a mark only at its range. A paste can do so anywhere. */
+    private static boolean mayReopen(Mark mark, List<List<TextChange>> edits) {
+        int offset = 0;
+        for (List<TextChange> changes : edits) {
+            for (TextChange change : changes) {
+                boolean isBefore = change.end() < mark.start + offset;
+                boolean isAfter = change.start() > mark.end + offset;
+                if (changes.size() > 1 || change.text().length() > 1 || !(isBefore || isAfter)) {
+                    return true;
+                }
+                offset += isBefore ? change.getLengthChange() : 0;
+            }
+        }
+        return false;
     }
 
     /** Returns the open conflicts in document order. An empty {@code user} stands for the history permission. */

@@ -5,14 +5,13 @@ import dev.lattice.ot.Document;
 import dev.lattice.protocol.Entry;
 import dev.lattice.protocol.codec.DeltaCodec;
 import dev.lattice.runtime.budget.CostMeter;
+import dev.lattice.runtime.budget.Job;
 import dev.lattice.sequencer.store.ClientKey;
 import dev.lattice.sequencer.store.DocumentReader;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,13 +19,13 @@ import org.jspecify.annotations.Nullable;
  * changed the same or adjacent words. The log does not show what each had seen, so this includes sequential changes.
  *
  * <p>Both times are on the clock of the entries, which need not be this node's.
- *
- * @param headTimeMillis the time of the last entry
- * @param reportDeadlineMillis for each such client, when its last report is due
  */
-public record RecentCollisions(long headTimeMillis, Map<ClientKey, Long> reportDeadlineMillis) {
+public final class RecentCollisions {
+    /** No entry through this one can have met another client's edit. */
+    public static final long FIRST_EDIT_SEQ = 2;
+
     /** A client reports within this time of the last change to a word. */
-    private static final long REPORT_TIMEOUT_MILLIS = 4000;
+    public static final long REPORT_TIMEOUT_MILLIS = 4000;
 
     /** Includes the entries that the oldest reportable edit can have missed without being late. */
     private static final long WINDOW_MILLIS = REPORT_TIMEOUT_MILLIS + 2000;
@@ -34,48 +33,70 @@ public record RecentCollisions(long headTimeMillis, Map<ClientKey, Long> reportD
     private static final int MAX_GAP_LENGTH = 32;
     private static final int BYTES_PER_ENTRY = 256;
 
+    /** Bounds the work of {@link #mayExpectReport}. The window of 300 typists has 18,000. */
+    private static final int MAX_RETAINED_ENDPOINT_COUNT = 40_000;
+
     /** The start or the end of a change. */
     private record Endpoint(int index, ClientKey client, long timeMillis) {}
 
     /** Consecutive entries, with their endpoints in the version after them. */
     private record Segment(Delta delta, List<Endpoint> endpoints) {}
 
-    /**
-     * Scans the entries through {@code headSeq}, whose content is {@code head} if that is in memory. Blocks.
-     *
-     * @param announcedSeq an entry whose original may still arrive, or 0
-     */
-    public static RecentCollisions scanLog(
-            DocumentReader reader, long headSeq, long announcedSeq, @Nullable Document head, CostMeter meter) {
-        if (headSeq <= 2) {
-            return new RecentCollisions(0, Map.of());
-        }
-        long headTimeMillis = readTimeMillis(reader, headSeq);
-        Map<ClientKey, Long> deadlines = new HashMap<>();
-        if (announcedSeq > 0) {
-            addDeadline(deadlines, readEntry(reader, announcedSeq));
-        }
-        try {
-            List<Segment> entries = readWindow(reader, headSeq, headTimeMillis, meter);
-            if (countClients(entries) > 1) {
-                List<Endpoint> endpoints = joinSegments(entries, meter).endpoints();
-                var text = new DocumentText(head == null ? reader.readContent(headSeq) : head, meter);
-                endpoints.sort(Comparator.comparingInt(Endpoint::index));
-                addCollisions(deadlines, endpoints, text);
-                Collections.reverse(endpoints);
-                addCollisions(deadlines, endpoints, text);
-            }
-        } catch (CostMeter.TooCostlyException exception) {
-            addDeadline(deadlines, readEntry(reader, headSeq));
-        }
-        deadlines.values().removeIf(millis -> !isInWindow(millis - REPORT_TIMEOUT_MILLIS, headTimeMillis));
-        deadlines.replaceAll((client, millis) -> Math.min(millis, headTimeMillis + REPORT_TIMEOUT_MILLIS));
-        return new RecentCollisions(headTimeMillis, deadlines);
+    private final long headTimeMillis;
+    private final long reportDeadlineMillis;
+
+    /** Null if they were not read, or are too many. */
+    private final @Nullable List<Endpoint> endpoints;
+
+    private RecentCollisions(long headTimeMillis, long reportDeadlineMillis, @Nullable List<Endpoint> endpoints) {
+        this.headTimeMillis = headTimeMillis;
+        this.reportDeadlineMillis = Math.min(reportDeadlineMillis, headTimeMillis + REPORT_TIMEOUT_MILLIS);
+        this.endpoints = endpoints == null || endpoints.size() > MAX_RETAINED_ENDPOINT_COUNT ? null : endpoints;
     }
 
-    private static void addDeadline(Map<ClientKey, Long> deadlines, Entry entry) {
-        deadlines.merge(
-                new ClientKey(entry.user(), entry.clientId()), entry.timeMillis() + REPORT_TIMEOUT_MILLIS, Math::max);
+    /** Scans the entries through {@code headSeq}, whose content is {@code head} if that is in memory. Blocks. */
+    public static RecentCollisions scanLog(
+            DocumentReader reader, long headSeq, @Nullable Document head, CostMeter meter) {
+        if (headSeq <= FIRST_EDIT_SEQ) {
+            return new RecentCollisions(0, 0, null);
+        }
+        long headTimeMillis = readTimeMillis(reader, headSeq);
+        try {
+            List<Segment> entries = readWindow(reader, headSeq, headTimeMillis, meter);
+            List<Endpoint> endpoints = joinSegments(entries, meter).endpoints();
+            long deadlineMillis = countClients(entries) > 1
+                    ? findDeadlineMillis(
+                            endpoints, new DocumentText(head == null ? reader.readContent(headSeq) : head, meter))
+                    : 0;
+            return new RecentCollisions(headTimeMillis, deadlineMillis, endpoints);
+        } catch (CostMeter.TooCostlyException exception) {
+            return new RecentCollisions(headTimeMillis, Long.MAX_VALUE, null);
+        }
+    }
+
+    /** Returns the time of the last scanned entry. */
+    public long getHeadTimeMillis() {
+        return headTimeMillis;
+    }
+
+    /** Returns when the last report is due, or 0. */
+    public long getReportDeadlineMillis() {
+        return reportDeadlineMillis;
+    }
+
+    /**
+     * Returns whether a report may be due after {@code nowMillis}, once the small entries of {@code tail} follow the scanned
+     * ones and result in {@code head}. Does not block.
+     */
+    public boolean mayExpectReport(List<Entry> tail, Document head, long nowMillis) {
+        if (endpoints == null) {
+            return true;
+        }
+        var meter = new CostMeter(Job.createUnmetered(Job.NO_USER));
+        Segment later = joinSegments(
+                tail.stream().map(entry -> createSegment(entry, meter)).toList(), meter);
+        Segment joined = joinSegments(List.of(new Segment(Delta.EMPTY, endpoints), later), meter);
+        return findDeadlineMillis(joined.endpoints(), new DocumentText(head, meter)) > nowMillis;
     }
 
     private static long readTimeMillis(DocumentReader reader, long seq) {
@@ -148,8 +169,20 @@ public record RecentCollisions(long headTimeMillis, Map<ClientKey, Long> reportD
         return new Segment(DeltaCosts.composeDeltas(earlier.delta(), later.delta(), meter), endpoints);
     }
 
-    /** Adds both clients wherever an endpoint adjoins one of another client before it in {@code endpoints}. */
-    private static void addCollisions(Map<ClientKey, Long> deadlines, List<Endpoint> endpoints, DocumentText text) {
+    /** Returns when the last report of adjacent {@code endpoints} is due, or 0. Reorders {@code endpoints}. */
+    private static long findDeadlineMillis(List<Endpoint> endpoints, DocumentText text) {
+        if (endpoints.isEmpty()) {
+            return 0;
+        }
+        endpoints.sort(Comparator.comparingInt(Endpoint::index));
+        long forwardMillis = scanEndpoints(endpoints, text);
+        Collections.reverse(endpoints);
+        return Math.max(forwardMillis, scanEndpoints(endpoints, text));
+    }
+
+    /** Returns the latest deadline of an endpoint that adjoins one of another client before it in {@code endpoints}, or 0. */
+    private static long scanEndpoints(List<Endpoint> endpoints, DocumentText text) {
+        long deadlineMillis = 0;
         Endpoint previous = endpoints.get(0);
         Endpoint other = null;
         for (Endpoint endpoint : endpoints) {
@@ -157,12 +190,11 @@ public record RecentCollisions(long headTimeMillis, Map<ClientKey, Long> reportD
                 other = previous;
             }
             if (other != null && areAdjacent(text, other, endpoint)) {
-                long deadlineMillis = endpoint.timeMillis() + REPORT_TIMEOUT_MILLIS;
-                deadlines.merge(endpoint.client(), deadlineMillis, Math::max);
-                deadlines.merge(other.client(), deadlineMillis, Math::max);
+                deadlineMillis = Math.max(deadlineMillis, endpoint.timeMillis() + REPORT_TIMEOUT_MILLIS);
             }
             previous = endpoint;
         }
+        return deadlineMillis;
     }
 
     private static boolean areAdjacent(DocumentText text, Endpoint first, Endpoint second) {

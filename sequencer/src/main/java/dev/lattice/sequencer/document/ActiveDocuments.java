@@ -6,13 +6,11 @@ import dev.lattice.runtime.EventLoop;
 import dev.lattice.sequencer.SequencerSettings;
 import dev.lattice.sequencer.shard.DocumentLog;
 import dev.lattice.sequencer.shard.Failures;
-import dev.lattice.sequencer.store.ClientKey;
 import dev.lattice.sequencer.store.DocumentVersion;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.LinkedHashMap;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -90,26 +88,6 @@ public final class ActiveDocuments {
     public @Nullable Document copyContent(DocumentLog log) {
         ActiveDocument document = documents.get(log);
         return document == null ? null : document.sequencer.copyContent();
-    }
-
-    /** Returns the last entry that may have announced an original, or 0. */
-    public long getAnnouncedSeq(DocumentLog log) {
-        ActiveDocument document = documents.get(log);
-        return document == null
-                ? log.getCommittedHead().conflicts().reportedSeq()
-                : document.sequencer.getAnnouncedSeq();
-    }
-
-    /** Delays the further edits of an active document until the result is run, or for {@code maxNanos}. */
-    public Runnable holdEdits(DocumentLog log, long maxNanos) {
-        ActiveDocument document = documents.get(log);
-        return document == null ? () -> {} : document.sequencer.holdQueue(maxNanos);
-    }
-
-    /** Refuses the edits of all but {@code clients}, retryably, until the result is run, or for {@code maxNanos}. */
-    public Runnable restrictEdits(DocumentLog log, Set<ClientKey> clients, long maxNanos) {
-        ActiveDocument document = documents.get(log);
-        return document == null ? () -> {} : document.sequencer.restrictClients(clients, maxNanos);
     }
 
     /** Visits each document that was edited since the last call. */

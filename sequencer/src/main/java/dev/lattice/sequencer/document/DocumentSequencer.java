@@ -2,6 +2,7 @@ package dev.lattice.sequencer.document;
 
 import dev.lattice.ot.Document;
 import dev.lattice.ot.Schema;
+import dev.lattice.protocol.Announcement;
 import dev.lattice.protocol.ErrorCode;
 import dev.lattice.protocol.Feature;
 import dev.lattice.protocol.Limits;
@@ -21,12 +22,9 @@ import dev.lattice.sequencer.store.ClientRecord;
 import dev.lattice.sequencer.store.DocumentReader;
 import dev.lattice.sequencer.store.DocumentVersion;
 import dev.lattice.sequencer.store.LogRecord;
-import java.util.ArrayList;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -58,8 +56,6 @@ final class DocumentSequencer {
     private final RecentEntries recentEntries;
     private final ProvisionalOriginals provisionalOriginals;
     private final EditProvenance provenance;
-    private final List<Object> holds = new ArrayList<>(0);
-    private final Map<Object, Set<ClientKey>> restrictions = new LinkedHashMap<>(0);
     private @Nullable BufferedDocument content;
     private boolean paused = true;
     private boolean draining;
@@ -87,40 +83,7 @@ final class DocumentSequencer {
         this.onGrowth = onGrowth;
         this.provenance = new EditProvenance(log, clusterLevel);
         this.recentEntries = new RecentEntries(log.getAssignedSeq(), settings.maxTransformEntries());
-        this.provisionalOriginals = new ProvisionalOriginals(
-                recentEntries, clusterLevel, log.getCommittedHead().conflicts().reportedSeq());
-    }
-
-    /** See {@link ProvisionalOriginals#getAnnouncedSeq}. */
-    long getAnnouncedSeq() {
-        return provisionalOriginals.getAnnouncedSeq();
-    }
-
-    /** See {@link ActiveDocuments#restrictEdits}. */
-    Runnable restrictClients(Set<ClientKey> admittedClients, long maxNanos) {
-        var key = new Object();
-        restrictions.put(key, admittedClients);
-        Runnable release = () -> restrictions.remove(key);
-        loop.schedule(maxNanos, release);
-        return release;
-    }
-
-    private boolean isExcluded(ClientKey client) {
-        return !restrictions.isEmpty()
-                && restrictions.values().stream().noneMatch(admitted -> admitted.contains(client));
-    }
-
-    /** Takes no further submission from the queue until the result is run, or for {@code maxNanos}. */
-    Runnable holdQueue(long maxNanos) {
-        var hold = new Object();
-        holds.add(hold);
-        Runnable release = () -> {
-            if (holds.remove(hold)) {
-                drainQueue();
-            }
-        };
-        loop.schedule(maxNanos, release);
-        return release;
+        this.provisionalOriginals = new ProvisionalOriginals(recentEntries, clusterLevel);
     }
 
     /**
@@ -208,7 +171,7 @@ final class DocumentSequencer {
             return;
         }
         draining = true;
-        while (!paused && holds.isEmpty()) {
+        while (!paused) {
             if (costSinceYield > settings.maxInlineCost()) {
                 paused = true;
                 loop.schedule(EventLoop.YIELD_NANOS, this::resumeQueue);
@@ -279,9 +242,6 @@ final class DocumentSequencer {
             refuseForBacklog(submission);
         } else if (log.isFreezeAppended()) {
             closeClient(submission, client, createFrozenRejection());
-        } else if (isExcluded(submission.client())) {
-            queue.releaseSubmission(submission)
-                    .onFailure(Failures.createOverloaded("a freeze is waiting for conflict reports"));
         } else if (clientSeq < 1 || baseSeq < 1) {
             String message = "clientSeq=" + clientSeq + " and baseSeq=" + baseSeq + " must be positive";
             closeClient(submission, client, new ClientRecord.Rejection(ErrorCode.MALFORMED_REQUEST, message));
@@ -365,6 +325,9 @@ final class DocumentSequencer {
                     accepted.entry(),
                     accepted.delta().getSchemaVersion(),
                     provenance.addFormatOriginal(originals, submission, accepted.bridge(), accepted.delta())));
+            if (announcesReport(submission)) {
+                log.recordAnnouncement();
+            }
             content = accepted.content();
             if (RestoreClientId.isRestore(submission.client().clientId())) {
                 lastRestoreSeq = seq;
@@ -380,6 +343,15 @@ final class DocumentSequencer {
         } else {
             handleLateEdit(submission, client);
         }
+    }
+
+    /** At feature level 3, clients store marks, but neither they nor the gateways announce them. */
+    private boolean announcesReport(Submission submission) {
+        return Announcement.isPrefixOf(submission.originals())
+                || (!provisionalOriginals.isEnabled()
+                        && clusterLevel.isEnabled(Feature.CONFLICT_CHECKS)
+                        && submission.pipelined()
+                        && Announcement.mayContainUndo(submission.delta(), submission.continuation()));
     }
 
     private void appendFormatCost(EditPreparation.Accepted accepted) {

@@ -1,6 +1,7 @@
 package dev.lattice.sequencer.document;
 
 import dev.lattice.ot.Delta;
+import dev.lattice.protocol.Announcement;
 import dev.lattice.protocol.Feature;
 import dev.lattice.protocol.Limits;
 import dev.lattice.protocol.Originals;
@@ -75,8 +76,9 @@ final class EditProvenance {
 
     /** A client transforms a late edit before it sends it, so only its original has the version that its author saw. */
     private static long findOriginalBaseSeq(Submission submission) {
-        var originals = new ByteReader(submission.originals().encoded());
-        if (!originals.hasRemaining() || submission.originals().hasAnnouncement()) {
+        var originals =
+                new ByteReader(Announcement.removeFrom(submission.originals()).encoded());
+        if (!originals.hasRemaining()) {
             return submission.baseSeq();
         }
         try {

@@ -35,22 +35,13 @@ final class ProvisionalOriginals {
     /** The entries through this one are over {@link #LATE_NANOS} old. */
     private long lateSeq;
 
-    private long announcedSeq;
-
-    /** {@code reportedSeq} is the last entry with any originals. The log does not keep which were announcements. */
-    ProvisionalOriginals(RecentEntries recentEntries, ClusterLevel clusterLevel, long reportedSeq) {
-        this.announcedSeq = reportedSeq;
+    ProvisionalOriginals(RecentEntries recentEntries, ClusterLevel clusterLevel) {
         this.recentEntries = recentEntries;
         this.clusterLevel = clusterLevel;
     }
 
     boolean isEnabled() {
         return clusterLevel.isEnabled(Feature.PROVISIONAL_ORIGINALS);
-    }
-
-    /** Returns the last entry that may have announced an original, or 0. */
-    long getAnnouncedSeq() {
-        return announcedSeq;
     }
 
     /** Returns what to log with {@code accepted} as the next of the recent entries. */
@@ -60,9 +51,6 @@ final class ProvisionalOriginals {
         long seq = recentEntries.getHeadSeq() + 1;
         recordTime(seq, nowNanos);
         Originals originals = submission.selectOriginals(seq);
-        if (originals.hasAnnouncement()) {
-            announcedSeq = seq;
-        }
         boolean isOvertaken = bridge.baseSeq() + bridge.edits().size() < seq;
         if (!submission.pipelined() || !isOvertaken || !isEnabled()) {
             return originals;

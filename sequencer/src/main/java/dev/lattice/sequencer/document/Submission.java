@@ -1,5 +1,6 @@
 package dev.lattice.sequencer.document;
 
+import dev.lattice.protocol.Announcement;
 import dev.lattice.protocol.Limits;
 import dev.lattice.protocol.Original;
 import dev.lattice.protocol.Originals;
@@ -63,7 +64,9 @@ public record Submission(
 
     /** Returns what to log with this edit as entry {@code seq}. A request that no entry has overtaken needs no check. */
     Originals selectOriginals(long seq) {
-        return !pipelined && rebaseCount == 0 && baseSeq == seq - 1 ? Originals.NONE : originals;
+        return !pipelined && rebaseCount == 0 && baseSeq == seq - 1
+                ? Originals.NONE
+                : Announcement.removeFrom(originals);
     }
 
     long getByteCount() {

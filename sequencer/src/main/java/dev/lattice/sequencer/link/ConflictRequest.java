@@ -18,7 +18,11 @@ import org.jspecify.annotations.Nullable;
 /** Marks, dismisses or lists conflicts, or requires that there are none. Each request is safe to repeat. */
 record ConflictRequest(ServiceContext context, DocumentLog document, Responder respond) {
     /** How long a request waits for pending checks. */
-    private static final long CHECK_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
+    static final long CHECK_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(15);
+
+    static DocumentResponse.Failure createCheckTimeout() {
+        return Failures.createOverloaded("edits are still being checked for conflicts");
+    }
 
     /** Confirms the epoch before {@code action}, so that no answer rests on a deposed owner's state. */
     static void handleRequest(
@@ -56,7 +60,7 @@ record ConflictRequest(ServiceContext context, DocumentLog document, Responder r
         commitChange(worker -> worker.dismissMark(conflictId, isReverted));
     }
 
-    /** Waits for the checks of the edits that are saved now, so that their authors see the result. */
+    /** Waits for the checks of the edits that are saved now, and fails rather than omit their marks. */
     void listConflicts(String user) {
         if (context.conflictWorkers().isFreeOfConflicts(document)) {
             respond.accept(new DocumentResponse.Conflicts(document.getCommittedSeq(), List.of()));
@@ -69,7 +73,10 @@ record ConflictRequest(ServiceContext context, DocumentLog document, Responder r
             if (!isChecked && context.loop().getNanoTime() < deadlineNanos) {
                 return false;
             }
-            respond.accept(new DocumentResponse.Conflicts(table.getSeq(), table.listConflicts(user)));
+            respond.accept(
+                    isChecked
+                            ? new DocumentResponse.Conflicts(table.getSeq(), table.listConflicts(user))
+                            : createCheckTimeout());
             return true;
         });
     }

@@ -1,7 +1,9 @@
 package dev.lattice.sequencer.link;
 
 import dev.lattice.ot.Document;
+import dev.lattice.protocol.Entry;
 import dev.lattice.protocol.ErrorCode;
+import dev.lattice.protocol.codec.ByteReader;
 import dev.lattice.protocol.link.DocumentResponse.Failure;
 import dev.lattice.runtime.budget.CostMeter;
 import dev.lattice.sequencer.conflict.MarkTable;
@@ -9,23 +11,22 @@ import dev.lattice.sequencer.conflict.RecentCollisions;
 import dev.lattice.sequencer.shard.DocumentLog;
 import dev.lattice.sequencer.shard.Failures;
 import dev.lattice.sequencer.shard.TaskClass;
-import dev.lattice.sequencer.store.ClientKey;
-import java.util.Collections;
-import java.util.HashMap;
-import java.util.Map;
-import java.util.Set;
+import dev.lattice.sequencer.store.LogRecord;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Delays one freeze until the document is known to have no open conflict through its last appended entry: every logged
- * check has run, and no client can still report one of the {@link RecentCollisions}.
+ * check has run, and no client can still report an announced conflict or one of the {@link RecentCollisions}.
+ *
+ * <p>It delays no edit. Background reads reach only a committed version, so the entries after that, the <em>tail</em>, are
+ * examined on the event loop, in the task that appends the freeze.
  */
-final class FreezeWait {
-    private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(15);
-
-    /** New edits wait for at most this long, so that the checks of a busy document reach the end of its log. */
-    private static final long MAX_HOLD_NANOS = TimeUnit.SECONDS.toNanos(5);
+final class FreezeWait implements DocumentLog.Listener {
+    /** Bounds the work on the event loop. About 1,000 keystrokes. */
+    private static final int MAX_TAIL_BYTES = 64 << 10;
 
     private final ServiceContext context;
     private final DocumentLog document;
@@ -33,10 +34,14 @@ final class FreezeWait {
     private final long requestedSeq;
     private final Runnable finishFreeze;
     private final long deadlineNanos;
-    private Runnable releaseEdits = () -> {};
-    private long holdDeadlineNanos = Long.MAX_VALUE;
-    private @Nullable Set<ClientKey> admittedClients;
+
+    /** The entries after {@link #scannedSeq}, up to {@link #MAX_TAIL_BYTES}. */
+    private final List<Entry> tail = new ArrayList<>();
+
+    private long tailBytes;
     private long scannedSeq;
+    private @Nullable RecentCollisions collisions;
+    private long awaitedAnnouncedSeq = RecentCollisions.FIRST_EDIT_SEQ;
     private long reportDeadlineNanos;
 
     /** A lower bound of the clock of the entries, less the monotonic clock. */
@@ -54,10 +59,27 @@ final class FreezeWait {
         this.requestedSeq = requestedSeq;
         this.finishFreeze = finishFreeze;
         reportDeadlineNanos = context.loop().getNanoTime();
-        deadlineNanos = reportDeadlineNanos + TIMEOUT_NANOS;
+        deadlineNanos = reportDeadlineNanos + ConflictRequest.CHECK_TIMEOUT_NANOS;
     }
 
-    void awaitMarks() {
+    void startWaiting() {
+        document.addListener(this);
+        awaitMarks();
+    }
+
+    @Override
+    public void onEditAppended(LogRecord.Edit edit) {
+        tailBytes += edit.entry().length;
+        if (tailBytes <= MAX_TAIL_BYTES) {
+            tail.add(Entry.readFrom(new ByteReader(edit.entry())));
+        }
+    }
+
+    /** The read or the query that is in progress reports {@code failure}. */
+    @Override
+    public void onClosed(Failure failure) {}
+
+    private void awaitMarks() {
         if (!context.conflictWorkers().isFreeOfConflicts(document) || !tryAdvance(true)) {
             new ConflictRequest(context, document, respond)
                     .queryMarks(worker -> {}, this::handleMarks, this::failFreeze);
@@ -66,7 +88,7 @@ final class FreezeWait {
 
     private boolean handleMarks(MarkTable table) {
         if (table.countOpenMarks() == 0) {
-            return tryAdvance(context.conflictWorkers().getWorker(document).isCurrent());
+            return tryAdvance(!context.conflictWorkers().getWorker(document).expectsMarks() && !mayReopenMark(table));
         }
         failFreeze(Failures.createPermanent(
                 ErrorCode.OPEN_CONFLICTS,
@@ -78,85 +100,91 @@ final class FreezeWait {
     /** Answers the request or starts a scan. Returns false if it needs another round of marks instead. */
     private boolean tryAdvance(boolean areMarksCurrent) {
         long nowNanos = context.loop().getNanoTime();
+        awaitAnnouncedReport(nowNanos);
         boolean expectsReport = nowNanos < reportDeadlineNanos;
-        boolean isScanned = scannedSeq == document.getAssignedSeq();
         boolean isOutdated = requestedSeq != 0 && requestedSeq != document.getAssignedSeq();
         if (respond.job().isCancelled()) {
             failFreeze(Failures.createOverloaded("the request was cancelled while it waited for checks"));
-        } else if (isOutdated || (isScanned && areMarksCurrent && !expectsReport)) {
+        } else if (isOutdated || (areMarksCurrent && !expectsReport && isFreeOfCollisions(nowNanos))) {
             finishFreeze.run();
-            releaseEdits.run();
-        } else if (nowNanos >= Math.min(deadlineNanos, holdDeadlineNanos)) {
-            failFreeze(Failures.createOverloaded("edits are still being checked for conflicts"));
-        } else if (isScanned || expectsReport) {
+            document.removeListener(this);
+        } else if (nowNanos >= deadlineNanos) {
+            failFreeze(ConflictRequest.createCheckTimeout());
+        } else if (scannedSeq == document.getAssignedSeq() || (expectsReport && collisions != null)) {
             return false;
         } else {
-            holdEdits(nowNanos);
-            long seq = document.getAssignedSeq();
+            scannedSeq = document.getAssignedSeq();
+            tail.clear();
+            tailBytes = 0;
             Document content = context.activeDocuments().copyContent(document);
-            long announcedSeq = context.activeDocuments().getAnnouncedSeq(document);
-            document.awaitCommit(() -> scanLog(seq, announcedSeq, content), this::failFreeze);
+            document.awaitCommit(() -> scanLog(content), this::failFreeze);
         }
         return true;
     }
 
-    /** Replaces the earlier hold, which had no effect if the document was inactive. */
-    private void holdEdits(long nowNanos) {
-        holdDeadlineNanos = Math.min(holdDeadlineNanos, nowNanos + MAX_HOLD_NANOS);
-        Runnable releaseEarlier = releaseEdits;
-        releaseEdits = context.activeDocuments().holdEdits(document, holdDeadlineNanos - nowNanos);
-        releaseEarlier.run();
+    /** A client sends its report after the acknowledgement, so the timeout restarts until the entry has committed. */
+    private void awaitAnnouncedReport(long nowNanos) {
+        long announcedSeq = document.findAnnouncedSeq();
+        if (announcedSeq > awaitedAnnouncedSeq) {
+            awaitedAnnouncedSeq = Math.min(announcedSeq, document.getCommittedSeq());
+            extendReportDeadline(nowNanos, RecentCollisions.REPORT_TIMEOUT_MILLIS);
+        }
     }
 
-    private void scanLog(long seq, long announcedSeq, @Nullable Document content) {
+    private void extendReportDeadline(long startNanos, long delayMillis) {
+        reportDeadlineNanos = Math.max(reportDeadlineNanos, startNanos + TimeUnit.MILLISECONDS.toNanos(delayMillis));
+    }
+
+    private boolean mayReopenMark(MarkTable table) {
+        List<Entry> entries = findEntriesAfter(table.getSeq());
+        return entries == null || !table.isUnaffectedBy(entries);
+    }
+
+    private boolean isFreeOfCollisions(long nowNanos) {
+        List<Entry> entries = findEntriesAfter(scannedSeq);
+        if (collisions == null || entries == null) {
+            return false;
+        }
+        Document content = context.activeDocuments().copyContent(document);
+        long nowMillis = TimeUnit.NANOSECONDS.toMillis(nowNanos) + clockOffsetMillis;
+        return entries.isEmpty() || (content != null && !collisions.mayExpectReport(entries, content, nowMillis));
+    }
+
+    /** Returns every appended entry after {@code seq}, or null if the tail lacks one. */
+    private @Nullable List<Entry> findEntriesAfter(long seq) {
+        return collisions == null || seq < scannedSeq || scannedSeq + tail.size() != document.getAssignedSeq()
+                ? null
+                : tail.subList((int) (seq - scannedSeq), tail.size());
+    }
+
+    private void scanLog(@Nullable Document content) {
         long startNanos = context.loop().getNanoTime();
+        long seq = scannedSeq;
         document.getTasks()
                 .readCommitted(
                         respond.job(),
-                        TaskClass.SEQUENCING,
+                        TaskClass.CONTENT,
                         reader -> {
                             var meter = new CostMeter(respond.job());
-                            RecentCollisions collisions =
-                                    RecentCollisions.scanLog(reader, seq, announcedSeq, content, meter);
+                            RecentCollisions result = RecentCollisions.scanLog(reader, seq, content, meter);
                             meter.releaseBytes(meter.getByteCount());
-                            return collisions;
+                            return result;
                         },
-                        collisions -> finishScan(seq, startNanos, collisions),
+                        result -> finishScan(startNanos, result),
                         this::failFreeze);
     }
 
-    private void finishScan(long seq, long startNanos, RecentCollisions collisions) {
-        scannedSeq = seq;
+    private void finishScan(long startNanos, RecentCollisions result) {
+        collisions = result;
         long startMillis = TimeUnit.NANOSECONDS.toMillis(startNanos);
-        clockOffsetMillis = Math.max(clockOffsetMillis, collisions.headTimeMillis() - startMillis);
-        long nowMillis = startMillis + clockOffsetMillis;
-        Map<ClientKey, Long> deadlines = new HashMap<>(collisions.reportDeadlineMillis());
-        deadlines.values().removeIf(millis -> millis <= nowMillis);
-        if (!deadlines.isEmpty()) {
-            reportDeadlineNanos =
-                    startNanos + TimeUnit.MILLISECONDS.toNanos(Collections.max(deadlines.values()) - nowMillis);
-            admitClients(deadlines.keySet());
-        }
+        clockOffsetMillis = Math.max(clockOffsetMillis, result.getHeadTimeMillis() - startMillis);
+        extendReportDeadline(
+                startNanos, Math.max(0, result.getReportDeadlineMillis() - startMillis - clockOffsetMillis));
         awaitMarks();
-    }
-
-    /**
-     * A client reports only words whose edits are acknowledged, and an original travels with an edit, so {@code reporters} may
-     * continue. No client is admitted again once it was excluded, or the new collisions of a busy document would never end.
-     */
-    private void admitClients(Set<ClientKey> reporters) {
-        if (admittedClients != null) {
-            reporters.retainAll(admittedClients);
-        }
-        admittedClients = reporters;
-        holdDeadlineNanos = Long.MAX_VALUE;
-        Runnable releaseHold = releaseEdits;
-        releaseEdits = context.activeDocuments().restrictEdits(document, reporters, TIMEOUT_NANOS);
-        releaseHold.run();
     }
 
     private void failFreeze(Failure failure) {
         respond.accept(failure);
-        releaseEdits.run();
+        document.removeListener(this);
     }
 }

@@ -30,6 +30,9 @@ public final class DocumentLog {
 
     /** Observes a document, and keeps it open. */
     public interface Listener {
+        /** {@code edit} is not committed yet. The listener must not append a record. */
+        default void onEditAppended(LogRecord.Edit edit) {}
+
         /** {@link #getCommittedSeq} may have advanced. */
         default void onCommitted() {}
 
@@ -55,6 +58,7 @@ public final class DocumentLog {
     private final ArrayDeque<Waiter> commitWaiters = new ArrayDeque<>(1);
     private @Nullable List<Waiter> openWaiters;
     private @Nullable DocumentHead committedHead;
+    private long seqAtOpen;
     private long assignedSeq;
     private boolean freezeAppended;
     private boolean deletionAppended;
@@ -240,6 +244,21 @@ public final class DocumentLog {
             lastExpiryPosition = getRecordPosition();
         }
         lastAppendedIndex = shard.appendRecord(this, record);
+        if (record instanceof LogRecord.Edit edit) {
+            for (Listener listener : listeners) {
+                listener.onEditAppended(edit);
+            }
+        }
+    }
+
+    /** Records that the client of the last appended edit may still send an original or a mark for it. */
+    public void recordAnnouncement() {
+        shard.announcements.addEntry(documentId, assignedSeq);
+    }
+
+    /** Returns the last such edit if it is recent, or else 0. Under a new owner, any earlier edit may be one. */
+    public long findAnnouncedSeq() {
+        return shard.announcements.findAnnouncedSeq(documentId, seqAtOpen);
     }
 
     /** Must precede the record of {@code user}, so that no log has that one without the name. Ignores an empty {@code name}. */
@@ -297,6 +316,7 @@ public final class DocumentLog {
                     restoring = storedHead.isEmpty();
                     openWaiters = null;
                     committedHead = head;
+                    seqAtOpen = head.seq();
                     assignedSeq = head.seq();
                     freezeAppended = head.freeze() != null;
                     deletionAppended = head.deleted();
