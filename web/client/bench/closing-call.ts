@@ -27,6 +27,7 @@ export class ClosingCall {
   readonly #cursors: number[];
   #clausesEnd: number;
   #roundCount = 0;
+  #ownClientSeq = 0;
 
   private constructor(copy: Copy, { typistCount, clausesLength }: CallOptions) {
     this.copy = copy;
@@ -65,7 +66,11 @@ export class ClosingCall {
     }
     const { user, clientId, error } = document;
     if (error !== null) throw error;
-    receiveEntries([{ user, clientId, clientSeq, delta: this.#logEdit(0, document.getPendingEdits()[0]!) }]);
+    // An empty edit may follow, which carries the first one's original.
+    do {
+      const delta = this.#logEdit(0, document.getPendingEdits()[0] ?? new Delta());
+      receiveEntries([{ user, clientId, clientSeq: ++this.#ownClientSeq, delta }]);
+    } while (document.status === "saving");
   }
 
   #drawIndex(): number {
