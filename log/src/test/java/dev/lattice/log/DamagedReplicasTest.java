@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lattice.log.harness.LogCluster;
 import dev.lattice.log.harness.TestNode;
+import dev.lattice.log.storage.StoreFormat;
 import dev.lattice.protocol.cluster.ClusterConfig;
 import dev.lattice.protocol.cluster.MetadataTable;
 import dev.lattice.protocol.cluster.ReplicaLog;
@@ -18,6 +19,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -127,6 +129,26 @@ class DamagedReplicasTest {
         assertThat(node.getLog().getHealth().replication().ownerlessLogs().values())
                 .singleElement()
                 .matches(log -> !log.damaged());
+    }
+
+    /** A salvage does not know the shard count, and every read searches the lost ranges. */
+    @Test
+    void startDropsLostKeysOfShardsThatDoNotExist() {
+        TestNode node = nodes.get(1);
+        node.kill();
+        var batch = new WriteBatch();
+        List<byte[]> keys = StoreFormat.listPositionAndCursorKeys();
+        Stream.concat(keys.stream().limit(6), keys.stream().skip(keys.size() - 2))
+                .forEach(
+                        key -> batch.markLost(key, LostRanges.Range.fromKey(key).endKey()));
+        node.getDisk().getStore().write(batch, true);
+
+        node.start();
+
+        cluster.assertReplicasConverge();
+        assertThat(node.getCount("copies")).isOne();
+        assertThat(node.getDisk().getStore().hasLostKeys(new byte[0], LostRanges.createKey()))
+                .isFalse();
     }
 
     private void assertShardStaysServed() {

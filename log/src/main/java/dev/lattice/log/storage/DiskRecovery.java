@@ -48,6 +48,7 @@ public final class DiskRecovery implements JournalFormat.Visitor {
      * @throws IllegalStateException if the disk belongs to another node or cluster
      */
     public static DiskContents readDisk(LogEnvironment environment, ClusterConfig config) {
+        StoreFormat.deleteUnusedLostKeys(environment.store(), config.shardCount());
         var recovery = new DiskRecovery(environment, config);
         try {
             environment.journal().replayRecords(recovery::replayRecord);

@@ -7,6 +7,8 @@ import dev.lattice.protocol.codec.ByteWriter;
 import dev.lattice.protocol.codec.Encodable;
 import dev.lattice.protocol.codec.MalformedDataException;
 import dev.lattice.runtime.storage.KeyValueReader;
+import dev.lattice.runtime.storage.KeyValueStore;
+import dev.lattice.runtime.storage.LostRanges;
 import dev.lattice.runtime.storage.StorageException;
 import dev.lattice.runtime.storage.WriteBatch;
 import java.util.ArrayList;
@@ -36,6 +38,18 @@ public final class StoreFormat {
             keys.add(createKey(CURSOR_TAG, shard));
         }
         return keys;
+    }
+
+    /** Deletes the keys from {@code shardCount} on that a salvage, which does not know that count, has recorded as lost. */
+    static void deleteUnusedLostKeys(KeyValueStore store, int shardCount) {
+        for (int tag : List.of(POSITION_TAG, CURSOR_TAG)) {
+            byte[] startKey =
+                    LostRanges.Range.fromKey(createKey(tag, shardCount - 1)).endKey();
+            byte[] endKey = {(byte) (tag + 1)};
+            if (store.hasLostKeys(startKey, endKey)) {
+                store.write(new WriteBatch().deleteRange(startKey, endKey), true);
+            }
+        }
     }
 
     /** Returns the first key after the applier's keys of {@code shard}. */
