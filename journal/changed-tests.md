@@ -41,9 +41,7 @@ Another model, which wrote none of them, read the changed tests, oracles and lim
 | `slow-transfers.test.ts` | A failing download ends in 250 s instead of 130 s | A cost: the gateway's limit of 120 s is gone, so the call is repeated once |
 | `FanOutTest`, `short-partition.test.ts`, `resumed-selection.test.ts`, `restored-text.test.ts`, `unloading.test.ts`, `damaged-links.test.ts`, `http-streams.test.ts`, `SequencerDiskTest`, the fakes | Shorter intervals or more cases | As strict or stricter |
 
-Seed 3509 of `8a238c0f` missed the limit for 20 checks by one check. They progressed steadily, but the limit allows for neither a planned handover nor the last commit. It was not loosened again.
-Seed 268520 of `5b9805f5` fails with "has no mark". The passage was marked until its deletion, and the oracle reopened it 162 entries later on the `xxxx` padding of another paste; the owner did not.
-The stored mark had the same range, so the exemption for larger marks does not apply. It was not widened, because it would then hide a mark that fails to reopen.
+Three checks of the simulator were [corrected after failing seeds](bugs/simulator-false-failures.md).
 
 ## Checks that were loosened before release 0.3.0
 

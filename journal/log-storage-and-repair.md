@@ -49,3 +49,13 @@ existed; the entries are now 20 kB. In the third the removal went unnoticed unti
 new owner; probably the restored replica's own pre-vote had told the old owner about the newer epoch.
 
 After the last fix, 6,000 schedules of `RandomFaultTest` (40 faults each, 3 to 5 nodes) showed no lost or changed entry, and all recovered.
+
+## Suspected losses that did not show
+
+A model ran each once on real processes, with eight typists.
+
+| Case | Result |
+|---|---|
+| A cloned data directory starts under another ID | It exits |
+| It starts under the same ID, beside only a lagging replica | It counts as an old disk, and nothing is saved until the third replica returns. The paused original exits as it resumes. None of 2,072 edits is lost |
+| One journal is damaged, `admin verify` runs, and all sequencers are killed | `verify` reads no journal, and passes. The start detects the damage and catches up. None of 669 edits is lost |

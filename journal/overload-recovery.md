@@ -14,7 +14,7 @@ No run lost an edit, and all copies converged. The rooms' generators lagged, so 
 ## Evictions
 
 Creating, opening and reading 6,000 documents with 12,000 clients evicted nobody, with 9 sequencers and 6 gateways on six shared cores, or with 5 and 3 on a core each. Other typists had a p99 of 527 and 283 ms, at loads of 26 to 31 and 13 to 90.
-In the starved `closing-call`, evictions rotated among the sequencers and ended 16 s after the starvation. The rotation after a crash was not repeated.
+In the starved `closing-call`, evictions rotated among the sequencers and ended 16 s after the starvation. Killing the owner of a room of 150 typists, with 5 sequencers and 3 gateways at a load of about 40, evicted nobody in the next 120 s.
 
 ## Unexplained runs
 

@@ -1,7 +1,29 @@
 # cut-during-move-stops-shard: a network cut during a move left shards unserved
 
-A model tester found it with real processes. While a cell was added and cut off from the old one, 17, 9 and 14 of 256 shards were unserved until the cut ended. Nothing was lost. Release 0.3.0 passes.
+**Found by** a model tester, with real processes. While a cell was added and cut off from the old one, 17, 9 and 14 of 256 shards were unserved until the cut ended. Nothing was lost. Release 0.3.0 passes.
 
-**Cause.** The fix of [storage-6](storage-6.md). A takeover cannot fence both majorities, and `Claim.mayMoveFinish` then forbids aborting the move.
+**Cause.** The fix of [storage-6](storage-6.md). A takeover cannot fence both majorities, and `Claim.mayMoveFinish` then forbids aborting the move without the next replicas' votes.
 
-**Open.** No fix was tried. An owner whose takeover never finished cannot have ended the move, so it could abort. The cause stays meanwhile, since it closes a loss of edits.
+**Fix.** The owner of a joint record claims it without a pre-vote once its role has ended, unless it has tried to finish the move. Its takeover ends as soon as no joint quorum is reachable.
+
+**Why that is safe.**
+
+1. The votes guard against one case: the coordinators stored the record that finishes the move, and lost it.
+2. Only the joint record's owner writes that record, after it has fsynced its promise of the joint epoch.
+3. The aborting process found a lower promise when it learned the joint record, so no earlier process of its node wrote it. It knows whether it has tried itself.
+4. Its role has ended, and a role begins only with a higher epoch, so it never tries later. The record therefore never exists.
+5. Every entry that the joint epoch committed is on a majority of the old replicas, which the next takeover fences.
+
+Step 3 fails if the owner returns to a snapshot. The compare-and-set then still refuses, unless the coordinators have lost the record too, which [no protocol covers](storage-6.md).
+
+**Tests.** `PartitionedMoveTest` starts six kinds of partition at increasing delays through the joint epoch; all six fail without the fix.
+`MetadataRollbackTest.formerOwnerDoesNotAbortMoveWhoseFinalRecordMayHaveBeenStored` fails if the owner forgets its attempt.
+
+On real processes, with 256 shards, 400 typists and three cuts while a cell was added:
+
+| Build | Unserved shards | Longest edit |
+|---|---|---|
+| Before | 8, 2 and 12 | As long as the cut, 15 to 17 s |
+| After | 0 | 1.6, 0.8 and 1.5 s |
+
+**Limit.** The abort needs the owner and the coordinators. If one cut separates the owner and most next replicas from the coordinators, a shard in its joint epoch waits, as it would a moment later with its move finished.

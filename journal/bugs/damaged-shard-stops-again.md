@@ -4,4 +4,4 @@ A model tester found it with real processes. Each replica had a bad block, and a
 
 **Cause,** by the tester's reading. `BackgroundApplier` asks for a copy directly, even on the last replica. It is the rest of [all-replicas-corrupt](all-replicas-corrupt.md).
 
-**Open.** No fix was tried, and it has no test yet.
+**Fix and test.** The damage marker of that bug, from feature level 4, and `DamagedDocumentsTest`.

@@ -6,3 +6,5 @@ documents, and look complete.
 **Fix.** The coordinators' restore record says whether a run has reached the end of the backup. Until then `verify` reports a problem, and `backup` refuses.
 
 **Tests.** `BackupFaultTest.restoreWritesOtherDocumentsAndFailsForIdThatWasTaken`, and the interrupted restore in `BackupTest`.
+
+`admin status` still said `HEALTHY` after a killed restore, as a run on real processes showed. It now reports the same problem, which `BackupTest` checks.

@@ -17,7 +17,7 @@ That wait is needed. The restarted member and the running one have the same stat
 ## A coordinator whose process resumes from a snapshot
 
 **It can lose writes, and no protocol prevents that.** Let A and B acknowledge a write while C is suspended; then A dies, B resumes from before the write, and C continues. B and C now hold exactly the state of a run in which A died before any write.
-In that run they must elect a leader, or one failed machine would end all failovers. So only writes that wait for all three members can close the window, and those stop while one is down. A lost revocation stays lost.
+In that run they must elect a leader, or one failed machine would end all failovers. So only writes that wait for all three members can close the window, and those stop while one is down. The sequencers [store a lost revocation again](coordinators-lose-revocation.md).
 
 **The first conclusion, that edits are then lost too, was wrong.** The replicas' promises record every epoch that has served. The loss needed a lost move, and two former replicas that had missed its end and served their old log. Three rules prevent that:
 
@@ -26,6 +26,10 @@ In that run they must elect a leader, or one failed machine would end all failov
 - An owner that has tried to store the finishing record never aborts the move itself.
 
 A shard whose record was lost is therefore served by its true replicas, or not at all. `force-recover` then finds the newest log ([operator-4](operator-4.md)).
+
+That stop cannot be removed with what replicas store. After a restart, two replicas with a promise beyond the record have the same state whether the lost epoch was a handover, or a move whose new replicas have since saved edits.
+They must wait in the second case, so they wait in the first (`MetadataRollbackTest.servesShardAfterCoordinatorsHaveLostHandover`, expected to fail).
+Writing back a record that a running node remembers was not built: it could replace an abort of its move that has served since.
 
 **What no fix can cover** is a sequencer and a coordinator that resume together, as on one of three machines, in the run above. Take the write to be an edit: A and B must acknowledge it, because only C has failed, and B and C must later serve, because to them only A has.
 That takes a fault of all three machines.

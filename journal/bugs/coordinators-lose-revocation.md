@@ -1,0 +1,13 @@
+# coordinators-lose-revocation: a revoked token worked again after the coordinators lost a write
+
+**Found by** a model, as the rest of [storage-6](storage-6.md). On real processes, the coordinators restarted from earlier directories. After a rolling restart of the other nodes, the revoked token got 200.
+
+**Cause.** Sequencers held the revocation in memory, but never wrote it back. Their watches also ignored later revocations that reused the lost versions of that bucket.
+
+**Fix.** Each sequencer reads one of its known buckets per second, adopts what is new, and stores again what is missing and under 30 days old. That is always safe, since nothing withdraws a revocation. The same run now ends with 401.
+
+**Tests.** `RevocationRelayTest.storesRevocationAgainAfterCoordinatorsHaveLostIt` and `sendsRevocationThatReusesVersionOfLostWrite`.
+
+**Limit.** With all 256 buckets in use, a cycle takes over 4 minutes. The revocation stays lost if every sequencer that knew it restarts first.
+
+**Cost.** One linearizable read of the coordinators per sequencer and second, in a cluster that has revocations.
