@@ -20,10 +20,14 @@ export function replaceFormFields(
   );
   if (hasOtherControl || !body.querySelector(FIELD_SELECTOR)) return;
   const { fieldGroups, texts } = splitAtFields(body, isIgnored);
-  const values = findValues(plainText.split(/\r?\n/), texts);
-  if (values === null || values.every((lines) => lines.length === 0)) return;
+  const values = findValues(
+    plainText.split(/\r?\n/).filter((line) => line.trim() !== ""),
+    texts,
+  );
+  if (values.every((lines) => !lines?.length)) return;
   fieldGroups.forEach((fields, groupIndex) => {
-    const lines = values[groupIndex]!;
+    const lines = values[groupIndex];
+    if (!lines) return;
     if (fields.length === 1) setFieldLines(fields[0]!, lines);
     else if (
       fields.length === lines.length &&
@@ -65,12 +69,24 @@ function splitAtFields(body: HTMLElement, isIgnored: (element: Element) => boole
   return { fieldGroups, texts };
 }
 
-/** Returns what `lines` has between `texts`, each of which is whole lines, or null if it lacks one. */
-function findValues(lines: readonly string[], texts: readonly string[]): string[][] | null {
+/** Returns what `lines` has between `texts`. An element is null if a value that equals a text makes it ambiguous. */
+function findValues(lines: readonly string[], texts: readonly string[]): (string[] | null)[] {
+  const compactLines = lines.map(compactText);
+  const reverseTexts = (parts: readonly string[]) => parts.map((part) => part.split("").reverse().join("")).reverse();
+  const earliestRanges = findValueRanges(compactLines, texts);
+  const latestRanges = findValueRanges(reverseTexts(compactLines), reverseTexts(texts)).reverse();
+  return earliestRanges.map(({ start, end }, index) => {
+    const latest = latestRanges[index];
+    return latest?.end === lines.length - start && latest.start === lines.length - end ? lines.slice(start, end) : null;
+  });
+}
+
+/** Returns the line indexes between the first occurrences of `texts`, each of which is whole lines, or none if one is absent. */
+function findValueRanges(compactLines: readonly string[], texts: readonly string[]): { start: number; end: number }[] {
   const lineIndexesByOffset = new Map([[0, 0]]);
   let compact = "";
-  lines.forEach((line, index) => lineIndexesByOffset.set((compact += compactText(line)).length, index + 1));
-  const values: string[][] = [];
+  compactLines.forEach((line, index) => lineIndexesByOffset.set((compact += line).length, index + 1));
+  const ranges = [];
   let previousEnd = 0;
   for (const [index, text] of texts.entries()) {
     const minStart = index === texts.length - 1 ? Math.max(previousEnd, compact.length - text.length) : previousEnd;
@@ -78,13 +94,9 @@ function findValues(lines: readonly string[], texts: readonly string[]): string[
     while (start >= 0 && !(lineIndexesByOffset.has(start) && lineIndexesByOffset.has(start + text.length))) {
       start = compact.indexOf(text, start + 1);
     }
-    if (start < 0 || (index === 0 && start > 0)) return null;
-    values.push(
-      lines
-        .slice(lineIndexesByOffset.get(previousEnd), lineIndexesByOffset.get(start))
-        .filter((line) => line.trim() !== ""),
-    );
+    if (start < 0 || (index === 0 && start > 0)) return [];
+    ranges.push({ start: lineIndexesByOffset.get(previousEnd)!, end: lineIndexesByOffset.get(start)! });
     previousEnd = start + text.length;
   }
-  return values.slice(1);
+  return ranges.slice(1);
 }

@@ -28,6 +28,7 @@ const MIN_SCRIPT_RAISE_POINTS = 2;
 const MIN_WORD_RAISE_POINTS = 3;
 /** About the width of a space. */
 const MIN_GAP_POINTS = 3;
+const LINE_HEIGHT_POINTS = 14;
 const POINTS_PER_INDENT = 36;
 
 /** Returns the inline attributes of the text inside `element`. A style overrides the tag. */
@@ -61,17 +62,34 @@ function readRaisePoints(element: Element, style: Style): number {
   // The offset of a box is only layout.
   if (!element.matches("span, font, a, small") || (style.get("display") ?? "inline") !== "inline") return wordRaise;
   const offset = style.get("position") === "relative" ? -readPoints(style, "top") || readPoints(style, "bottom") : 0;
-  const raise = offset + readPoints(style, "vertical-align");
+  const raise = offset + readAlignmentPoints(element, style);
   const isSeparateWord =
     !style.has("font-size") && element.localName !== "small" && /\s$/.test(element.previousSibling?.textContent ?? "");
   return wordRaise || (isSeparateWord && Math.abs(raise) < MIN_WORD_RAISE_POINTS ? 0 : raise);
 }
 
-/** Returns whether an inline element with `style` is displayed apart from the text on its `side`. */
-export function hasGap(style: Style, side: "left" | "right"): boolean {
+function readAlignmentPoints(element: Element, style: Style): number {
+  const alignment = style.get("vertical-align") ?? "";
+  if (alignment.endsWith("%")) return (Number.parseFloat(alignment) / 100) * LINE_HEIGHT_POINTS || 0;
+  // This alignment is usually layout. Within a number, and with a size of its own, it shows cents or an exponent.
+  const isRaisedDigit =
+    alignment.endsWith("top") &&
+    (style.has("font-size") || element.localName === "small") &&
+    /^\d/.test(element.textContent) &&
+    /\d$/.test(element.previousSibling?.textContent ?? "");
+  return isRaisedDigit ? MIN_SCRIPT_RAISE_POINTS : readPoints(style, "vertical-align");
+}
+
+/** Returns whether the inline `element` is displayed apart from the text on its `side`. */
+export function hasGap(element: Element, style: Style, side: "left" | "right"): boolean {
+  const float = style.get("float") ?? "none";
+  const isOutOfFlow = float !== "none" || /^(absolute|fixed)$/.test(style.get("position") ?? "");
+  const isDropCapital = float === "left" && /^\p{P}?\p{L}$/u.test(element.textContent);
+  if (style.get("display") === "table-cell" || (isOutOfFlow && !isDropCapital && element.textContent !== ""))
+    return true;
   const hasFixedWidth = style.get("display") === "inline-block" && (style.has("width") || style.has("min-width"));
   // A drop capital and a padded box, such as a search highlight, can be parts of a word.
-  if ((style.get("float") ?? "none") !== "none") return hasFixedWidth;
+  if (float !== "none") return hasFixedWidth;
   const isBox = readPoints(style, "padding-left") === readPoints(style, "padding-right");
   const points = readPoints(style, `margin-${side}`) + (isBox ? 0 : readPoints(style, `padding-${side}`));
   return hasFixedWidth || points >= MIN_GAP_POINTS;

@@ -68,14 +68,20 @@ function parseStyleSheets(source: Document): Rule[] {
 function createRules(selector: string, body: string): Rule[] {
   if (!CSS.supports(`selector(${selector})`)) return [];
   const isAutomatic = (value: string) => value.includes("underline") && AUTOMATIC_UNDERLINE_SELECTOR.test(selector);
-  const importantPart = body.split(";").filter((declaration) => /!important/i.test(declaration));
-  return [body, importantPart.join(";")]
+  return [body, selectImportantDeclarations(body)]
     .map((text, index) => ({
       selector,
       specificity: computeSpecificity(selector) + index * IMPORTANT_SPECIFICITY,
       declarations: parseDeclarations(text).filter(([, value]) => !isAutomatic(value)),
     }))
     .filter(({ declarations }) => declarations.length > 0);
+}
+
+function selectImportantDeclarations(declarations: string): string {
+  return declarations
+    .split(";")
+    .filter((declaration) => /!important/i.test(declaration))
+    .join(";");
 }
 
 /** Weighs IDs above classes, attributes and pseudo-classes, and those above tags. */
@@ -101,10 +107,15 @@ export function createStyleReader(source: Document): StyleReader {
   }
   return (element) => {
     const face = element.localName === "font" ? element.getAttribute("face") : null;
+    const rules = rulesByElement.get(element) ?? [];
+    const importantRules = rules.filter(({ specificity }) => specificity >= IMPORTANT_SPECIFICITY);
+    const ownDeclarations = element.getAttribute("style") ?? "";
     return new Map([
       ...parseDeclarations(face ? `font-family:${face}` : ""),
-      ...(rulesByElement.get(element) ?? []).flatMap(({ declarations }) => declarations),
-      ...parseDeclarations(element.getAttribute("style") ?? ""),
+      ...rules.flatMap(({ declarations }) => declarations),
+      ...parseDeclarations(ownDeclarations),
+      ...importantRules.flatMap(({ declarations }) => declarations),
+      ...parseDeclarations(selectImportantDeclarations(ownDeclarations)),
     ]);
   };
 }

@@ -9,6 +9,7 @@ import { formatCheckBox, isListMarker, type ListLabel, readListLabel } from "./l
 import {
   APPROXIMATE_LABELS,
   findConversion,
+  HIDDEN_TEXT,
   isHidden,
   LITERAL_LABELS,
   NOTES,
@@ -26,7 +27,7 @@ const BLOCK_SELECTOR = [
   "section, article, header, footer, aside, nav, main, hr, center, details, summary, fieldset, legend",
 ].join(", ");
 const IGNORED_SELECTOR = [
-  "script, style, title, template, noscript, rp, annotation, [hidden], input[type=hidden], input[type=password]",
+  "script, style, title, template, noscript, rp, annotation, input[type=hidden], input[type=password]",
   "br.Apple-interchange-newline",
 ].join(", ");
 /** The text that a browser or a layout puts around an element's own. */
@@ -57,6 +58,8 @@ interface Context {
   readonly lineFormat: LineFormat;
   readonly fontName: string;
   readonly isUppercase: boolean;
+  /** Whether `visibility` hides the text, which a descendant can override. */
+  readonly isInvisible?: boolean;
   readonly preservesWhitespace: boolean;
   readonly isInsideParagraph: boolean;
   readonly isInsideCell: boolean;
@@ -126,16 +129,23 @@ class HtmlConverter {
     return isListMarker(element, this.#readStyle(element));
   }
 
-  #visitChildren(parent: Element, context: Context, separatesChildren = false): void {
+  #visitChildren(parent: Element, context: Context, separator?: "space" | "gap"): void {
     for (const child of parent.childNodes) {
       if (child instanceof Element) this.#visitElement(child as HTMLElement, context);
       else if (child instanceof Text) this.#visitText(child.data, context);
-      if (separatesChildren) context.builder.appendSpace(context.attributes);
+      if (separator === "space") context.builder.appendSpace(context.attributes);
+      else if (separator === "gap" && child.nextSibling && child.textContent)
+        context.builder.appendGap(context.attributes);
     }
   }
 
   #visitText(data: string, context: Context): void {
     const { builder, attributes } = context;
+    if (context.isInvisible) {
+      if (data.trim() !== "") this.#conversions.add(HIDDEN_TEXT);
+      if (data !== "") builder.appendGap(attributes);
+      return;
+    }
     const decoded = decodeSymbols(data, context.fontName);
     if (/\p{Private_Use}/u.test(decoded)) this.#conversions.add(UNKNOWN_SYMBOLS);
     const text = context.isUppercase ? decoded.toUpperCase() : decoded;
@@ -156,14 +166,23 @@ class HtmlConverter {
     return conversion;
   }
 
+  #hasVisibleDescendant(element: Element): boolean {
+    return [...element.querySelectorAll("*")].some((part) => this.#readStyle(part).get("visibility") === "visible");
+  }
+
   #visitElement(element: HTMLElement, outer: Context): void {
-    const style = this.#readStyle(element);
+    let style = this.#readStyle(element);
+    const isInvisible = outer.isInvisible
+      ? style.get("visibility") !== "visible"
+      : style.get("visibility") === "hidden";
+    if (isInvisible)
+      style = new Map(style).set("visibility", this.#hasVisibleDescendant(element) ? "visible" : "hidden");
     const conversion = this.#recordConversion(element, style);
     if (isListMarker(element, style)) {
       for (const part of element.querySelectorAll("*")) this.#recordConversion(part, this.#readStyle(part));
     }
     if (conversion?.dropsContent || isIgnored(element, style)) return;
-    const context = createInnerContext(element, style, outer);
+    const context = { ...createInnerContext(element, style, outer), isInvisible };
     const { builder, attributes } = context;
     const replacementText = readReplacementText(element, style);
     if (conversion === NOTES && builder !== this.#notes) {
@@ -183,11 +202,15 @@ class HtmlConverter {
       this.#visitBlock(element, style, outer, context);
     } else {
       const [, prefix = "", suffix = ""] = AFFIXES_BY_SELECTOR.find(([selector]) => element.matches(selector)) ?? [];
-      if (hasGap(style, "left")) builder.appendGap(outer.attributes);
+      if (hasGap(element, style, "left")) builder.appendGap(outer.attributes);
       builder.appendText(prefix, attributes);
-      this.#visitChildren(element, context);
+      this.#visitChildren(
+        element,
+        context,
+        /^inline-(flex|grid)$/.test(style.get("display") ?? "") ? "gap" : undefined,
+      );
       this.#visitText(suffix, context);
-      if (hasGap(style, "right")) builder.appendGap(outer.attributes);
+      if (hasGap(element, style, "right")) builder.appendGap(outer.attributes);
     }
   }
 
@@ -221,7 +244,7 @@ class HtmlConverter {
     this.#visitChildren(
       element,
       context,
-      /flex|grid|table-row/.test(style.get("display") ?? "") && !element.matches("tr"),
+      /flex|grid|table-row/.test(style.get("display") ?? "") && !element.matches("tr") ? "space" : undefined,
     );
     // A paragraph whose whole content was dropped, such as a deleted clause, leaves no empty line.
     const isIntact = this.#droppedElementCount === droppedElementCount;
@@ -297,7 +320,14 @@ function isIgnored(element: Element, style: Style): boolean {
   // Word fills an empty paragraph with <o:p>&nbsp;</o:p>. Word for the web ends every paragraph with such a span.
   const isWordFiller =
     (element.localName === "o:p" || element.matches("span.EOP")) && element.textContent.trim() === "";
-  return isWordFiller || isHidden(style) || isListMarker(element, style) || element.matches(IGNORED_SELECTOR);
+  const hasHiddenDefault = element.hasAttribute("hidden") && !style.has("display");
+  return (
+    isWordFiller ||
+    hasHiddenDefault ||
+    isHidden(style) ||
+    isListMarker(element, style) ||
+    element.matches(IGNORED_SELECTOR)
+  );
 }
 
 /** Returns the text that `element` displays, if that is not its content. */

@@ -61,6 +61,13 @@ export const UNKNOWN_SYMBOLS: PasteConversion = {
   dropsContent: false,
 };
 
+export const HIDDEN_TEXT: PasteConversion = {
+  message: "Hidden text was left out.",
+  dropsContent: true,
+  matches: (element, style) =>
+    (style.get("mso-hide") === "all" || isHidden(style)) && element.textContent.trim() !== "",
+};
+
 const CONVERSIONS: readonly PasteConversion[] = [
   {
     message: "Comments were left out.",
@@ -80,12 +87,7 @@ const CONVERSIONS: readonly PasteConversion[] = [
     dropsContent: false,
     matches: (element) => element.matches("ins, .msoIns, .TrackChangeTextInsertion"),
   },
-  {
-    message: "Hidden text was left out.",
-    dropsContent: true,
-    matches: (element, style) =>
-      (style.get("mso-hide") === "all" || isHidden(style)) && element.textContent.trim() !== "",
-  },
+  HIDDEN_TEXT,
   DROPPED_FILES,
   NOTES,
   {

@@ -169,6 +169,63 @@ test("fields keep their cells, and a placeholder is not a value", async ({ scena
   expect(await editor.page.getByRole("alert").textContent()).toContain("form fields");
 });
 
+test.for([
+  [
+    "a value that equals the next label",
+    "<p>Payer <input value=Buyer><p>Buyer <input value=Acme></p>",
+    "Payer Buyer\nBuyer Acme",
+  ],
+  [
+    "a value that equals the next cell",
+    "<table><tr><td>Bolts<td><input value=10><td>10<td><input value=100></table>",
+    "Bolts\t10\t10\t100",
+  ],
+  [
+    "inline flex items",
+    "<p>Fee <span style='display:inline-flex;gap:9px'><span>10</span><span>500</span></span></p>",
+    "Fee 10 500",
+  ],
+  [
+    "CSS table cells",
+    "<div style=display:table><span style=display:table-cell>10</span><span style=display:table-cell>500</span></div>",
+    "10 500",
+  ],
+  ["a floated amount", "<p>Instalment 1<span style=float:right>500 USD</span></p>", "Instalment 1 500 USD"],
+  [
+    "a positioned label",
+    "<p><span style=position:absolute>2.1</span>30 da<span style=position:absolute></span>ys</p>",
+    "2.1 30 days",
+  ],
+  [
+    "digits aligned to the top",
+    "<p>$19<span style=vertical-align:top;font-size:60%>99</span> <span style=vertical-align:top;font-size:9pt>net</span></p>",
+    "$19^(99) net",
+  ],
+  ["digits raised by a percentage", "<p>10<span style=vertical-align:40%>3</span></p>", "10^(3)"],
+  [
+    "a displayed element with the attribute hidden",
+    "<div hidden style=display:block>Shown</div><div hidden>Secret</div>",
+    "Shown",
+  ],
+  [
+    "a visible part of a hidden element",
+    "<div style=visibility:hidden>a <i>b <span style=visibility:visible>not</span></i><p>c</div>",
+    "not",
+  ],
+] as const)("a page with %s is pasted as displayed", async ([, html, expected], { scenario }) => {
+  const { editor } = await scenario.start("\n");
+
+  await pasteFromPage(editor, `<p id=first>Start</p>${html}<p id=last>End</p>`);
+
+  await editor.lines.getByText("End").waitFor();
+  await editor.waitForStatus("Saved");
+  const { ops } = await scenario.readContents();
+  const runs = ops.map(({ insert, attributes }) =>
+    attributes?.script ? `^(${insert as string})` : (insert as string),
+  );
+  expect(runs.join("")).toBe(`Start\n${expected}\nEnd\n`);
+});
+
 test("text that a style sheet hides and then shows again is pasted", async ({ scenario }) => {
   const { editor } = await scenario.start("\n");
 
@@ -179,6 +236,34 @@ test("text that a style sheet hides and then shows again is pasted", async ({ sc
   });
 
   await scenario.expectConvergence(editor, "Do not pay late\n");
+});
+
+const IMPORTANT_RULE_HTML =
+  "<style>.d{display:inline!important}</style><p id=first>Do <span class=d style=display:none>not </span>pay</p><p id=last>End</p>";
+
+test("an important rule in the clipboard overrides a style attribute", async ({ scenario }) => {
+  const { editor } = await scenario.start("\n");
+
+  await editor.pasteFromClipboard({ "text/html": IMPORTANT_RULE_HTML });
+
+  await scenario.expectConvergence(editor, "Do not pay\nEnd\n");
+});
+
+// Neither browser's clipboard has these styles.
+test.fails.for([
+  { name: "an important rule", html: IMPORTANT_RULE_HTML, expected: "Do not pay" },
+  {
+    name: "the strikethrough of an enclosing element",
+    html: "<div style=text-decoration:line-through><p>Start<p id=first>Old<p id=last>End</p><p>Rest</div>",
+    expected: "<s>Old</s>",
+  },
+])("a paste from a page follows $name", async ({ html, expected }, { scenario }) => {
+  const { editor } = await scenario.start("\n");
+
+  await pasteFromPage(editor, html);
+
+  await editor.lines.getByText("End").waitFor();
+  expect(await editor.getMarkup()).toContain(expected);
 });
 
 test("a drop capital or a padded highlight splits no word or number", async ({ scenario }) => {
