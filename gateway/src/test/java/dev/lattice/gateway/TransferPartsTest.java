@@ -3,6 +3,7 @@ package dev.lattice.gateway;
 import static dev.lattice.gateway.GatewayFixture.DOCUMENT;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.lattice.gateway.auth.Role;
 import dev.lattice.ot.Delta;
 import dev.lattice.protocol.FeatureLevel;
 import dev.lattice.protocol.Limits;
@@ -15,6 +16,7 @@ import dev.lattice.protocol.link.DocumentRequest;
 import dev.lattice.protocol.link.DocumentResponse;
 import dev.lattice.protocol.link.GatewayMessage;
 import dev.lattice.protocol.link.OwnerMessage;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -172,6 +174,25 @@ class TransferPartsTest {
         fixture.runMillis(50);
 
         assertThat(second.received.entries).usingRecursiveComparison().isEqualTo(first.received.entries);
+    }
+
+    @Test
+    void partialSnapshotWithSeq0IsIgnored() {
+        long generation = fixture.openEditor("alice")
+                .received
+                .getLast(ServerMessage.Opened.class)
+                .generation();
+        String historyToken = fixture.createToken("alice", DOCUMENT, Role.EDITOR, true, Duration.ofHours(1));
+        FakeConnection logReader = fixture.startOpen(historyToken, generation, 0, new byte[0], false);
+        fixture.runMillis(50);
+        byte[] resumeToken =
+                logReader.received.getLast(ServerMessage.Opened.class).resumeToken();
+        var partial = new PartialDownload(0, 100, 10, generation, resumeToken);
+
+        FakeConnection client = startOpen("alice", "a", FeatureLevel.HIGHEST, 0, 0, new byte[0], partial);
+        fixture.runMillis(500);
+
+        assertThat(client.received.getAll(ServerMessage.Snapshot.class)).hasSize(1);
     }
 
     @Test

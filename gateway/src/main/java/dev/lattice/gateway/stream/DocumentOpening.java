@@ -66,6 +66,7 @@ final class DocumentOpening {
                         && partial.seq() > request.seq());
         return expectsSnapshot
                 && partial.snapshotGeneration() == stream.getGeneration()
+                && partial.seq() > 0
                 && partial.seq() <= stream.getHeadSeq()
                 && context.resumeTokens()
                         .permitsResume(
