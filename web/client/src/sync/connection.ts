@@ -46,6 +46,8 @@ export class Connection implements SocketListener, InboxHandler {
   hasSlowEdit = false;
   /** Null until the handshake is complete. */
   handshakeMillis: number | null = null;
+  /** The shorter of the handshake and the wait for the answer to OPEN, because a stalled gateway can prolong either. */
+  roundTripMillis = 0;
   readonly #startMillis = performance.now();
   readonly #listener: ConnectionListener;
   readonly #receiver: Omit<InboxHandler, "handleMessage">;
@@ -54,6 +56,8 @@ export class Connection implements SocketListener, InboxHandler {
   #socket: Socket | null;
   #intervalMillis = IDLE_INTERVAL_MILLIS;
   #receivedAtMillis = 0;
+  /** Null unless OPEN awaits its first answer. */
+  #openSentAtMillis: number | null = null;
   #pingAtMillis = performance.now() + PING_INTERVAL_MILLIS;
   #isSilenceSuspected = false;
   #acceptsReports = false;
@@ -98,7 +102,8 @@ export class Connection implements SocketListener, InboxHandler {
 
   /** Sends OPEN, and starts the wait for its answer. */
   sendOpenMessage(message: EncodedMessage): void {
-    this.#restartSilenceTimer(IDLE_INTERVAL_MILLIS + SILENCE_MARGIN_MILLIS);
+    this.#openSentAtMillis = performance.now();
+    this.#restartSilenceTimer(Math.max(IDLE_INTERVAL_MILLIS, this.handshakeMillis ?? 0) + SILENCE_MARGIN_MILLIS);
     this.send(message);
   }
 
@@ -121,6 +126,10 @@ export class Connection implements SocketListener, InboxHandler {
     if (this.#socket === null) return;
     const nowMillis = performance.now();
     this.#receivedAtMillis = nowMillis;
+    if (this.#openSentAtMillis !== null) {
+      this.roundTripMillis = Math.min(this.handshakeMillis ?? 0, nowMillis - this.#openSentAtMillis);
+      this.#openSentAtMillis = null;
+    }
     this.#isSilenceSuspected = this.hasSlowEdit = false;
     // Frames drive the pings, because a hidden tab may run timers only once a minute.
     if (nowMillis >= this.#pingAtMillis) {

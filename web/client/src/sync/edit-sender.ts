@@ -150,9 +150,10 @@ export class EditSender {
     }
     this.#progressAtMillis = performance.now();
     this.#timeoutMillis = Math.min(2 * this.#timeoutMillis, MAX_TIMEOUT_MILLIS);
-    if (++this.#timeoutCount === MAX_TIMEOUT_COUNT) {
+    const roundTripMillis = Math.min(connection.roundTripMillis, this.#minRoundTripMillis ?? Infinity);
+    if (++this.#timeoutCount >= MAX_TIMEOUT_COUNT + Math.floor(roundTripMillis / MAX_TIMEOUT_MILLIS)) {
       // Heartbeats show only that the gateway reaches the client, not that the client reaches it.
-      const message = `${connection.url} gave no answer within ${MAX_TIMEOUT_COUNT} timeouts`;
+      const message = `${connection.url} gave no answer within ${this.#timeoutCount} timeouts`;
       this.#stream.abandonConnection(new LatticeError("unavailable", message));
     } else if (this.unfinishedUpload === null) {
       this.#beginAttempt();

@@ -31,3 +31,26 @@ test.for([1800, 3350])(
     expect(document.getText()).toBe("R\n");
   },
 );
+
+test("saves every key on one connection at a round trip of 8 s", async () => {
+  const cluster = new FakeCluster("\n");
+  const document = await cluster.openDocument({ urls: ["http://gateway-1.test"] });
+  cluster.latencyMillis = 4000;
+  // The fake's handshake takes only one way.
+  const openSocket = cluster.openSocket.bind(cluster);
+  cluster.openSocket = (url, listener) =>
+    openSocket(url, {
+      handleOpen: () => void setTimeout(() => listener.handleOpen(), cluster.latencyMillis),
+      handleFrame: (frame) => listener.handleFrame(frame),
+      handleClose: (reason) => listener.handleClose(reason),
+    });
+  void document.submit(insertAt(0, "a"));
+  await advanceTime(90_000);
+  expect(document.status).toBe("saved");
+  const connection = cluster.getConnection(document);
+
+  void document.submit(insertAt(1, "b"));
+  await advanceTime(8100);
+
+  expect([document.status, cluster.log.getText(), connection.isClosed]).toEqual(["saved", "ab\n", false]);
+});

@@ -193,9 +193,11 @@ final class EditSender {
         }
         lastProgressNanos = loop.getNanoTime();
         backoffExponent = Math.min(backoffExponent + 1, MAX_BACKOFF_EXPONENT);
-        if (++timeoutCount == MAX_TIMEOUT_COUNT) {
+        long roundTripNanos =
+                Math.min(target.getRoundTripNanos(), minRoundTripNanos == 0 ? Long.MAX_VALUE : minRoundTripNanos);
+        if (++timeoutCount >= MAX_TIMEOUT_COUNT + roundTripNanos / (MIN_TIMEOUT_NANOS << MAX_BACKOFF_EXPONENT)) {
             // Heartbeats show only that the gateway reaches the client, not that the client reaches it.
-            target.abandon("No answer within timeoutCount=" + MAX_TIMEOUT_COUNT + " timeouts");
+            target.abandon("No answer within timeoutCount=" + timeoutCount + " timeouts");
         } else if (!isUploading()) {
             beginAttempt();
         }

@@ -48,6 +48,7 @@ final class GatewayConnection implements ClientTransport.Listener {
     private final Handler handler;
     private final long startNanos;
     private long handshakeNanos;
+    private long roundTripNanos;
     private long allowedSilenceNanos;
     private long lastReceivedNanos;
     private long lastSentNanos;
@@ -97,6 +98,11 @@ final class GatewayConnection implements ClientTransport.Listener {
 
     long getHandshakeNanos() {
         return handshakeNanos;
+    }
+
+    /** Returns the shorter of the handshake and the wait for OPENED, because a stalled gateway can prolong either. */
+    long getRoundTripNanos() {
+        return roundTripNanos;
     }
 
     boolean hasUpgradeTimedOut() {
@@ -182,7 +188,7 @@ final class GatewayConnection implements ClientTransport.Listener {
             lastSentNanos = loop.getNanoTime();
             handshakeNanos = lastSentNanos - startNanos;
             onReadProgress();
-            setHeartbeatInterval(IDLE_HEARTBEAT_INTERVAL_NANOS);
+            setHeartbeatInterval(Math.max(IDLE_HEARTBEAT_INTERVAL_NANOS, handshakeNanos));
             handler.onUpgraded(this);
         }
     }
@@ -243,6 +249,7 @@ final class GatewayConnection implements ClientTransport.Listener {
         } else if (message instanceof ServerMessage.TokenAccepted accepted) {
             downgraded |= accepted.role().equals(DocumentClient.VIEWER_ROLE);
         } else if (message instanceof ServerMessage.Opened opened) {
+            roundTripNanos = Math.min(handshakeNanos, loop.getNanoTime() - lastSentNanos);
             acceptsReports = Feature.LATENCY_REPORTS.isEnabledAt(opened.featureLevel());
             hasStableInterval = Feature.STABLE_HEARTBEAT_INTERVAL.isEnabledAt(opened.featureLevel());
             supportsParts = Feature.TRANSFER_PARTS.isEnabledAt(opened.featureLevel());

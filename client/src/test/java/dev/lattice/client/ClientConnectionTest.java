@@ -19,6 +19,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -173,6 +174,35 @@ class ClientConnectionTest {
         singleUrlFixture.advanceMillis(200_000);
 
         assertThat(timeoutsMillis).containsExactly(1_500L, 3_000L, 6_000L, 12_000L, 24_000L);
+    }
+
+    @Test
+    void opensAndSavesOnOneConnectionAtRoundTripOf8Seconds() {
+        var slowFixture = new ClientFixture(ClientSettings.forGateways(GATEWAYS.subList(0, 1)));
+        FakeTransport transport = slowFixture.transport;
+        transport.frozenGateways.addAll(GATEWAYS);
+        slowFixture.client.open();
+        Predicate<FakeSocket> hasWaitedOneRoundTrip = socket ->
+                !socket.closed && slowFixture.loop.getNanoTime() - socket.connectNanos >= TimeUnit.SECONDS.toNanos(8);
+        while (transport.sockets.stream().noneMatch(hasWaitedOneRoundTrip)) {
+            slowFixture.advanceMillis(100);
+        }
+        FakeSocket socket = transport.sockets.stream()
+                .filter(hasWaitedOneRoundTrip)
+                .findFirst()
+                .orElseThrow();
+
+        socket.listener.onOpen();
+        slowFixture.advanceMillis(8000);
+        assertThat(socket.closed).isFalse();
+        socket.deliverMessages(slowFixture.createOpened(1, true), createSnapshot(1, "\n"));
+        slowFixture.submit(Delta.insertAt(0, "A"));
+        for (int count = 0; count < 8; count++) {
+            socket.deliverMessages(new ServerMessage.Heartbeat(1, 1000, false, 0));
+            slowFixture.advanceMillis(1000);
+        }
+
+        assertThat(socket.closed).isFalse();
     }
 
     @Test
