@@ -29,7 +29,7 @@ export async function tryMovingToOrigin(homeOrigin: string, documentId: string):
   const homeUrl = homeOrigin + location.pathname + location.hash;
   const [originsAtHome, hasEditsHere] = await Promise.all([fetchGatewayOrigins(homeUrl), hasStoredEdits(documentId)]);
   // The first condition shows that the gateway is up, and that it will not send the page elsewhere.
-  if (originsAtHome?.[0] !== homeOrigin || hasEditsHere) return false;
+  if (originsAtHome?.[0] !== homeOrigin || hasEditsHere !== false) return false;
   location.replace(homeUrl);
   return true;
 }
@@ -52,8 +52,8 @@ async function fetchGatewayOrigins(pageUrl: string): Promise<readonly string[] |
   }
 }
 
-/** Returns whether this origin holds unsaved edits of the document, which no other origin can recover. */
-export function hasStoredEdits(documentId: string): Promise<boolean> {
-  const timeout = new Promise<boolean>((resolve) => setTimeout(resolve, CHECK_TIMEOUT_MILLIS, false));
+/** Returns whether this origin holds unsaved edits of the document, which no other origin can recover, or null after a timeout. */
+export function hasStoredEdits(documentId: string): Promise<boolean | null> {
+  const timeout = new Promise<null>((resolve) => setTimeout(resolve, CHECK_TIMEOUT_MILLIS, null));
   return Promise.race([new IndexedDbStore().hasRecords(documentId).catch(() => false), timeout]);
 }

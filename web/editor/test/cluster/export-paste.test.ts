@@ -52,3 +52,19 @@ test("an HTML export that is copied from a browser tab pastes back unchanged", a
 
   await scenario.expectConvergence(editor, CONTRACT);
 });
+
+test("an HTML export runs in the direction that the editor displays", async ({ scenario }) => {
+  const { editor } = await scenario.start(
+    "הסכם עם International Telecommunications Corporation בתוקף מיום 5 במאי.\nהסכם Telecommunications\nA fee of אלפיים\n",
+  );
+  const exportPage = await editor.page.context().newPage();
+
+  await exportPage.setContent(
+    await scenario.createClient("alice").getHistory(scenario.documentId).exportDocument("html"),
+  );
+
+  for (const lines of [editor.lines, exportPage.locator("p")]) {
+    const directions = await lines.evaluateAll((elements) => elements.map((line) => getComputedStyle(line).direction));
+    expect(directions).toEqual(["rtl", "rtl", "ltr"]);
+  }
+});

@@ -152,3 +152,30 @@ test("a jump to a distant line ends on it, also after hundreds of lines were ins
   );
   expect(tops).toEqual([...new Set(tops)].sort((left, right) => left - right));
 });
+
+test("a paragraph format of every clause is one edit in each window, and one undo", async ({ scenario }) => {
+  const createClauses = (format: object) =>
+    LINES.reduce(
+      (delta, text) =>
+        delta
+          .insert(text)
+          .insert(" Seller", { bold: true })
+          .insert("\n", { ...format }),
+      new Delta(),
+    );
+  const { editor } = await scenario.start(createClauses(CLAUSE));
+  const reader = await scenario.openWindow({ user: "carol" });
+  const countJustifiedLines = () =>
+    reader.lines.evaluateAll((lines) => lines.filter((line) => getComputedStyle(line).textAlign === "justify").length);
+  await editor.select(0);
+
+  await editor.press("Mod+a");
+  await editor.clickButton("Justify");
+
+  await scenario.expectConvergence(editor, createClauses({ ...CLAUSE, align: "justify" }));
+  await expect.poll(countJustifiedLines, POLL_OPTIONS).toBe(LINES.length);
+  await editor.press("Mod+z");
+  await scenario.expectConvergence(editor, createClauses(CLAUSE));
+  await expect.poll(countJustifiedLines, POLL_OPTIONS).toBe(0);
+  expect(await scenario.readLog(1)).toHaveLength(2);
+});

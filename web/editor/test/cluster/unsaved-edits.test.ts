@@ -28,9 +28,13 @@ async function createProfileWithoutCheckTimeout(scenario: Scenario, network: Fau
 }
 
 /** Makes every later open of the editor's database wait. Returns a function that ends this. */
-async function blockDatabase(scenario: Scenario, profile: BrowserContext): Promise<() => Promise<void>> {
+async function blockDatabase(
+  scenario: Scenario,
+  profile: BrowserContext,
+  gatewayIndex = 0,
+): Promise<() => Promise<void>> {
   const page = await profile.newPage();
-  await page.goto(`${scenario.cluster.gatewayUrls[0]!}/healthz`);
+  await page.goto(`${scenario.cluster.gatewayUrls[gatewayIndex]!}/healthz`);
   // A deletion waits for this open connection, and every later open waits for the deletion.
   await page.evaluate(async () => {
     const request = indexedDB.open("lattice");
@@ -74,6 +78,17 @@ test("the page opens on another gateway while the first is down, and returns for
   network.restore();
 
   await scenario.expectConvergence(await scenario.openWindow({ profile, gatewayIndex: 1 }), "Indemnity\n");
+});
+
+test("the page stays on another gateway's origin if its storage does not say whether it holds edits", async ({
+  scenario,
+}) => {
+  const profile = await createProfileWithoutCheckTimeout(scenario, new FaultyNetwork());
+  await blockDatabase(scenario, profile, 1);
+
+  const { editor } = await scenario.start("\n", { profile, gatewayIndex: 1 });
+
+  expect(new URL(editor.page.url()).origin).toBe(scenario.cluster.gatewayUrls[1]);
 });
 
 test("blocked storage is announced, does not keep the page from saying Saved, and is used once it answers", async ({
