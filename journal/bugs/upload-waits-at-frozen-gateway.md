@@ -10,3 +10,6 @@ A proxy that buffers the request, as nginx does, delivers its token only at the 
 **Rejected, without a trial.** Upload progress from a streamed body shows only what buffers have taken, and Firefox cannot stream one.
 
 **Test.** Five cases in `web/client/test/unit/slow-transfers.test.ts`, which fail without the fix.
+On real processes, a creation of 400 kB that reached a paused gateway twice ended after 26 s, and one whose token expired in a buffering proxy succeeded with the next token.
+
+**Cost.** The hedged requests share the link. Under `tc tbf`, one run each, 2 MB at 1 Mbit/s took 37 s instead of 35, 1 MB at 160 kbit/s 110 s instead of 75, and 300 kB at 32 kbit/s 128 s instead of 116.
