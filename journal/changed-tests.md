@@ -41,7 +41,7 @@ Another model, which wrote none of them, read the changed tests, oracles and lim
 | `slow-transfers.test.ts` | A failing download ends in 250 s instead of 130 s | A cost: the gateway's limit of 120 s is gone, so the call is repeated once |
 | `FanOutTest`, `short-partition.test.ts`, `resumed-selection.test.ts`, `restored-text.test.ts`, `unloading.test.ts`, `damaged-links.test.ts`, `http-streams.test.ts`, `SequencerDiskTest`, the fakes | Shorter intervals or more cases | As strict or stricter |
 
-Three checks of the simulator were [corrected after failing seeds](bugs/simulator-false-failures.md).
+Four checks of the simulator were [corrected after failing seeds](bugs/simulator-false-failures.md).
 
 ## Checks that were loosened before release 0.3.0
 

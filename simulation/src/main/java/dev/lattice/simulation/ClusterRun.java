@@ -68,7 +68,7 @@ final class ClusterRun {
         waitForUsers();
         cluster.setOutageAllowed(true);
         workload.stopRequests();
-        waitUntil("the repair of the cluster", REPAIR_TIMEOUT, () -> scrubCluster() && cluster.areShardsInCells());
+        waitForRepair();
         waitForUsers();
         workload.stopTyping();
         runFor(CONVERGENCE_TIME);
@@ -85,6 +85,26 @@ final class ClusterRun {
         waitUntil("the expiry of abandoned uploads", REPAIR_TIMEOUT, this::areUploadsExpired);
         waitForRoutes();
         checkBackgroundFailures();
+    }
+
+    /** Moves into cells share the repair's timeout, but for their copies, whose time grows with the data. */
+    private void waitForRepair() {
+        long startNanos = context.getNanoTime();
+        waitUntil("the repair of the cluster", REPAIR_TIMEOUT, this::scrubCluster);
+        long copyNanos = 0;
+        while (!(cluster.areShardsInCells() && scrubCluster())) {
+            long timeoutNanos = REPAIR_TIMEOUT.toNanos() + Math.min(copyNanos, REPAIR_TIMEOUT.toNanos());
+            if (context.getNanoTime() - startNanos >= timeoutNanos) {
+                throw createTimeoutError("every shard's move into one cell", Duration.ofNanos(timeoutNanos));
+            }
+            long copiedBytes = countCopiedBytes();
+            runFor(POLL_INTERVAL);
+            copyNanos += countCopiedBytes() > copiedBytes ? POLL_INTERVAL.toNanos() : 0;
+        }
+    }
+
+    private long countCopiedBytes() {
+        return context.getPathCounts().getOrDefault("lattice.log.copy.bytes", 0L);
     }
 
     /** An owner pauses after each check, which reads the disk twice. So a backlog takes time, but must never stall. */
@@ -151,12 +171,15 @@ final class ClusterRun {
         long deadlineNanos = context.getNanoTime() + timeout.toNanos();
         while (!condition.getAsBoolean()) {
             if (context.getNanoTime() >= deadlineNanos) {
-                throw new AssertionError("Waited %d s for %s\n%s\n%s"
-                        .formatted(
-                                timeout.toSeconds(), description, cluster.describeState(), workload.describeState()));
+                throw createTimeoutError(description, timeout);
             }
             runFor(POLL_INTERVAL);
         }
+    }
+
+    private AssertionError createTimeoutError(String description, Duration timeout) {
+        return new AssertionError("Waited %d s for %s\n%s\n%s"
+                .formatted(timeout.toSeconds(), description, cluster.describeState(), workload.describeState()));
     }
 
     /** Returns a value on which two runs of one seed must agree. */
