@@ -340,7 +340,7 @@ public final class Delta {
     }
 
     /** Returns the first index that this delta changes. */
-    int getStartIndex() {
+    public int getStartIndex() {
         if (components == null) {
             return position;
         }

@@ -83,7 +83,7 @@ public record Originals(byte[] encoded, long firstReadableSeq) {
         return new Originals(appendProvisional(encoded, original.toBytes()), firstReadableSeq);
     }
 
-    /** Adds the original of an edit that was not late, in which only numbers are checked. It must be the last. */
+    /** Adds the original of an edit that was not late, in which only shared words are checked. It must be the last. */
     public Originals withTimely(Original original) {
         byte[] timely = new ByteWriter()
                 .writeByte(SEPARATOR)

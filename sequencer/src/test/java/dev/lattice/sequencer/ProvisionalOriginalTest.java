@@ -17,7 +17,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A stream's edits are logged, and their client reports no original before the freeze. */
 class ProvisionalOriginalTest {
@@ -239,8 +238,8 @@ class ProvisionalOriginalTest {
     @Test
     void marksNoTimelyDigitNextToAnotherTypistsWord() {
         fixture.clusterLevel.raiseTo(FeatureLevel.HIGHEST);
-        gateway.submitEdit("a", 1, 1, Delta.insertAt(7, " US"));
         gateway.submitEdit("b", 1, 1, Delta.insertAt(7, "0"));
+        gateway.submitEdit("a", 1, 1, Delta.insertAt(7, " US"));
         fixture.runForMillis(100);
 
         assertThat(listConflicts()).isEmpty();
@@ -293,13 +292,14 @@ class ProvisionalOriginalTest {
         fixture.runForMillis(100);
         gateway.submitEdit("a", 1, 2, Delta.insertAt(0, "1"));
         gateway.submitEdit("b", 1, 2, Delta.insertAt(0, "7"));
-        fixture.runForMillis(100);
+        fixture.runForMillis(2000);
+        gateway.submitEdit("a", 2, 4, Delta.insertAt(1, ". "));
+        gateway.submitEdit("b", 2, 4, Delta.insertAt(2, ". "));
 
         assertThat(listConflicts()).isEmpty();
     }
 
     @Test
-    @ExpectedToFail(value = "The first keys equal two prefixes of an amount", withExceptions = AssertionError.class)
     void marksNoListItemsThatTwoTypistsAddBeforeANumber() {
         fixture.clusterLevel.raiseTo(FeatureLevel.HIGHEST);
         gateway.submitEdit("a", 1, 1, Delta.insertAt(4, "1"));

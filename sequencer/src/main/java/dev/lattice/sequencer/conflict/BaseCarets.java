@@ -40,7 +40,9 @@ final class BaseCarets {
                 TextChange change = changes.get(0);
                 Caret previous = carets.get(entry.user());
                 int runStart =
-                        previous != null && previous.index() == change.start() ? previous.runStart() : change.start();
+                        previous != null && (previous.index() == change.start() || previous.index() == change.end())
+                                ? Math.min(previous.runStart(), change.start())
+                                : change.start();
                 carets.put(
                         entry.user(),
                         new Caret(

@@ -18,6 +18,7 @@ import java.util.function.Consumer;
 /** Runs the pending checks of one document in log order, each as a job of its user. */
 final class CheckRunner {
     private static final long RETRY_NANOS = TimeUnit.SECONDS.toNanos(1);
+    private static final long REPEAT_MILLIS = 250;
 
     /** A check that its user's share refuses this often marks the whole document, so that a freeze gets an answer. */
     private static final int MAX_ATTEMPT_COUNT = 30;
@@ -34,6 +35,7 @@ final class CheckRunner {
     private OriginalChecker checker = new OriginalChecker();
     private long lastCheckedSeq;
     private int backlogMarkCount;
+    private int repeatCount;
     private boolean isRunning;
     private boolean isQueued;
     private boolean isStopped;
@@ -131,8 +133,7 @@ final class CheckRunner {
                         reader -> currentChecker.checkOriginals(reader, check, idSeed, new CostMeter(job)),
                         result -> {
                             job.close();
-                            metrics.recordCheck(result.ignoredCount());
-                            finishCheck(check, result.marks());
+                            handleResult(check, result);
                         },
                         failure -> {
                             job.close();
@@ -140,8 +141,26 @@ final class CheckRunner {
                         });
     }
 
+    /** Repeats {@code check} while a keystroke can still change its {@code result}. No wrong clock makes that endless. */
+    private void handleResult(PendingCheck check, OriginalChecker.Result result) {
+        long remainingMillis =
+                result.deadlineMillis() - document.getStampClock().getTimeMillis();
+        if (remainingMillis > 0
+                && remainingMillis <= JunctionTracker.MAX_AGE_MILLIS
+                && repeatCount++ * REPEAT_MILLIS < JunctionTracker.MAX_AGE_MILLIS) {
+            // The checks have reached recent entries.
+            backlogMarkCount = 0;
+            loop.schedule(
+                    TimeUnit.MILLISECONDS.toNanos(Math.min(remainingMillis, REPEAT_MILLIS)), () -> runCheck(check, 1));
+        } else {
+            metrics.recordCheck(result.ignoredCount());
+            finishCheck(check, result.marks());
+        }
+    }
+
     private void finishCheck(PendingCheck check, List<StoredMark> marks) {
         lastCheckedSeq = check.seq();
+        repeatCount = 0;
         backlogMarkCount += (int) marks.stream().filter(StoredMark::isOpen).count();
         isRunning = false;
         onChecked.accept(check.seq(), marks);

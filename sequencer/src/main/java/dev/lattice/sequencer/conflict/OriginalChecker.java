@@ -35,8 +35,12 @@ public final class OriginalChecker {
 
     private static final long MAX_CONFLICT_ID = 1_000_000_000_000_000_000L;
 
-    /** The marks are each in the version after their batch. An original that fails verification is ignored. */
-    public record Result(List<StoredMark> marks, int ignoredCount) {}
+    /**
+     * The marks are each in the version after their batch. An original that fails verification is ignored.
+     *
+     * @param deadlineMillis see {@link WordComparison#getDeadlineMillis}
+     */
+    public record Result(List<StoredMark> marks, int ignoredCount, long deadlineMillis) {}
 
     private final BaseVersions bases = new BaseVersions();
 
@@ -55,6 +59,7 @@ public final class OriginalChecker {
         var random = new SplittableRandom(idSeed);
         List<StoredMark> marks = new ArrayList<>();
         int ignoredCount = 0;
+        long deadlineMillis = 0;
         try {
             byte[] encoded = check.originals().encoded();
             meter.addBytes((long) HEAP_BYTES_PER_ORIGINAL_BYTE * encoded.length);
@@ -104,6 +109,7 @@ public final class OriginalChecker {
                                 isProvisional,
                                 countWordingBytes(marks)));
                     }
+                    deadlineMillis = Math.max(deadlineMillis, comparison.getDeadlineMillis());
                 }
                 if (batch != null
                         && checksLineFormats
@@ -130,7 +136,7 @@ public final class OriginalChecker {
         } catch (CostMeter.TooCostlyException exception) {
             marks.add(createUncheckedMark(check, random.nextLong()));
         }
-        return new Result(marks, ignoredCount);
+        return new Result(marks, ignoredCount, deadlineMillis);
     }
 
     private List<Range> findWrongLines(DocumentReader reader, Batch batch, CostMeter meter) {

@@ -97,6 +97,7 @@ final class WordComparison {
     private final List<Finding> findings = new ArrayList<>();
     private DocumentText merged;
     private @Nullable BaseCarets carets;
+    private long deadlineMillis;
 
     /** {@code isRestricted} tells that the batch's user may not be permitted to read {@code baseContent}. */
     WordComparison(Batch batch, Document baseContent, boolean isRestricted, CostMeter meter) {
@@ -127,11 +128,15 @@ final class WordComparison {
         return false;
     }
 
-    /** Of a batch that {@code isTimely}, only numbers are compared. Its other words may be half typed. */
+    /** Returns the entry time until which a further entry can withdraw one of the findings, or 0. */
+    long getDeadlineMillis() {
+        return deadlineMillis;
+    }
+
+    /** Of a batch that {@code isTimely}, only words that both sides changed are compared. Its other words may be half typed. */
     List<Finding> findConflicts(DocumentReader reader, boolean isTimely) {
-        List<Passage> shared = passages.stream()
-                .filter(passage -> passage.isChangedByBoth() && (!isTimely || hasSharedNumber(passage)))
-                .toList();
+        List<Passage> shared =
+                passages.stream().filter(Passage::isChangedByBoth).toList();
         if (shared.isEmpty()) {
             return List.of();
         }
@@ -140,13 +145,13 @@ final class WordComparison {
         merged = new DocumentText(
                 PassageHistory.replayEntries(reader, batch, base.getContent(), List.copyOf(histories.values()), meter),
                 meter);
+        List<Passage> compared = isTimely ? selectCollisions(reader, shared) : shared;
+        if (compared.isEmpty()) {
+            return List.of();
+        }
         finder.alignSide(mine, passages);
         finder.alignSide(theirs, passages);
-        for (Passage passage : shared) {
-            if (isTimely && isBeingTyped(reader, passage)) {
-                // Two typists' first digits are one number until their next keys separate them.
-                continue;
-            }
+        for (Passage passage : compared) {
             long heldBytes = meter.getByteCount();
             int firstIndex = findings.size();
             comparePassage(reader, passage);
@@ -157,6 +162,26 @@ final class WordComparison {
         }
         hiddenSources.forEach(this::markPossiblePastes);
         return findings;
+    }
+
+    /** Returns those of {@code shared} in which the keystrokes that are logged by now have not separated the two sides. */
+    private List<Passage> selectCollisions(DocumentReader reader, List<Passage> shared) {
+        Set<Integer> starts = new HashSet<>();
+        var tracker = new JunctionTracker(merged.getContent(), meter);
+        for (Passage passage : shared) {
+            List<Junction> junctions = Junction.listJunctions(passage, merged, () -> loadCarets(reader));
+            if (junctions.contains(Junction.PERMANENT)
+                    || (hasSharedNumber(passage) && !isBeingTyped(reader, passage))) {
+                starts.add(passage.start());
+            } else {
+                junctions.forEach(junction -> tracker.addJunction(passage, junction));
+            }
+        }
+        starts.addAll(tracker.findFusedPassages(reader, batch.lastSeq()));
+        deadlineMillis = tracker.getDeadlineMillis();
+        return shared.stream()
+                .filter(passage -> starts.contains(passage.start()))
+                .toList();
     }
 
     /** Returns whether both sides changed one number of the base. */
@@ -175,13 +200,10 @@ final class WordComparison {
 
     private boolean isBeingTyped(DocumentReader reader, Passage passage) {
         return passage.hasOnlyInserts()
-                && passage.changes().stream().anyMatch(change -> {
-                    int index = change.parts().get(0).start();
-                    // A digit before a clause's number begins a new clause.
-                    return index == change.start()
-                            ? base.isLineStart(index)
-                            : loadCarets(reader).skipRunsBefore(index) <= change.start();
-                });
+                && passage.changes().stream()
+                        .anyMatch(change -> loadCarets(reader)
+                                        .skipRunsBefore(change.parts().get(0).start())
+                                <= change.start());
     }
 
     private void comparePassage(DocumentReader reader, Passage passage) {

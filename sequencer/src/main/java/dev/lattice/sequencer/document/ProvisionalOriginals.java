@@ -1,6 +1,5 @@
 package dev.lattice.sequencer.document;
 
-import dev.lattice.ot.Component;
 import dev.lattice.ot.Delta;
 import dev.lattice.ot.Document;
 import dev.lattice.protocol.Feature;
@@ -21,8 +20,6 @@ final class ProvisionalOriginals {
 
     /** Changes that are further apart are in different words, unless a word is longer. */
     private static final int NEAR_DISTANCE = 32;
-
-    private static final int MAX_NUMBER_LENGTH = 20;
 
     private record Sample(long seq, long nanos) {}
 
@@ -62,44 +59,36 @@ final class ProvisionalOriginals {
         if (submission.baseSeq() < client.overlapSeq) {
             originals = originals.withProvisional(bridge.toOriginal(submission.clientSeq()));
         }
-        return mayShareNumber(accepted) ? originals.withTimely(bridge.toOriginal(submission.clientSeq())) : originals;
+        return mayShareWord(accepted) ? originals.withTimely(bridge.toOriginal(submission.clientSeq())) : originals;
     }
 
-    /** Returns whether {@code accepted} inserts a digit, or deletes text next to one, near a concurrent entry. */
-    private boolean mayShareNumber(EditPreparation.Accepted accepted) {
+    /** Returns whether {@code accepted} changes text, and a concurrent entry may touch that text or the words at its ends. */
+    private boolean mayShareWord(EditPreparation.Accepted accepted) {
         Delta delta = accepted.delta();
-        boolean insertsDigit = insertsDigit(delta);
-        return (insertsDigit || delta.getLengthChange() < delta.getInsertedLength())
-                && recentEntries.hasNearEntry(accepted.bridge(), MAX_NUMBER_LENGTH)
-                && (insertsDigit || adjoinsDigit(delta, accepted.content().createSnapshot()));
-    }
-
-    private static boolean insertsDigit(Delta delta) {
-        for (int index = 0; index < delta.getComponentCount(); index++) {
-            Component component = delta.getComponent(index);
-            if (component.isInsert() && hasDigit(component.text())) {
-                return true;
-            }
+        if ((delta.getInsertedLength() == 0 && delta.getLengthChange() == 0)
+                || !recentEntries.hasNearEntry(accepted.bridge(), NEAR_DISTANCE)) {
+            return false;
         }
-        return false;
+        Document content = accepted.content().createSnapshot();
+        int distance = Math.max(
+                measureWord(content, delta.getStartIndex() - 1, -1),
+                measureWord(content, delta.getBaseLength() + delta.getLengthChange(), 1));
+        return recentEntries.hasNearEntry(accepted.bridge(), distance);
     }
 
-    /** Tests two characters beyond each end of {@code delta} in its result {@code content}, since one may be a separator. */
-    private static boolean adjoinsDigit(Delta delta, Document content) {
-        Component first = delta.getComponent(0);
-        int start = first.isRetain() ? first.length() : 0;
-        int end = delta.getBaseLength() + delta.getLengthChange();
-        return hasDigit(content.getText(Math.max(0, start - 2), start))
-                || hasDigit(content.getText(end, Math.min(content.getLength(), end + 2)));
-    }
-
-    private static boolean hasDigit(String text) {
-        for (int index = 0; index < text.length(); index++) {
-            if (Character.isDigit(text.charAt(index))) {
-                return true;
+    /** Returns at least the length of the word from {@code firstIndex} in the direction of {@code step}, up to a limit. */
+    private static int measureWord(Document content, int firstIndex, int step) {
+        int length = 0;
+        for (int index = firstIndex;
+                length < NEAR_DISTANCE && index >= 0 && index < content.getLength();
+                index += step) {
+            char unit = content.getCharAt(index);
+            if (Character.isWhitespace(unit) || Character.isIdeographic(unit)) {
+                break;
             }
+            length++;
         }
-        return false;
+        return length;
     }
 
     private void recordTime(long seq, long nowNanos) {
