@@ -9,6 +9,9 @@ import { PART_BYTES } from "./upload.js";
 /** A user watches an edit for this long. The owner checks one that is pending for longer. */
 export const WATCH_MILLIS = 2000;
 const MAX_CARRIER_COUNT = 8;
+/** The limit for an entry that is near an uncovered edit, and so may conflict with it. */
+const MAX_NEAR_CARRIER_COUNT = 64;
+const NEAR_DISTANCE = 32;
 const MAX_ORIGINALS_BYTES = 4 << 20;
 const PROVISIONAL_SEPARATOR = 0;
 const ANNOUNCEMENT = encodeOriginal({ baseSeq: 1, firstClientSeq: 0, edits: [] }, "");
@@ -37,12 +40,15 @@ export class Originals {
     this.#announcingEdits.add(this.#state.pendingEdits.at(-1)!);
   }
 
-  prepareRemoteEntry(): void {
+  prepareRemoteEntry(logged: Edit): void {
     this.#reportIfLate();
     const { pendingEdits, seq, featureLevel } = this.#state;
     if (this.#held !== null || featureLevel < FEATURE_LEVELS.originals) return;
     const uncovered = pendingEdits.find(({ isCovered }) => !isCovered);
-    if (!uncovered || pendingEdits.filter(({ originals }) => originals.length > 0).length >= MAX_CARRIER_COUNT) return;
+    if (!uncovered) return;
+    const carrierCount = pendingEdits.filter(({ originals }) => originals.length > 0).length;
+    if (carrierCount >= MAX_NEAR_CARRIER_COUNT) return;
+    if (carrierCount >= MAX_CARRIER_COUNT && !isNearUncoveredEdit(logged, pendingEdits)) return;
     for (const pendingEdit of pendingEdits) pendingEdit.isCovered = true;
     this.#held = {
       baseSeq: seq,
@@ -103,6 +109,18 @@ export class Originals {
     }
     this.attachOriginal(carrier, bytes);
   }
+}
+
+/** Returns true if `logged`, which applies to the base of `pendingEdits`, may be near one of them that is not covered. */
+function isNearUncoveredEdit(logged: Edit, pendingEdits: readonly PendingEdit[]): boolean {
+  let start = logged.index - NEAR_DISTANCE;
+  let end = logged.index + logged.baseLength + NEAR_DISTANCE;
+  for (const { edit, isCovered } of pendingEdits) {
+    if (!isCovered && edit.index <= end && start <= edit.index + edit.baseLength) return true;
+    start = edit.transformPosition(Math.max(start, 0), true);
+    end = edit.transformPosition(end, false);
+  }
+  return false;
 }
 
 /** Omits format changes, which move no index, above half the limit, because an edit may carry an earlier original too. */

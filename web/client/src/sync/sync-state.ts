@@ -152,7 +152,7 @@ export class SyncState {
 
   /** Advances past another client's entry, and returns it transformed for the local copy. `logged` is not modified. */
   transformRemoteEdit(logged: Edit): Edit {
-    if (this.pendingEdits.length > 0) this.originals.prepareRemoteEntry();
+    if (this.pendingEdits.length > 0) this.originals.prepareRemoteEntry(logged);
     this.seq++;
     const local = this.pendingEdits.length === 0 ? logged : logged.clone();
     for (const { edit, isContinuation } of this.pendingEdits) Edit.transformPair(local, edit, isContinuation);

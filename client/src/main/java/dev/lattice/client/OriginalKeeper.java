@@ -16,6 +16,11 @@ final class OriginalKeeper {
     private static final long LATE_NANOS = TimeUnit.SECONDS.toNanos(2);
     private static final int MAX_CARRIER_COUNT = 8;
 
+    /** The limit for an entry that is near an uncovered edit, and so may conflict with it. */
+    private static final int MAX_NEAR_CARRIER_COUNT = 64;
+
+    private static final int NEAR_DISTANCE = 32;
+
     /** A larger original omits its format changes. Half the limit, because an edit may carry an earlier one too. */
     private static final int MAX_FORMATTED_BYTES = Limits.MAX_ORIGINALS_BYTES / 2;
 
@@ -52,8 +57,8 @@ final class OriginalKeeper {
         checkRequestedNanos = clock.getAsLong();
     }
 
-    /** Copies {@code edits}, which apply to version {@code seq}, and marks them as covered, if an original is due. */
-    void keepEdits(long seq, List<PendingEdits.Edit> edits) {
+    /** Copies {@code edits}, which apply to version {@code seq}, and marks them as covered, if {@code entry} makes an original due. */
+    void keepEdits(long seq, List<PendingEdits.Edit> edits, Delta entry) {
         if (kept != null || !isEnabled || edits.isEmpty()) {
             return;
         }
@@ -63,7 +68,9 @@ final class OriginalKeeper {
             firstUncovered = firstUncovered == null && !edit.isCovered ? edit : firstUncovered;
             carrierCount += edit.originals.length > 0 ? 1 : 0;
         }
-        if (firstUncovered != null && carrierCount < MAX_CARRIER_COUNT) {
+        if (firstUncovered != null
+                && (carrierCount < MAX_CARRIER_COUNT
+                        || (carrierCount < MAX_NEAR_CARRIER_COUNT && isNearUncoveredEdit(entry, edits)))) {
             var copies = new KeptEdit[edits.size()];
             for (int index = 0; index < copies.length; index++) {
                 PendingEdits.Edit edit = edits.get(index);
@@ -72,6 +79,19 @@ final class OriginalKeeper {
             }
             kept = new KeptOriginal(seq, edits.get(0).clientSeq, List.of(copies), firstUncovered.madeNanos);
         }
+    }
+
+    private static boolean isNearUncoveredEdit(Delta entry, List<PendingEdits.Edit> edits) {
+        int start = Math.max(0, entry.getStartIndex() - NEAR_DISTANCE);
+        int end = entry.getBaseLength() + NEAR_DISTANCE;
+        for (PendingEdits.Edit edit : edits) {
+            if (!edit.isCovered && edit.delta.getStartIndex() <= end && start <= edit.delta.getBaseLength()) {
+                return true;
+            }
+            start = edit.delta.transformPosition(start, true);
+            end = edit.delta.transformPosition(end, false);
+        }
+        return false;
     }
 
     /** Returns the encoded original and forgets it, if it is late. */

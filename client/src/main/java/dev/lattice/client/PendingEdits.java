@@ -169,7 +169,7 @@ final class PendingEdits {
             }
         }
         reportLateOriginal();
-        originals.keepEdits(seq, edits);
+        originals.keepEdits(seq, edits, entry);
         reportLateOriginal();
         Delta change = entry;
         for (int index = 0; index < edits.size(); index++) {

@@ -14,6 +14,7 @@ import dev.lattice.protocol.client.ClientMessage;
 import dev.lattice.protocol.client.ServerMessage;
 import dev.lattice.protocol.codec.ByteReader;
 import dev.lattice.protocol.codec.DeltaCodec;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -55,10 +56,29 @@ class OriginalReportTest {
         var keeper = new OriginalKeeper(() -> 1);
         keeper.handleOpened(true);
 
-        keeper.keepEdits(1, List.of(new PendingEdits.Edit(1, edit.build(), false, 0)));
+        keeper.keepEdits(1, List.of(new PendingEdits.Edit(1, edit.build(), false, 0)), insertAt(0, "1"));
 
         assertThat(keeper.takeLateOriginal())
                 .isEqualTo(new Original(1, 1, List.of(Original.Edit.fromDelta(false, insertAt(0, "0")))).toBytes());
+    }
+
+    @Test
+    void exceedsEightCarriersOnlyForANearEntry() {
+        var keeper = new OriginalKeeper(() -> 1);
+        keeper.handleOpened(true);
+        List<PendingEdits.Edit> edits = new ArrayList<>();
+        for (int clientSeq = 1; clientSeq <= 8; clientSeq++) {
+            var carrier = new PendingEdits.Edit(clientSeq, insertAt(0, "x".repeat(100)), false, 0);
+            carrier.isCovered = true;
+            carrier.originals = encodeOriginal(carrier.delta);
+            edits.add(carrier);
+        }
+        edits.add(new PendingEdits.Edit(9, insertAt(900, "0"), false, 0));
+
+        keeper.keepEdits(1, edits, insertAt(900, "0"));
+        assertThat(keeper.hasOriginal()).isFalse();
+        keeper.keepEdits(2, edits, insertAt(100, "0"));
+        assertThat(keeper.hasOriginal()).isTrue();
     }
 
     @Test
