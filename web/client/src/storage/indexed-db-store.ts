@@ -5,9 +5,17 @@ import { RevisionChain } from "./revision-chain.js";
 import { listUnloadRecordNames, UnloadRecord } from "./unload-records.js";
 
 const OBJECT_STORE = "unsavedEdits";
+const TOMBSTONE_LIFETIME_MILLIS = 24 * 3_600_000;
 
 type RecordKey = [user: string, documentId: string, recordId: string];
-type Database = IDBPDatabase<{ [OBJECT_STORE]: { key: RecordKey; value: StoredEdits } }>;
+type Database = IDBPDatabase<{ [OBJECT_STORE]: { key: RecordKey | string; value: StoredEdits | Tombstone } }>;
+
+/** Outdates the localStorage item of a deleted record. Its key is the record's name, which earlier SDKs do not list. */
+interface Tombstone {
+  readonly name: string;
+  readonly revision: number;
+  readonly expiresAtMillis: number;
+}
 
 /**
  * Stores one record per open document in IndexedDB. A Web Lock guards each record, and the browser releases it when
@@ -16,6 +24,7 @@ type Database = IDBPDatabase<{ [OBJECT_STORE]: { key: RecordKey; value: StoredEd
 export class IndexedDbStore implements EditStore {
   readonly #databaseName: string;
   #database: Promise<Database> | null = null;
+  #hasPrunedTombstones = false;
 
   /** Give each cluster its own `databaseName` if one origin uses several. */
   constructor(databaseName = "lattice") {
@@ -32,20 +41,23 @@ export class IndexedDbStore implements EditStore {
 
   async claimAbandonedRecords(user: string, documentId: string): Promise<AbandonedRecord[]> {
     const database = await this.#openDatabase();
+    if (!this.#hasPrunedTombstones) await this.#pruneTombstones(database);
     // An array sorts after every string, so this range holds every record ID.
     const keys = await database.getAllKeys(OBJECT_STORE, IDBKeyRange.bound([user, documentId], [user, documentId, []]));
     const records: AbandonedRecord[] = [];
     // A key that is in both lists is locked at its second occurrence.
-    for (const key of [...keys, ...this.#listUnloadKeys(user, documentId)]) {
+    for (const key of [...(keys as RecordKey[]), ...this.#listUnloadKeys(user, documentId)]) {
       const release = await this.#requestWebLock(key, { ifAvailable: true });
       if (release === null) continue;
       try {
         // Read only under the lock: the previous holder may have changed or deleted the record since it was listed.
-        const storedEdits = await database.get(OBJECT_STORE, key);
+        const storedEdits = (await database.get(OBJECT_STORE, key)) as StoredEdits | undefined;
+        const tombstone = await database.get(OBJECT_STORE, this.#formatName(key));
         const unloadRecord = new UnloadRecord(this.#formatName(key));
-        const edits = unloadRecord.readLatestEdits(storedEdits);
+        const edits = unloadRecord.readLatestEdits(storedEdits, tombstone?.revision ?? -1);
         if (edits === undefined || (storedEdits === undefined && (await this.#hasLockRequest(key)))) release();
-        else records.push({ lock: this.#createLock(key, unloadRecord, Promise.resolve(release)), edits });
+        else
+          records.push({ lock: this.#createLock(key, unloadRecord, Promise.resolve(release), edits.revision), edits });
       } catch (error) {
         release();
         for (const { lock } of records) lock.release();
@@ -57,8 +69,18 @@ export class IndexedDbStore implements EditStore {
 
   /** Returns whether any user has a record for `documentId`, held or not. */
   async hasRecords(documentId: string): Promise<boolean> {
-    const keys = await (await this.#openDatabase()).getAllKeys(OBJECT_STORE);
+    const keys = await (await this.#openDatabase()).getAllKeys(OBJECT_STORE, IDBKeyRange.lowerBound([]));
     return [...keys, ...this.#listUnloadKeys()].some((key) => key[1] === documentId);
+  }
+
+  async #pruneTombstones(database: Database): Promise<void> {
+    this.#hasPrunedTombstones = true;
+    const tombstones = (await database.getAll(OBJECT_STORE, IDBKeyRange.upperBound([], true))) as Tombstone[];
+    const itemNames = listUnloadRecordNames("");
+    const expired = tombstones.filter(
+      ({ name, expiresAtMillis }) => expiresAtMillis < Date.now() && !itemNames.includes(name),
+    );
+    await Promise.all(expired.map(({ name }) => database.delete(OBJECT_STORE, name)));
   }
 
   /** Returns the name of a record's Web Lock and of its `UnloadRecord`. */
@@ -89,33 +111,43 @@ export class IndexedDbStore implements EditStore {
     });
   }
 
-  #createLock(key: RecordKey, unloadRecord: UnloadRecord, webLock: Promise<(() => void) | null>): RecordLock {
+  #createLock(
+    key: RecordKey,
+    unloadRecord: UnloadRecord,
+    webLock: Promise<(() => void) | null>,
+    latestRevision = -1,
+  ): RecordLock {
     // Each write reports a failure to lock.
     let isLockable = true;
     const settledLock = webLock.catch(() => void (isLockable = false));
-    let isStored = false;
     const revisions = new RevisionChain();
+    const addRevision = (edits: StoredEdits) => {
+      latestRevision = Math.max(latestRevision, edits.revision ?? -1);
+      return revisions.addRevision(edits);
+    };
     return {
       write: async (edits) => {
-        isStored &&= edits !== null;
         if (edits === null) revisions.clear();
-        else revisions.addRevision(edits);
-        await unloadRecord.supersedeEdits(() => webLock.then(() => this.#writeRecord(key, edits)));
+        else addRevision(edits);
+        const revision = latestRevision;
+        await unloadRecord.supersedeEdits(() => webLock.then(() => this.#writeRecord(key, edits, revision)));
         if (edits !== null) revisions.confirmRevision(edits);
-        isStored = edits !== null;
       },
       writeSync: (edits) => {
         // Without Web Locks, no page could recover and delete the record.
-        if (isLockable) unloadRecord.writeEdits({ ...revisions.addRevision(edits), followsStoredRecord: isStored });
+        if (isLockable) unloadRecord.writeEdits(addRevision(edits));
       },
       release: () => void settledLock.then((release) => release?.()),
     };
   }
 
-  async #writeRecord(key: RecordKey, edits: StoredEdits | null): Promise<void> {
+  async #writeRecord(key: RecordKey, edits: StoredEdits | null, revision: number): Promise<void> {
     const database = await this.#openDatabase();
     const { store, done } = database.transaction(OBJECT_STORE, "readwrite", { durability: "strict" });
-    await Promise.all([edits === null ? store.delete(key) : store.put(edits, key), done]);
+    const name = this.#formatName(key);
+    const tombstone = { name, revision, expiresAtMillis: Date.now() + TOMBSTONE_LIFETIME_MILLIS };
+    const requests = edits === null ? [store.delete(key), store.put(tombstone, name)] : [store.put(edits, key)];
+    await Promise.all([...requests, done]);
   }
 
   #openDatabase(): Promise<Database> {

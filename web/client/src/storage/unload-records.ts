@@ -3,21 +3,16 @@ import { strFromU8, strToU8 } from "fflate";
 import type { StoredEdits } from "./edit-store.js";
 import { expandRecord, type CompactRecord } from "./revision-chain.js";
 
-type UnloadItem = CompactRecord & {
-  /** Whether IndexedDB held an earlier revision when the item was written. */
-  readonly followsStoredRecord?: boolean;
-};
-
-function formatItem(item: UnloadItem): string {
+function formatItem(item: CompactRecord): string {
   return JSON.stringify(item, (_key, value: unknown) =>
     value instanceof Uint8Array ? { latin1: strFromU8(value, true) } : value,
   );
 }
 
-function parseItem(json: string): UnloadItem {
+function parseItem(json: string): CompactRecord {
   const reviveBytes = (_key: string, value: { latin1?: string } | null) =>
     value?.latin1 === undefined ? value : strToU8(value.latin1, true);
-  return JSON.parse(json, reviveBytes) as UnloadItem;
+  return JSON.parse(json, reviveBytes) as CompactRecord;
 }
 
 /** Returns undefined in a worker. */
@@ -41,19 +36,23 @@ export class UnloadRecord {
     this.#name = name;
   }
 
-  /** Returns the later of the item and `storedEdits`. localStorage reaches the disk late, so a crash can leave an outdated item. */
-  readLatestEdits(storedEdits: StoredEdits | undefined): StoredEdits | undefined {
+  /**
+   * Returns the later of the item and `storedEdits`. localStorage reaches the disk late, so a crash can leave an outdated item.
+   *
+   * @param deletedRevision the last revision before the record was last deleted, or -1
+   */
+  readLatestEdits(storedEdits: StoredEdits | undefined, deletedRevision: number): StoredEdits | undefined {
     this.#storedEdits = storedEdits;
     this.#value = getStorage()?.getItem(this.#name) ?? null;
     if (this.#value === null) return storedEdits;
-    const { followsStoredRecord, ...record } = parseItem(this.#value);
-    const isOutdated = storedEdits ? (record.revision ?? 0) < (storedEdits.revision ?? 0) : followsStoredRecord;
+    const record = parseItem(this.#value);
+    const isOutdated = (record.revision ?? 0) <= Math.max(storedEdits?.revision ?? -1, deletedRevision);
     const edits = isOutdated ? undefined : expandRecord(record, storedEdits);
     if (edits === undefined) this.#removeItem();
     return edits ?? storedEdits;
   }
 
-  writeEdits(edits: UnloadItem): void {
+  writeEdits(edits: CompactRecord): void {
     const value = formatItem(edits);
     getStorage()?.setItem(this.#name, value);
     this.#value = value;
@@ -67,9 +66,9 @@ export class UnloadRecord {
     if (currentValue === null) return;
     if (currentValue === value) this.#removeItem();
     else if (currentValue !== this.#value) {
-      // The record's own tab wrote this item, and the recovery did not see it. The next one must take it.
+      // The record's own tab wrote this item, and the recovery did not see it. The next one lacks the base of its patches.
       const edits = expandRecord(parseItem(currentValue), this.#storedEdits);
-      if (edits !== undefined) this.writeEdits({ ...edits, followsStoredRecord: false });
+      if (edits !== undefined) this.writeEdits(edits);
     }
   }
 

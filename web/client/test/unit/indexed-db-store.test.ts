@@ -1,5 +1,6 @@
 import "fake-indexeddb/auto";
 import { setImmediate as yieldToEventLoop } from "node:timers/promises";
+import { openDB } from "idb";
 import { beforeEach, expect, it, onTestFinished, vi } from "vitest";
 import type { StoredEdits } from "../../src/storage/edit-store.js";
 import { IndexedDbStore } from "../../src/storage/indexed-db-store.js";
@@ -128,10 +129,52 @@ it("keeps an item that becomes visible during the recovery of its earlier revisi
   const store = new IndexedDbStore("late");
   item.writeEdits({ ...EDITS, revision: 1 });
   const [claim] = await store.claimAbandonedRecords("alice", "deal");
-  item.writeEdits({ ...EDITS, revision: 2, followsStoredRecord: true });
+  item.writeEdits({ ...EDITS, revision: 2 });
   await claim!.lock.write(null);
   claim!.lock.release();
   await yieldToEventLoop();
 
   expect(await store.claimAbandonedRecords("alice", "deal")).toMatchObject([{ edits: { revision: 2 } }]);
+});
+
+it.for([false, true])(
+  "ignores the first item of a deleted record after a crash, with isRecovered=%s",
+  async (isRecovered) => {
+    const store = new IndexedDbStore(`first-item-${isRecovered}`);
+    let lock = await store.createRecord("alice", "deal");
+    lock.writeSync!({ ...EDITS, revision: 1 });
+    const itemsOnDisk = Object.entries<string>(localStorage);
+    await lock.write({ ...EDITS, revision: 2 });
+    if (isRecovered) {
+      lock.release();
+      await yieldToEventLoop();
+      ({ lock } = (await store.claimAbandonedRecords("alice", "deal"))[0]!);
+    }
+    await lock.write(null);
+    lock.release();
+    await yieldToEventLoop();
+    for (const [name, value] of itemsOnDisk) localStorage.setItem(name, value);
+
+    expect(await store.claimAbandonedRecords("alice", "deal")).toEqual([]);
+  },
+);
+
+it("keeps the tombstone of a record for a day, and for as long as its item exists", async () => {
+  vi.useFakeTimers({ toFake: ["Date"] });
+  onTestFinished(() => void vi.useRealTimers());
+  const lock = await new IndexedDbStore("tombstone").createRecord("alice", "deal");
+  lock.writeSync!({ ...EDITS, revision: 1 });
+  const itemsOnDisk = Object.entries<string>(localStorage);
+  await lock.write(null);
+  lock.release();
+  await yieldToEventLoop();
+  const countKeysAfterScan = async () => {
+    expect(await new IndexedDbStore("tombstone").claimAbandonedRecords("alice", "deal")).toEqual([]);
+    return (await openDB("tombstone")).count("unsavedEdits");
+  };
+
+  expect(await countKeysAfterScan()).toBe(1);
+  vi.advanceTimersByTime(25 * 3_600_000);
+  for (const [name, value] of itemsOnDisk) localStorage.setItem(name, value);
+  expect([await countKeysAfterScan(), await countKeysAfterScan()]).toEqual([1, 0]);
 });

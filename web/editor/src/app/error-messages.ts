@@ -33,6 +33,13 @@ const EDIT_MESSAGES_BY_CODE = new Map([
   ["generation_mismatch", "The document was restored from a backup before they arrived."],
 ]);
 
+/** After these, an open window may have text that the server has lost. */
+const DATA_LOSS_MESSAGES_BY_CODE = new Map([
+  ["document_not_found", "The server no longer has this document, as after a restore from an earlier backup."],
+  ["generation_mismatch", "The document was restored from a backup, and may lack changes that were saved."],
+  ["future_seq", "The server lacks changes that were saved."],
+]);
+
 /** After these, the same link fails in the same way however often the page is loaded. */
 const PERMANENT_CODES = [
   "invalid_link",
@@ -56,9 +63,10 @@ export function describeEditFailure({ code, message }: { code: string; message: 
 
 /** Describes why an open document has stopped. */
 export function describeStop(error: LatticeError): string {
-  return error.code === "document_not_found"
-    ? "The server no longer has this document, as after a restore from an earlier backup. This window may hold the only copy, so copy its text before you close or reload it."
-    : describeError(error);
+  const cause = DATA_LOSS_MESSAGES_BY_CODE.get(error.code);
+  return cause === undefined
+    ? describeError(error)
+    : `${cause} This window may hold the only copy, so copy its text before you close or reload it.`;
 }
 
 export function canReloadHelp(error: unknown): boolean {

@@ -141,6 +141,19 @@ test("a LibreOffice comment that contains --> and then <!-- is omitted whole", a
   },
 );
 
+// Firefox's clipboard has no trace of it.
+(getBrowserName() === "firefox" ? test.fails : test)(
+  "a drop-down list is pasted as its value",
+  async ({ scenario }) => {
+    const { editor } = await scenario.start("\n");
+
+    await pasteFromPage(editor, "<p id=first>Law of <select><option>Ohio</select></p><p id=last>End</p>");
+
+    await editor.lines.getByText("End").waitFor();
+    expect(await editor.getText()).toBe("Law of Ohio\nEnd\n");
+  },
+);
+
 test("changed, cleared and adjacent fields are pasted as displayed", async ({ scenario, skip }) => {
   skip(getBrowserName() === "firefox", "Firefox's clipboard lacks the values");
   const { editor } = await scenario.start("\n");
