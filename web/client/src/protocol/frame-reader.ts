@@ -2,7 +2,7 @@ import type { Edit } from "../delta/edit.js";
 import { readAuthor, type Author } from "./authors.js";
 import { ByteReader } from "./byte-reader.js";
 import { readEdit } from "./edit-codec.js";
-import { EDITS, readServerMessage, type MessageOf, type ServerMessage } from "./server-messages.js";
+import { EDITS, readServerMessage, type MessageOf, type ServerMessage, UPLOADED } from "./server-messages.js";
 
 export interface FrameHandler {
   handleEntry(seq: number, author: Author, clientSeq: number, edit: Edit): void;
@@ -64,4 +64,9 @@ export class FrameReader {
     this.#remainingEntryCount--;
     handler.handleEntry(this.#nextSeq++, author, clientSeq, edit);
   }
+}
+
+/** Returns whether `frame` is one UPLOADED message, whose length always takes one byte. */
+export function isUploadConfirmation(frame: Uint8Array): boolean {
+  return frame[0] === UPLOADED && frame[1] === frame.length - 2;
 }

@@ -8,6 +8,8 @@ import { INITIAL_FEATURE_LEVEL } from "./feature-level.js";
 /** EDITS has no decoder here, because `FrameReader` reads it entry by entry. */
 export const EDITS = 18;
 
+export const UPLOADED = 30;
+
 const DECODERS = {
   16: (reader: ByteReader) => ({
     type: "opened" as const,
@@ -80,7 +82,7 @@ const DECODERS = {
     movesNow: readAppendedVarint(reader, 0) === 1,
   }),
   29: (reader: ByteReader) => ({ type: "pong" as const, id: reader.readVarint() }),
-  30: (reader: ByteReader) => ({
+  [UPLOADED]: (reader: ByteReader) => ({
     type: "uploaded" as const,
     uploadId: reader.readVarint(),
     byteCount: reader.readVarint(),

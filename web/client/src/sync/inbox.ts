@@ -1,6 +1,6 @@
 import { LatticeError, wrapError } from "../errors.js";
 import type { Platform } from "../platform/platform.js";
-import { FrameReader, type FrameHandler } from "../protocol/frame-reader.js";
+import { FrameReader, isUploadConfirmation, type FrameHandler } from "../protocol/frame-reader.js";
 
 /** How long frames may be processed before other tasks get a turn. */
 const TIME_SLICE_MILLIS = 8;
@@ -20,6 +20,8 @@ export class Inbox {
   readonly #handler: InboxHandler;
   #backlog: Uint8Array[] = [];
   #backlogBytes = 0;
+  /** The latest UPLOADED, which precedes the backlog. Each entry is slow to transform until that large edit is logged. */
+  #uploadConfirmation: Uint8Array | null = null;
   #reader: FrameReader | null = null;
   /** Time used since the last yield, less the time between frames. It spans frames, because one task can deliver many of them. */
   #busyMillis = 0;
@@ -43,6 +45,10 @@ export class Inbox {
       // Other tasks have had that time. In a busy page, a needless yield would delay the frame by a whole rendering.
       this.#busyMillis = Math.max(this.#busyMillis - (nowMillis - this.#drainedAtMillis), 0);
       this.#processSlice(nowMillis);
+      return true;
+    }
+    if (isUploadConfirmation(frame)) {
+      this.#uploadConfirmation = frame;
       return true;
     }
     if (this.#backlogBytes > MAX_BACKLOG_BYTES) return false;
@@ -87,6 +93,8 @@ export class Inbox {
 
   #readUntil(deadlineMillis: number): void {
     if (this.#busyMillis >= TIME_SLICE_MILLIS) return;
+    if (this.#uploadConfirmation !== null) new FrameReader(this.#uploadConfirmation).readNext(this.#handler);
+    this.#uploadConfirmation = null;
     for (let stepCount = 1; this.#reader !== null; stepCount++) {
       if (!this.#reader.readNext(this.#handler)) {
         const frame = this.#backlog.shift();

@@ -90,3 +90,20 @@ it("recovers an Enter past an entry that spans the document without work for eac
   expect(await takeBlockCount()).toBeLessThan(length);
   expect(document.getLength()).toBe(length - 5);
 });
+
+it.fails("applies an entry without work for each component of a pending edit", async () => {
+  const lineCount = 5000;
+  const cluster = new FakeCluster("The Buyer pays.\n".repeat(lineCount));
+  const document = await cluster.openDocument();
+  const replacement = new Delta();
+  for (let count = 0; count < lineCount; count++) replacement.retain(4).insert("Purchaser").delete(5).retain(7);
+  cluster.ignoresSubmissions = true;
+  void document.submit(replacement.chop());
+  for (let count = 0; count < 2; count++) {
+    await advanceTime(50);
+    cluster.appendRemoteEdit(insertAt(8 * lineCount + 1, "k"));
+  }
+  await takeBlockCount();
+  await advanceTime(cluster.latencyMillis);
+  expect(await takeBlockCount()).toBeLessThan(lineCount);
+});
