@@ -15,7 +15,7 @@ wrote nothing. The write is now in the listener itself.
 **Failed attempt.** Writing only in `pagehide`. On a loaded machine, the item was often absent after Firefox had closed a tab without `beforeunload`; whether the event or the write was lost is not known.
 With a write in `beforeunload` too, and a tab that closes as a user's does, 15 of 15 runs passed at a load average of 94. A close that skipped that event still lost the keys in Firefox, so the write no longer waits for any event.
 
-**Failed attempt.** Recovery at first preferred the item in `localStorage`. A second model tester showed that Chromium commits its removal late, so that after a crash it replaced a newer record. An item is now also discarded if the record that it followed has been deleted.
+**Failed attempt.** Recovery at first preferred the item in `localStorage`. A second model tester showed that Chromium commits its removal late, so that after a crash it replaced a newer record. An item is now also [discarded if its record has been deleted](crash-revives-first-key.md).
 
 **Failed attempt.** A browser test once saved only `I` of `Indemnity`. By the code, the first key's item can precede its tab's lock, so another tab could recover it and then remove the later revision.
 A claim now leaves a record whose lock is requested, and a write removes only the item that it has seen. Unit tests show both; the race was not reproduced in a browser.
