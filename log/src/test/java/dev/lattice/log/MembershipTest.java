@@ -39,6 +39,15 @@ class MembershipTest {
     }
 
     @Test
+    void replacesOwnerWhileBothFollowersAreDegraded() {
+        nodes.forEach(node -> node.getLog().setDegradedNodes(LogCluster.listNodeIds(nodes.subList(1, 3))));
+
+        cluster.setPlan(0, nodes.get(3), nodes.subList(1, 4));
+
+        cluster.assertReplicasConverge();
+    }
+
+    @Test
     void abortsMoveWhoseEpochStartIsNotOnJointQuorum() {
         List<String> originalReplicas = cluster.getRecord(0).replicas();
         cluster.setPlan(0, nodes.get(0), List.of(nodes.get(0), nodes.get(3), nodes.get(4)));

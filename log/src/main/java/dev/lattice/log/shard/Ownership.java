@@ -116,6 +116,15 @@ final class Ownership {
         return follower != null && follower.isCaughtUp() && follower.getPeer().isEligibleOwner();
     }
 
+    /** Like {@link #isCaughtUp}, but accepts a degraded follower, which only must not become the owner. */
+    boolean canAcknowledge(String nodeId) {
+        if (isCaughtUp(nodeId)) {
+            return true;
+        }
+        FollowerProgress follower = findFollower(services.network().getPeer(nodeId));
+        return follower != null && follower.isCaughtUp() && follower.getPeer().isDegraded();
+    }
+
     /** Returns the replicas that could not take part in a commit now. In a new epoch, reachable ones get time to answer. */
     List<String> listLaggingMembers() {
         boolean isNewEpoch = services.context().isWithinLeaseTimeout(startNanos);

@@ -98,7 +98,7 @@ final class Reconfiguration {
         // A shard that is short of replicas takes the learners that are ready without waiting for the rest.
         boolean ready = nextReplicas.size() == targetReplicas.size()
                 || nextReplicas.size() > record.replicas().size();
-        if (!ready || !Quorum.isMajority(nextReplicas, ownership::isCaughtUp) || !tryAcquireChange()) {
+        if (!ready || !Quorum.isMajority(nextReplicas, ownership::canAcknowledge) || !tryAcquireChange()) {
             return false;
         }
         changeRecord(context.getNodeId(), record.replicas(), nextReplicas);
