@@ -92,12 +92,9 @@ final class ConflictCheck {
                 throw createViolation("has an original at seq=" + check.seq() + " that fails verification");
             }
             for (StoredMark found : result.marks()) {
-                StoredMark mark = MarkTable.advanceMark(reader, found, entries.size());
-                Conflict expected = mark.conflict();
-                if (mark.isOpen()
-                        && logged.stream()
-                                .noneMatch(other -> other.start() <= expected.end() && expected.start() <= other.end())
-                        && !endsWithinLargerMark(reader, found)) {
+                if (!isFollowed(reader, found, logged)) {
+                    Conflict expected =
+                            MarkTable.advanceMark(reader, found, entries.size()).conflict();
                     throw createViolation("has no mark for " + expected + " of seq=" + check.seq());
                 }
                 conflictCount++;
@@ -107,27 +104,44 @@ final class ConflictCheck {
     }
 
     /**
-     * Returns whether the passage of {@code found} was marked until it ended, as a part of a larger conflict. By itself it could
-     * reopen on equal text, but the owner follows only the conflict that it has joined.
+     * Returns whether {@code first} ends, or is one of the {@code logged} conflicts in the last version. The owner follows a cut
+     * only for the mark that a conflict has joined, which can reopen on other pastes, so the same may hold for that mark instead.
      */
-    private boolean endsWithinLargerMark(DocumentReader reader, StoredMark found) {
-        StoredMark mark = found;
-        while (mark.isOpen() && mark.conflict().seq() < entries.size()) {
-            Conflict part = mark.conflict();
-            mark = MarkTable.advanceMark(reader, found, part.seq() + 1);
-            if (!mark.isOpen()) {
-                return storedMarks.stream()
-                        .filter(stored -> stored.conflict().seq() <= part.seq())
-                        .map(stored -> MarkTable.advanceMark(reader, stored, part.seq()))
-                        .filter(StoredMark::isOpen)
-                        .map(StoredMark::conflict)
-                        .anyMatch(whole -> whole.start() <= part.start()
-                                && part.end() <= whole.end()
-                                && whole.end() - whole.start() > part.end() - part.start()
-                                && whole.users().containsAll(part.users()));
+    private boolean isFollowed(DocumentReader reader, StoredMark first, List<Conflict> logged) {
+        StoredMark last = MarkTable.advanceMark(reader, first, entries.size());
+        Conflict expected = last.conflict();
+        if (!last.isOpen()
+                || logged.stream()
+                        .anyMatch(other -> other.start() <= expected.end() && expected.start() <= other.end())) {
+            return true;
+        }
+        StoredMark mark = first;
+        while (mark.conflict().seq() < entries.size()) {
+            StoredMark part = mark;
+            long seq = part.conflict().seq();
+            mark = MarkTable.advanceMark(reader, first, seq + 1);
+            if (mark.getDetails().endedSeq() > seq
+                    && storedMarks.stream()
+                            .filter(stored -> stored.conflict().seq() <= seq)
+                            .map(stored -> MarkTable.advanceMark(reader, stored, seq))
+                            .anyMatch(whole -> hasJoined(part, whole) && isFollowed(reader, whole, logged))) {
+                return true;
             }
         }
         return false;
+    }
+
+    /** Returns whether {@code wholeMark} covers {@code partMark}, with a larger range, more users, or a text that the part lacks. */
+    private static boolean hasJoined(StoredMark partMark, StoredMark wholeMark) {
+        Conflict part = partMark.conflict();
+        Conflict whole = wholeMark.conflict();
+        return wholeMark.isOpen()
+                && whole.start() <= part.start()
+                && part.end() <= whole.end()
+                && whole.users().containsAll(part.users())
+                && (whole.end() - whole.start() > part.end() - part.start()
+                        || whole.users().size() > part.users().size()
+                        || (partMark.text() == null && wholeMark.text() != null));
     }
 
     private AssertionError createViolation(String problem) {
