@@ -3,8 +3,25 @@ const WORD_CHARACTER = /(?![\p{sc=Han}\p{sc=Hiragana}\p{sc=Katakana}])[\p{L}\p{M
 const WORD_CHARACTER_AT_INDEX = new RegExp(WORD_CHARACTER, "uy");
 const ONE_WORD = new RegExp(`^(?:${WORD_CHARACTER.source})+$`, "u");
 const WORDS = new RegExp(`(?:${WORD_CHARACTER.source}){1,64}|\\p{L}`, "gu");
+const TOKENS = new RegExp(`(?:${WORD_CHARACTER.source}){1,64}|\\S`, "gu");
 /** Keeps a search in repetitive text linear. */
 const MAX_OCCURRENCE_COUNT = 64;
+
+/** A word, or one other character that is not whitespace. */
+export interface Token {
+  readonly text: string;
+  readonly start: number;
+  readonly end: number;
+}
+
+/** @param firstIndex the index of `text`, which is added to each token's range */
+export function listTokens(text: string, firstIndex: number): Token[] {
+  return Array.from(text.matchAll(TOKENS), ({ 0: token, index }) => ({
+    text: token,
+    start: firstIndex + index,
+    end: firstIndex + index + token.length,
+  }));
+}
 
 function isInWord(text: string, offset: number): boolean {
   WORD_CHARACTER_AT_INDEX.lastIndex = offset;

@@ -97,7 +97,7 @@ export class LocalEditor {
       const precedesMark = overlaps.length > 0;
       void this.#publishEdit(edit, { isRestoring: true, precedesMark });
     }
-    for (const overlap of edit.isEmpty ? [] : [...overlaps, ...ownMarks.takeRetractedMarks(step)]) {
+    for (const overlap of edit.isEmpty ? overlaps : [...overlaps, ...ownMarks.takeRetractedMarks(step)]) {
       this.watcher.reportCollision(overlap, step);
     }
     for (const substitute of substitutes) {
@@ -155,7 +155,9 @@ export class LocalEditor {
       this.#state.originals.requestCheck();
     }
     if (logged.deletedLength > local.deletedLength) this.#checkSharedCut(local);
+    const deletedText = local.deletedLength > 0 ? readDeletedText(logged, this.#copy.getStoredContent().readRange) : "";
     this.#copy.applyEntry(logged);
+    this.history.recordRemoteEdit(local, deletedText, author);
     this.#followEdit(local, author);
     this.#choices.handleRemoteEntry(author.user, logged);
     this.watcher.handleRemoteEntry(author, logged, local);
@@ -231,6 +233,10 @@ function insertsIntoWord(edit: Edit, range: Range, readCopy: RangeReader): boole
         index > 0 &&
         isOneWord(getRunText(readCopy(index - 1, index + 1))),
     );
+}
+
+function readDeletedText(edit: Edit, readBase: RangeReader): string {
+  return getRunText(getHunks(edit).flatMap(({ from, to }) => readBase(from, to)));
 }
 
 /** Watched words cannot show what a moved, deleted or joined line does to another change, so the owner checks that. */

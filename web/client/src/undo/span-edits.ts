@@ -5,6 +5,7 @@ import { endsWithWord, startsWithWord } from "../delta/words.js";
 import { isVersionRestore, type Author } from "../protocol/authors.js";
 import type { SpanList } from "./span-list.js";
 import { countSpan, createPlainSpan, isPlain, type Interference, type Span, type Step } from "./span.js";
+import { hasSemanticFormat } from "./step-format-gaps.js";
 
 /** Adds `edit` to `step`. `readBase` reads the content before it. */
 export function recordEdit(list: SpanList, step: Step, edit: Edit, readBase: RangeReader): void {
@@ -51,7 +52,8 @@ export function followEdit(list: SpanList, edit: Edit, author: Author | null, ti
     if (op.insert !== undefined)
       followInsert(list, index, op.insert as string, { ...origin, hasDeletedContext: false });
     else if (op.delete !== undefined) followDelete(list, index, index + length, { ...origin, hasDeletedContext: true });
-    else if (op.attributes !== undefined) followFormat(list, index, index + length, op.attributes);
+    else if (op.attributes !== undefined)
+      followFormat(list, index, index + length, op.attributes, { ...origin, hasDeletedContext: false });
     if (op.delete === undefined) index += length;
   }
   list.compactIfNeeded();
@@ -133,7 +135,20 @@ function followDelete(list: SpanList, start: number, end: number, interference: 
 }
 
 /** No step reverts an attribute that another edit has set since. */
-function followFormat(list: SpanList, start: number, end: number, attributes: Attributes): void {
+function followFormat(
+  list: SpanList,
+  start: number,
+  end: number,
+  attributes: Attributes,
+  interference: Interference,
+): void {
+  if (hasSemanticFormat(attributes)) {
+    for (let spanIndex = list.findSpanIndex(start), index = list.foundStart; index <= end; spanIndex++) {
+      const span = list.spans[spanIndex]!;
+      if (!isPlain(span)) span.adjacentFormat = interference;
+      index += span.length;
+    }
+  }
   const firstIndex = list.findSpanIndex(start + 1);
   if (list.spans.slice(firstIndex, list.findSpanIndex(end) + 1).every(({ formats }) => formats.length === 0)) return;
   const omitKeys = (values: Attributes) => filterKeys(values, (key) => !(key in attributes));

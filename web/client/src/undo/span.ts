@@ -8,6 +8,8 @@ export class Step {
   isCancelled = false;
   /** Whether the step has left the history. Compaction then removes it from its spans. */
   isDiscarded = false;
+  /** The trimmed text that its only edit inserts, or else deletes. It is equal for a cut and its paste. */
+  movedText = "";
 
   /** @param tick the history's logical time when the step was recorded or last applied */
   constructor(public tick: number) {}
@@ -46,6 +48,8 @@ export interface Span {
   interference: Interference | null;
   /** The last insert beside the text, also one that joins none of its words. */
   adjacentInsert: Interference | null;
+  /** The last change of a strikethrough or script in or beside the text. */
+  adjacentFormat: Interference | null;
   /** Set by the `SpanList`. */
   blockIndex: number;
 }
@@ -61,6 +65,7 @@ export function createPlainSpan(length: number): Span {
     formats: NONE,
     interference: null,
     adjacentInsert: null,
+    adjacentFormat: null,
     blockIndex: 0,
   };
 }
@@ -94,7 +99,8 @@ export function compactSpans(spans: readonly Span[]): Span[] {
         if (previous.deletedRuns !== mergedRuns) previous.deletedRuns = mergedRuns = [...previous.deletedRuns];
         for (const run of span.deletedRuns!) mergedRuns.push(run);
       }
-      previous.adjacentInsert ??= span.adjacentInsert;
+      previous.adjacentInsert = selectLatest(previous.adjacentInsert, span.adjacentInsert);
+      previous.adjacentFormat = selectLatest(previous.adjacentFormat, span.adjacentFormat);
       previous.interference ??= span.interference;
       countSpan(previous, 1);
     } else if (span.length > 0 || span.deletedRuns !== null) {
@@ -103,6 +109,10 @@ export function compactSpans(spans: readonly Span[]): Span[] {
     }
   }
   return result;
+}
+
+function selectLatest(left: Interference | null, right: Interference | null): Interference | null {
+  return left === null || (right !== null && right.tick > left.tick) ? right : left;
 }
 
 function canMerge(left: Span, right: Span): boolean {

@@ -1,11 +1,18 @@
 import { Delta, type Attributes, type Op } from "../delta/delta.js";
 import { Edit, type RangeReader } from "../delta/edit.js";
+import { readEditedRange } from "../delta/edited-range.js";
 import { getHunks, transformIndex, type Hunk } from "../delta/hunks.js";
 import { appendFormattedRuns, getRunText } from "../delta/runs.js";
 import { restoresText } from "../delta/words.js";
 import type { Overlap } from "../types.js";
 import { findPartitionIndex } from "../util/binary-search.js";
+import type { RemoteChanges } from "./remote-changes.js";
+import { findRevertedWords } from "./reverted-words.js";
 import { createPlainSpan, type Interference, type Span, type Step } from "./span.js";
+import { appendSegment, findFormatGaps, hasSemanticFormat, type FormatSegment } from "./step-format-gaps.js";
+
+/** Of the overlaps that one undo finds by text or format, the last covers any further ones. */
+const MAX_ADDED_OVERLAP_COUNT = 16;
 
 export interface StepApplication {
   readonly step: Step;
@@ -19,14 +26,21 @@ export interface StepApplication {
 }
 
 /** Computes the undo or redo of `step` in O(n), and modifies nothing. `readCopy` reads the local copy. */
-export function computeStepApplication(spans: readonly Span[], step: Step, readCopy: RangeReader): StepApplication {
+export function computeStepApplication(
+  spans: readonly Span[],
+  step: Step,
+  remoteChanges: RemoteChanges,
+  readCopy: RangeReader,
+): StepApplication {
   const overlaps: Overlap[] = [];
   const substitutes: Overlap[] = [];
   const result = removeDuplicates(spans, step, readCopy, overlaps, substitutes);
   /** The start of each deleted span beside which another user has inserted text, and that user. */
   const neighbors = new Map<number, string>();
   const delta = new Delta();
+  const segments: FormatSegment[] = [];
   let index = 0;
+  let resultIndex = 0;
   /** The end of the last text that the step deletes, if another user has written beside it. */
   let overlapStart: number | null = null;
   for (const span of result) {
@@ -50,7 +64,16 @@ export function computeStepApplication(spans: readonly Span[], step: Step, readC
       for (const run of runs) delta.push(run);
       Object.assign(span, { length: getRunText(runs).length, deletedRuns: null, interference: null });
     }
+    if (span.deletedRuns === null && (deletedRuns !== null || hasSemanticFormat(attributes))) {
+      appendSegment(segments, {
+        start: resultIndex,
+        end: resultIndex + span.length,
+        formatUser: findInterferingUser(span.adjacentFormat, step),
+        insertUser: deletedRuns === null ? findInterferingUser(span.adjacentInsert, step) : null,
+      });
+    }
     index += length;
+    resultIndex += span.length;
   }
   const edit = Edit.fromOps(delta.chop().ops);
   const hunks = getHunks(edit);
@@ -66,10 +89,30 @@ export function computeStepApplication(spans: readonly Span[], step: Step, readC
   return {
     step,
     edit,
-    overlaps: overlaps.map(transformOverlap),
+    overlaps: mergeOverlaps(overlaps.map(transformOverlap), [
+      ...findRevertedWords(remoteChanges.listChangesSince(step.tick), step, hunks, readCopy),
+      ...remoteChanges.findReinsertedText(step).map(transformOverlap),
+      ...findFormatGaps(segments, (start, end) => readEditedRange(edit, readCopy, start, end)),
+    ]),
     substitutes: substitutes.map(transformOverlap),
     spans: result,
   };
+}
+
+/** Returns `overlaps`, and those of `added` that no other contains. */
+function mergeOverlaps(overlaps: readonly Overlap[], added: readonly Overlap[]): Overlap[] {
+  const existing = new Set(overlaps);
+  const kept: Overlap[] = [];
+  let coveredEnd = 0;
+  for (const overlap of [...overlaps, ...added].sort(
+    (left, right) => left.start - right.start || right.end - left.end,
+  )) {
+    if (overlap.end <= coveredEnd) continue;
+    coveredEnd = overlap.end;
+    if (existing.has(overlap)) continue;
+    kept.push(kept.length < MAX_ADDED_OVERLAP_COUNT ? overlap : { ...kept.pop()!, end: overlap.end });
+  }
+  return [...overlaps, ...kept];
 }
 
 /** Returns whether `hunk` puts text of two lines in one. */

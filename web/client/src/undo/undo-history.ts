@@ -1,5 +1,8 @@
 import type { Edit, RangeReader } from "../delta/edit.js";
+import { getHunks } from "../delta/hunks.js";
+import { getRunText } from "../delta/runs.js";
 import type { Author } from "../protocol/authors.js";
+import { RemoteChanges } from "./remote-changes.js";
 import { followEdit, recordEdit } from "./span-edits.js";
 import { SpanList } from "./span-list.js";
 import { countSpan, Step } from "./span.js";
@@ -31,11 +34,13 @@ export class UndoHistory {
   /** Null without steps. */
   #list: SpanList | null = null;
   #openStep: OpenStep | null = null;
+  #remoteChanges: RemoteChanges;
   #tick = 0;
 
   constructor(depth: number, readCopy: RangeReader) {
     this.#depth = depth;
     this.#readCopy = readCopy;
+    this.#remoteChanges = new RemoteChanges(readCopy);
   }
 
   /** Call before the local copy applies `edit`. `grouping` is as in `SubmitOptions.undo`. */
@@ -56,7 +61,11 @@ export class UndoHistory {
         hasInserted: false,
         lastEditMillis: 0,
       };
+      open.step.movedText = readMovedText(edit, this.#readCopy);
       undo.push(open.step);
+      this.#remoteChanges.removeChangesBefore(undo[0]!.tick);
+    } else {
+      open.step.movedText = "";
     }
     for (const step of [...redo.splice(0), ...undo.splice(0, undo.length - this.#depth)]) step.isDiscarded = true;
     recordEdit((this.#list ??= new SpanList()), open.step, edit, this.#readCopy);
@@ -66,6 +75,11 @@ export class UndoHistory {
     open.hasInserted ||= edit.insertedLength > 0;
     open.lastEditMillis = nowMillis;
     this.#openStep = open;
+  }
+
+  /** Call after the local copy has applied the remote `edit`, and before `followEdit`. `deletedText` is all that it deletes. */
+  recordRemoteEdit(edit: Edit, deletedText: string, author: Author): void {
+    if (this.#list !== null) this.#remoteChanges.recordEdit(this.#list, edit, deletedText, author, this.#tick);
   }
 
   /** Adjusts the steps for an edit that must not be undone, by `author` or else this copy. */
@@ -95,7 +109,7 @@ export class UndoHistory {
     if (!this.hasStep(direction)) return null;
     const list = this.#list!;
     const step = this.#stacks[direction].at(-1)!;
-    const application = computeStepApplication(list.spans, step, this.#readCopy);
+    const application = computeStepApplication(list.spans, step, this.#remoteChanges, this.#readCopy);
     validateEdit(application.edit);
     for (const span of list.spans) countSpan(span, -1);
     for (const span of application.spans) countSpan(span, 1);
@@ -109,7 +123,14 @@ export class UndoHistory {
   clear(): void {
     this.#stacks = { undo: [], redo: [] };
     this.#list = this.#openStep = null;
+    this.#remoteChanges = new RemoteChanges(this.#readCopy);
   }
+}
+
+function readMovedText(edit: Edit, readBase: RangeReader): string {
+  const [hunk, nextHunk] = getHunks(edit);
+  if (hunk === undefined || nextHunk !== undefined) return "";
+  return hunk.text.trim() || getRunText(readBase(hunk.from, hunk.to)).trim();
 }
 
 /** A run stays at one index, and ends before a newline and before the first insert after deletions. */
