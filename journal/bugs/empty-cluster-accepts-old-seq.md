@@ -5,3 +5,5 @@ its ID. A caller that holds a `seq` of the lost document, and omits `?generation
 
 **No compatible fix exists.** The new cluster has no state from the lost one, and the request has the same bytes as that of a caller who has just read the new document.
 To refuse one is to refuse both, which breaks every program that follows the documentation of 0.3.0. Callers that pass the generation, and both clients, are refused.
+
+**Test.** `GenerationTest.holderOfLostDocumentCannotChangeItsSuccessorInAnEmptyCluster` is expected to fail.

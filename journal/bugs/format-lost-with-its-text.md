@@ -6,6 +6,8 @@
 
 **Fix.** `FormatComparison` marks any insert that lacks the other side's format and replaces, extends or lies in its text. It searches the side's inserts for deleted text that was formatted, and otherwise leaves an ended mark that a later paste or undo opens. Carrying the format over was rejected, because the owner logs no edit of its own.
 
+**Second attempt.** A model tester showed that an exact search for 32 characters on each side missed a move with an added comma, and marked other clauses with the same opening. Moves now use the word alignment, and a later paste must have 128 characters on each side.
+
 **Tests.** The SDK's `lost-formats.test.ts`, on a cluster in both orders, and `format-gaps.test.ts`.
 
 **Cost.** More timely edits are checked, and each such check loads the base version. A later paste of under 12 cut characters is not marked, because it cannot be told from new text.

@@ -4,6 +4,6 @@
 
 **Cause.** An entry carries its owner's wall clock. The stamps 12:00, 12:30, 12:01 arise both if the second is ahead and if the third is behind, and the right answer for 12:05 differs.
 
-**Test.** `HistoryTest.findsVersionByTimeAfterEntryStampedMinutesAhead`, which is expected to fail.
+**Test.** `HistoryTest.findsVersionByTimeAfterEntryStampedMinutesAhead`.
 
-**Open.** No rule over the stored stamps is right in both cases. A lower threshold would return text that did not exist yet whenever the reading owner is behind. A fix must correct the stamps when they are written, for example with the median of the replicas' clocks. That was not built.
+**Fix.** No rule over the stored stamps is right in both cases. A lower threshold would return text that did not exist yet whenever the reading owner is behind. The owner therefore stamps entries with the median of the sequencers' clocks. Stamps that 0.3.0 wrote stay wrong, which `findsVersionByTimeAfterUncorrectedStamp` shows as an expected failure.

@@ -29,10 +29,10 @@ afterAll(async () => {
 });
 
 /** Saves `first`, and then `second`, which was made before its copy had received `first`. */
-async function mergeEdits(first: Delta, second: Delta) {
+async function mergeEdits(first: Delta, second: Delta, initialText = TEXT) {
   const id = randomUUID();
   const admin = clients[0]!;
-  await admin.createDocument(id, TEXT);
+  await admin.createDocument(id, initialText);
   const copies = await Promise.all(clients.slice(1).map((client) => client.openDocument(id)));
   copies[1]!.disconnect();
   void copies[1]!.submit(second);
@@ -90,7 +90,13 @@ describe.for([true, false])("isFormatFirst=%s", (isFormatFirst) => {
       new Delta().retain(5).insert("Seller shall not pay.").delete(20),
       ["Seller shall not pay."],
     ],
-    ["a moved struck word", STRIKE, CUT.compose(PASTE), [CLAUSE.trim()]],
+    [
+      "a struck word that is moved with a comma",
+      STRIKE,
+      CUT.compose(new Delta().retain(18).insert("Buyer shall not pay, ever.\n")),
+      ["not"],
+    ],
+    ["a moved struck word", STRIKE, CUT.compose(PASTE), ["not"]],
     [
       "a deleted struck word and unrelated text",
       STRIKE,
@@ -114,4 +120,18 @@ describe.for([true, false])("isFormatFirst=%s", (isFormatFirst) => {
 
     expect(await readMarkedTexts()).toEqual([CLAUSE.trim()]);
   });
+});
+
+it("does not mark a later clause that only begins like a deleted struck one", async () => {
+  const prefix = "Notwithstanding anything to the contrary, ";
+  const clause = `${prefix}the Seller bears all freight.`;
+  const { copies, readMarkedTexts } = await mergeEdits(
+    new Delta().retain(clause.length, { strike: true }),
+    new Delta().delete(clause.length + 1),
+    `${clause}\nEnd.\n`,
+  );
+
+  await copies[1]!.submit(new Delta().insert(`${prefix}audits need notice.\n`));
+
+  expect(await readMarkedTexts()).toEqual([]);
 });

@@ -11,6 +11,7 @@ import dev.lattice.protocol.link.DocumentResponse;
 import dev.lattice.protocol.link.DocumentResponse.Committed;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class GenerationTest {
     private static final DocumentRequest EDIT = createEdit("typist", 1, 1, Delta.insertAt(0, "x"));
@@ -49,6 +50,17 @@ class GenerationTest {
         }
         assertThat(callIfGeneration(gateway.readContent("contract", 0).generation(), EDIT))
                 .isEqualTo(new Committed(2));
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "The request equals that of a caller who has read the successor",
+            withExceptions = AssertionError.class)
+    void holderOfLostDocumentCannotChangeItsSuccessorInAnEmptyCluster() {
+        new SequencerFixture().gateway.createDocument("contract", "lost\n");
+        gateway.createDocument("contract", "ab\n");
+
+        assertThat(gateway.call("contract", EDIT)).isInstanceOf(DocumentResponse.Failure.class);
     }
 
     @Test

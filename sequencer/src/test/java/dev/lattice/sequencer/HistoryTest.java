@@ -23,6 +23,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class HistoryTest {
     private static final String DOCUMENT_ID = "contract";
@@ -61,6 +62,17 @@ class HistoryTest {
     @Test
     void findsVersionByTimeAfterEntryStampedMinutesAhead() {
         reportMedianTime(fixture.process.getWallClockMillis());
+        assertVersionAfterSkewedEdit();
+    }
+
+    /** Without a median time, the owner stamps entries as release 0.3.0 did. */
+    @Test
+    @ExpectedToFail(value = "The wrong stamp hides the later versions", withExceptions = AssertionError.class)
+    void findsVersionByTimeAfterUncorrectedStamp() {
+        assertVersionAfterSkewedEdit();
+    }
+
+    private void assertVersionAfterSkewedEdit() {
         long creationMillis = fixture.process.getWallClockMillis();
         long skewMillis = 30 * 60_000;
         fixture.process.stepWallClock(skewMillis);

@@ -8,6 +8,7 @@ import dev.lattice.runtime.budget.CostMeter;
 import dev.lattice.runtime.budget.TextSearch;
 import dev.lattice.sequencer.conflict.BatchReplay.Batch;
 import dev.lattice.sequencer.conflict.LineFormatComparison.Range;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -16,8 +17,8 @@ import java.util.TreeSet;
 
 /** Finds the text that lacks one side's format, because the other side inserted, replaced or moved it. */
 final class FormatComparison {
-    /** A formatted passage is recognized elsewhere by up to this many deleted characters on each side of its start. */
-    private static final int CONTEXT_LENGTH = 32;
+    /** A formatted passage is recognized in a later paste by up to this many deleted characters on each side of its start. */
+    private static final int CONTEXT_LENGTH = 128;
 
     private static final int GAP_BYTES = 256;
 
@@ -35,8 +36,11 @@ final class FormatComparison {
         this.meter = meter;
         unmaskedBase = new DocumentText(baseContent, meter);
         base = isRestricted ? HiddenText.maskBase(unmaskedBase, batch.theirs(), meter) : unmaskedBase;
-        compareSides(batch.mine(), batch.myIndexes(), batch.theirs());
-        compareSides(batch.theirs(), batch.theirIndexes(), batch.mine());
+        var mine = new Side(base, unmaskedBase, batch.mine(), batch.myIndexes(), meter);
+        var theirs = new Side(base, base, batch.theirs(), batch.theirIndexes(), meter);
+        List<Passage> passages = Passage.listPassages(base, mine, theirs);
+        compareSides(mine, batch.mine(), batch.theirs(), passages);
+        compareSides(theirs, batch.theirs(), batch.mine(), passages);
     }
 
     /** Returns them in order, in the version after the batch. */
@@ -49,20 +53,31 @@ final class FormatComparison {
         return cutTexts.stream().limit(MarkTable.MAX_OPEN_COUNT).toList();
     }
 
-    private void compareSides(Delta edit, IndexMap mergedIndexes, Delta formatEdit) {
+    private void compareSides(Side side, Delta edit, Delta formatEdit, List<Passage> passages) {
+        IndexMap mergedIndexes = side.mergedIndexes;
         IndexMap sideIndexes = IndexMap.fromDelta(edit);
-        DocumentText sideText = base.createVersion(edit);
+        List<Gap> deletions = new ArrayList<>();
         Set<String> deletedTexts = new LinkedHashSet<>();
         for (Gap gap : FormatGaps.findGaps(edit, formatEdit)) {
             meter.addBytes(GAP_BYTES);
             if (gap.start() == gap.end()
-                    ? !isEnclosed(gap, sideText, sideIndexes)
+                    ? !isEnclosed(gap, side.text, sideIndexes)
                     : keepsLineText(gap) || !changesFormat(gap)) {
                 continue;
             }
             if (gap.lacksFormat()) {
                 addRange(mergedIndexes, sideIndexes.mapEnd(gap.start()), sideIndexes.mapStart(gap.end()));
             } else {
+                deletions.add(gap);
+            }
+        }
+        if (deletions.isEmpty()) {
+            return;
+        }
+        var alignment = new WordAlignment(base, side, passages, meter);
+        for (Gap gap : deletions) {
+            if (!addCopies(gap, alignment, mergedIndexes)) {
+                meter.addBytes(4L * CONTEXT_LENGTH);
                 deletedTexts.add(readContext(gap));
             }
         }
@@ -81,6 +96,18 @@ final class FormatComparison {
                 cutTexts.add(text);
             }
         }
+    }
+
+    /** Returns whether the formatted words, or the words of a formatted line, were moved. */
+    private boolean addCopies(Gap gap, WordAlignment alignment, IndexMap mergedIndexes) {
+        int start = base.charAt(gap.formatStart()) == '\n'
+                ? findLineStart(gap)
+                : base.findBoundary(gap.formatStart(), gap.start());
+        boolean isMoved = false;
+        for (WordAlignment.Copy copy : alignment.listCopies(start, base.findBoundary(gap.formatEnd(), gap.end()))) {
+            isMoved |= !copy.isPhrase() && addRange(mergedIndexes, copy.sideStart(), copy.sideEnd());
+        }
+        return isMoved;
     }
 
     /** Returns whether an insert has the format on both sides, apart from a newline, or extends a formatted word. */
@@ -112,19 +139,24 @@ final class FormatComparison {
         if (base.charAt(gap.formatStart()) != '\n') {
             return false;
         }
-        int lineStart = gap.formatStart();
-        while (lineStart > gap.start() && !base.isLineStart(lineStart)) {
-            lineStart--;
-        }
+        int lineStart = findLineStart(gap);
         return lineStart == gap.formatStart() || !base.isLineStart(lineStart);
+    }
+
+    /** Stops at the start of the deletion. */
+    private int findLineStart(Gap gap) {
+        int index = gap.formatStart();
+        while (index > gap.start() && !base.isLineStart(index)) {
+            index--;
+        }
+        return index;
     }
 
     private String readContext(Gap gap) {
         int start = Math.max(gap.start(), gap.formatStart() - CONTEXT_LENGTH);
         int end = Math.min(gap.end(), gap.formatStart() + CONTEXT_LENGTH);
         return base.subSequence(
-                        base.findBoundary(start, Math.max(gap.start(), start - CONTEXT_LENGTH)),
-                        base.findBoundary(end, Math.min(gap.end(), end + CONTEXT_LENGTH)))
+                        base.findBoundary(start, gap.formatStart()), base.findBoundary(end, gap.formatStart() + 1))
                 .strip();
     }
 
