@@ -124,8 +124,16 @@ export class WatchedWord implements Range {
     return this.isConcurrent && this.hasOwnDeletion && this.own.start < this.own.end && this.hasOtherText;
   }
 
+  /** Returns whether `typedText` may continue this user's text to a label or a list item, as in `4. ` and `10, `. */
+  mayBeListItem(typedText: string, readCopy: RangeReader): boolean {
+    const { own, other, start } = this;
+    if (this.hasOtherDeletion) return false;
+    if (/^\s/u.test(typedText)) return /[.,]$/u.test(getRunText(readCopy(own.start, own.end)));
+    return own.start === start || (other.start === start && own.start <= other.end);
+  }
+
   /** Returns whether the word now reads as none of its users wrote it. */
-  hasCollided(readCopy: RangeReader, length: number): boolean {
+  hasCollided(readCopy: RangeReader, length: number, comparesDigits = true): boolean {
     if (!this.isConcurrent && !this.isContinued) return false;
     if (this.isDisplaced && this.isContinued && this.own.start < this.own.end) return true;
     if (this.hasOwnDeletion && (this.hasOtherText || this.hasOtherDeletion)) return true;
@@ -133,7 +141,11 @@ export class WatchedWord implements Range {
     const ownText = readText(this.own.start, this.own.end).trim();
     if (!hasWord(ownText)) return false;
     if ((this.hasOtherDeletion || this.hasLostContext) && this.isConcurrent) return true;
-    if ((this.hasOtherText || this.hasOtherDeletion) && /^[\p{N}.,'’]+$/u.test(readText(this.start, this.end)))
+    if (
+      comparesDigits &&
+      (this.hasOtherText || this.hasOtherDeletion) &&
+      /^[\p{N}.,'’]+$/u.test(readText(this.start, this.end))
+    )
       return true;
     // Both inserted the same words. Nothing else may touch them, because two typists can begin a word alike.
     const margin = ownText.length + 2;

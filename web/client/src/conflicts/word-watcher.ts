@@ -148,8 +148,9 @@ export class WordWatcher {
       word.forgetOtherText();
       word.hasOtherDeletion = false;
     } else if (from === to && from === word.own.end && from < word.end && !startsWithWord(text)) {
-      // A typist has ended its word, which had run into the following text.
-      if (word.hasCollided(this.#copy.readRange, this.#copy.getLength())) this.#settleWord(word);
+      // A typist has ended its word, which had run into the following text. The junction watcher decides about a list item.
+      const comparesDigits = !word.mayBeListItem(text, this.#copy.readRange);
+      if (word.hasCollided(this.#copy.readRange, this.#copy.getLength(), comparesDigits)) this.#settleWord(word);
       word.end = from;
       word.forgetOtherText();
     }

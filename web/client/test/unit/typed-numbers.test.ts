@@ -1,0 +1,36 @@
+import { expect, it } from "vitest";
+import { openPair, SETTLE_MILLIS, typeKeys } from "../support/conflict-pairs.js";
+import { advanceTime, useFakeTimers } from "../support/fake-cluster.js";
+
+useFakeTimers();
+
+async function typeAtOnce(index: number, keys: string[], intervalsMillis: number[]) {
+  const { alice, bob } = await openPair("Pay 250 now\n");
+  void typeKeys(alice, index, keys[0]!, intervalsMillis[0]);
+  void typeKeys(bob, index, keys[1]!, intervalsMillis[1]);
+  await advanceTime(2 * SETTLE_MILLIS);
+  return { text: alice.getText(), isMarked: alice.getConflicts().length + bob.getConflicts().length > 0 };
+}
+
+const INTERVALS_MILLIS = [
+  [100, 100],
+  [200, 330],
+  [330, 200],
+  [90, 500],
+  [500, 90],
+];
+
+it.for(INTERVALS_MILLIS)(
+  "two numbers that are typed before a third are no conflict at %i and %i ms",
+  async (millis) => {
+    expect(await typeAtOnce(4, ["10, ", "75, "], millis)).toEqual({ text: "Pay 10, 75, 250 now\n", isMarked: false });
+  },
+);
+
+it.for(INTERVALS_MILLIS)("two prefixes with a separator are a conflict at %i and %i ms", async (millis) => {
+  expect(await typeAtOnce(4, ["10,", "75,"], millis)).toEqual({ text: "Pay 10,75,250 now\n", isMarked: true });
+});
+
+it.for(INTERVALS_MILLIS)("two suffixes stay a conflict after a space at %i and %i ms", async (millis) => {
+  expect(await typeAtOnce(7, ["0 USD", "0"], millis)).toEqual({ text: "Pay 2500 USD0 now\n", isMarked: true });
+});
