@@ -8,3 +8,5 @@ A model tester found both before any release.
 | `4. 5. The Buyer` had no mark | Each label counted as a whole sentence | Two inserts that are only labels conflict | `TwoTypistsTest.marksTwoLabelsAtOneIndex` |
 
 **Cost.** The SDK alone watches the excluded numbers. Two typists who each begin a number directly before another within a line still get a mark, because their first keys equal two prefixes of an amount.
+
+[typed-numbers-marked](typed-numbers-marked.md) later removed both costs.

@@ -13,3 +13,5 @@ A model found it while fixing the marks. After a conflict's passage is deleted, 
 **Tests.** `MarkReturnPropertyTest.answersALaterUserAlikeWhateverTheDeletedTextWas` compares two histories that differ in one deleted digit, and failed at its second seed before the fix. So did the two complete guesses in `MarkPersistenceTest`.
 
 **Cost.** In such a document, one more record and stored row whenever a client starts to edit. It was not timed.
+
+[unproven-paste-unmarked](unproven-paste-unmarked.md) later marked such an insert by its length.

@@ -1,7 +1,11 @@
-# partial-cut-grows-mark: a mark grew over unrelated clauses
+# partial-cut-grows-mark: a mark grew over unrelated clauses, or missed a pasted part
 
-A model tester found it with real processes. A word of a conflict was deleted, and the same word was inserted in another clause. All lines between stayed marked.
+Model testers found both with real processes. A word of a conflict was deleted, and the same word was inserted in another clause: all lines between stayed marked. A part that another user pasted, or a part of a passage of over 256 characters, got no mark.
 
-**Cause.** `findCutPart` needs no context, so it takes that for a cut and a paste.
+**Cause.** A mark has one range, so it grew to cover the paste. It derived the part from its own text, and searched only for the user who had cut it.
 
-**Open.** No fix was tried.
+**Fix.** A mark stores its cut parts with their context, and a paste by any user who may read one gets a new mark (`Mark.markPaste`). A word that is deleted and inserted elsewhere equals a cut and a paste, so that word alone is still marked.
+
+**Test.** `PastedPartTest`, which fails without the fix.
+
+**Failed attempt.** The first fix kept only the last part, and only while the conflict was open. A model tester retyped the remainder before the paste.

@@ -8,11 +8,15 @@ import dev.lattice.runtime.budget.CostMeter;
 import dev.lattice.runtime.budget.TextSearch;
 import dev.lattice.sequencer.conflict.BatchReplay.Batch;
 import dev.lattice.sequencer.conflict.LineFormatComparison.Range;
+import dev.lattice.sequencer.store.DocumentReader;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.LinkedHashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 
 /** Finds the text that lacks one side's format, because the other side inserted, replaced or moved it. */
@@ -28,7 +32,7 @@ final class FormatComparison {
     private final CostMeter meter;
     private final Set<Range> ranges =
             new TreeSet<>(Comparator.comparingInt(Range::start).thenComparingInt(Range::end));
-    private final Set<String> cutTexts = new LinkedHashSet<>();
+    private final Map<String, Passage> cutPassages = new LinkedHashMap<>();
 
     /** For {@code isRestricted}, see {@link HiddenText}. */
     FormatComparison(Batch batch, Document baseContent, boolean isRestricted, CostMeter meter) {
@@ -48,16 +52,29 @@ final class FormatComparison {
         return List.copyOf(ranges);
     }
 
-    /** Returns the deleted texts that lack a format if they are pasted later. */
-    List<String> listCutTexts() {
-        return cutTexts.stream().limit(MarkTable.MAX_OPEN_COUNT).toList();
+    /** Returns the deleted texts that lack a format if they are pasted later, each with the first entry that deleted there. Blocks. */
+    Map<String, Long> findCutSeqs(DocumentReader reader, Batch batch) {
+        Map<Integer, PassageHistory> histories = new TreeMap<>();
+        Map<String, Long> cutSeqs = new LinkedHashMap<>();
+        cutPassages
+                .values()
+                .forEach(passage -> histories.put(
+                        passage.start(),
+                        new PassageHistory(passage, batch.client().user())));
+        if (!histories.isEmpty()) {
+            PassageHistory.replayEntries(reader, batch, base.getContent(), List.copyOf(histories.values()), meter);
+        }
+        cutPassages.forEach((text, passage) -> cutSeqs.put(
+                text,
+                Math.min(batch.lastSeq(), Objects.requireNonNull(histories.get(passage.start())).firstDeletionSeq)));
+        return cutSeqs;
     }
 
     private void compareSides(Side side, Delta edit, Delta formatEdit, List<Passage> passages) {
         IndexMap mergedIndexes = side.mergedIndexes;
         IndexMap sideIndexes = IndexMap.fromDelta(edit);
         List<Gap> deletions = new ArrayList<>();
-        Set<String> deletedTexts = new LinkedHashSet<>();
+        Map<String, Passage> deletedTexts = new LinkedHashMap<>();
         for (Gap gap : FormatGaps.findGaps(edit, formatEdit)) {
             meter.addBytes(GAP_BYTES);
             if (gap.start() == gap.end()
@@ -75,25 +92,34 @@ final class FormatComparison {
             return;
         }
         var alignment = new WordAlignment(base, side, passages, meter);
+        var passagesByStart = new TreeMap<Integer, Passage>();
+        passages.forEach(passage -> passagesByStart.put(passage.start(), passage));
         for (Gap gap : deletions) {
             if (!addCopies(gap, alignment, mergedIndexes)) {
                 meter.addBytes(4L * CONTEXT_LENGTH);
-                deletedTexts.add(readContext(gap));
+                deletedTexts.put(
+                        readContext(gap),
+                        Objects.requireNonNull(passagesByStart.floorEntry(gap.start()))
+                                .getValue());
             }
         }
         deletedTexts.remove("");
         List<TextChange> inserts = TextChange.listChanges(edit).stream()
                 .filter(change -> !change.text().isBlank())
                 .toList();
-        for (String text : deletedTexts) {
+        for (Map.Entry<String, Passage> deletion : deletedTexts.entrySet()) {
+            String text = deletion.getKey();
             boolean isPasted = false;
             for (TextChange insert : inserts) {
                 int start = sideIndexes.mapEnd(insert.start());
                 Range copy = findCopy(text, insert);
                 isPasted |= addRange(mergedIndexes, start + copy.start(), start + copy.end());
             }
-            if (!isPasted && !isRestricted && text.length() >= WordAlignment.MIN_MOVED_LENGTH) {
-                cutTexts.add(text);
+            if (!isPasted
+                    && !isRestricted
+                    && text.length() >= WordAlignment.MIN_MOVED_LENGTH
+                    && cutPassages.size() < MarkTable.MAX_OPEN_COUNT) {
+                cutPassages.put(text, deletion.getValue());
             }
         }
     }

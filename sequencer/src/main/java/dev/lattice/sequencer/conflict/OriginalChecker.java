@@ -129,7 +129,8 @@ public final class OriginalChecker {
                             meter);
                     marks.addAll(markRanges(
                             formats.listRanges(), batch, marks.subList(earlierMarkCount, marks.size()), random));
-                    formats.listCutTexts().forEach(text -> marks.add(createCutMark(createId(random), batch, text)));
+                    formats.findCutSeqs(reader, batch)
+                            .forEach((text, cutSeq) -> marks.add(createCutMark(createId(random), batch, text, cutSeq)));
                 }
                 meter.releaseBytes(meter.getByteCount() - heldBytes);
             }
@@ -146,12 +147,12 @@ public final class OriginalChecker {
         return new LineFormatComparison(batch, base, merged, meter).findWrongLines();
     }
 
-    /** Returns an ended mark, which opens where {@code text} is pasted. */
-    private static StoredMark createCutMark(long id, Batch batch, String text) {
+    /** Returns an ended mark, which opens where {@code text}, which entry {@code cutSeq} deleted, is pasted. */
+    private static StoredMark createCutMark(long id, Batch batch, String text, long cutSeq) {
         var conflict =
                 new Conflict(id, batch.lastSeq(), 0, 0, List.of(batch.client().user()), List.of());
         return new StoredMark(conflict, false, false, null, text)
-                .withDetails(new StoredMark.Details(1, false, false, batch.lastSeq(), null));
+                .withDetails(new StoredMark.Details(1, false, false, cutSeq, null));
     }
 
     /** Omits the ranges that one of {@code wordMarks} covers. */
@@ -221,7 +222,8 @@ public final class OriginalChecker {
                 List.of(),
                 true,
                 0,
-                List.of()));
+                List.of(),
+                Long.MAX_VALUE));
         return kept;
     }
 
@@ -239,8 +241,10 @@ public final class OriginalChecker {
                         .filter(wording -> hasWordings)
                         .map(wording -> new Conflict.Wording(wording.user(), DeltaCodec.encode(wording.content())))
                         .toList());
+        // A user who arrived after the deletion must get no mark for a guess at the text.
+        long endedSeq = finding.isOpen() ? batch.lastSeq() : Math.min(batch.lastSeq(), finding.firstDeletionSeq());
         return new StoredMark(conflict, isRestricted, finding.isOpen(), finding.isOpen() ? text : null, text)
-                .withDetails(new StoredMark.Details(finding.readerCount(), isProvisional, false, batch.lastSeq(), null)
+                .withDetails(new StoredMark.Details(finding.readerCount(), isProvisional, false, endedSeq, null)
                         .withSentenceEnds(finding.sentenceEnds()));
     }
 

@@ -42,6 +42,9 @@ final class PassageHistory {
     /** How many of {@link #users} had changed the passage by the first entry that deleted in it. */
     int earlyUserCount = Integer.MAX_VALUE;
 
+    /** That entry. No later version has all of the passage's base text. */
+    long firstDeletionSeq = Long.MAX_VALUE;
+
     PassageHistory(Passage passage, String user) {
         start = passage.start();
         end = passage.end();
@@ -76,6 +79,7 @@ final class PassageHistory {
                             batch.client().isAuthorOf(entry));
                     if (!change.isInsert()) {
                         history.earlyUserCount = Math.min(history.earlyUserCount, history.users.size());
+                        history.firstDeletionSeq = Math.min(history.firstDeletionSeq, seq);
                     }
                     start = Math.min(start, change.start());
                     end = Math.max(end, change.end());

@@ -32,6 +32,7 @@ final class WordComparison {
      * @param isOpen false if {@code text} was removed there, and is a conflict only if it is pasted
      * @param readerCount how many of {@code users}, from the first, had access before any text of its wordings was deleted
      * @param sentenceEnds see {@link SentenceEnds}
+     * @param firstDeletionSeq see {@link PassageHistory#firstDeletionSeq}
      */
     record Finding(
             int start,
@@ -41,18 +42,27 @@ final class WordComparison {
             List<Wording> wordings,
             boolean isOpen,
             int readerCount,
-            List<Integer> sentenceEnds) {
+            List<Integer> sentenceEnds,
+            long firstDeletionSeq) {
         Finding withSentenceEnds(List<Integer> ends) {
-            return new Finding(start, end, text, users, wordings, isOpen, readerCount, ends);
+            return new Finding(start, end, text, users, wordings, isOpen, readerCount, ends, firstDeletionSeq);
         }
 
         Finding withoutWordings() {
-            return new Finding(start, end, text, users, List.of(), isOpen, readerCount, sentenceEnds);
+            return new Finding(start, end, text, users, List.of(), isOpen, readerCount, sentenceEnds, firstDeletionSeq);
         }
 
         Finding limitReaders(int maxCount) {
             return new Finding(
-                    start, end, text, users, wordings, isOpen, Math.min(readerCount, maxCount), sentenceEnds);
+                    start,
+                    end,
+                    text,
+                    users,
+                    wordings,
+                    isOpen,
+                    Math.min(readerCount, maxCount),
+                    sentenceEnds,
+                    firstDeletionSeq);
         }
 
         long estimateHeapBytes() {
@@ -497,6 +507,7 @@ final class WordComparison {
                 areStorable ? known : List.of(),
                 isOpen,
                 history.users.size(),
-                List.of());
+                List.of(),
+                history.firstDeletionSeq);
     }
 }

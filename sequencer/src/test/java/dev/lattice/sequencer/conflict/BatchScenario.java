@@ -106,6 +106,10 @@ final class BatchScenario {
         }
     }
 
+    void logReadAccess(String user, long firstReadableSeq) {
+        records.add(new LogRecord.ReadAccess(DOCUMENT_ID, versions.size() + 1, user, firstReadableSeq));
+    }
+
     void logLocalEdit() {
         appendEntry("me", ++loggedCount, pendingEdits.remove(0));
     }
