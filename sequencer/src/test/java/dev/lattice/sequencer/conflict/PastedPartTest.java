@@ -12,6 +12,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Pastes that get a mark of their own: a part of a conflict, and what may be a conflict that their user may not read. */
 class PastedPartTest {
@@ -70,6 +71,34 @@ class PastedPartTest {
         pasteText("dave", "thirty weeks from delivery.");
 
         assertThat(listMarkedTexts()).containsExactly("thirty weeks");
+    }
+
+    @Test
+    @ExpectedToFail(value = "Only the last part of an open conflict is followed", withExceptions = AssertionError.class)
+    void marksAPartThatIsPastedAfterItsRemainderWasShortenedAndRetyped() {
+        deleteText("carol", "months thirty ");
+        deleteText("carol", "twelve ");
+        int index = text.indexOf("weeks");
+        text.replace(index, index + 5, "a year");
+        fixture.logEdit(
+                "carol",
+                Delta.builder().retain(index).insert("a year").delete(5).build());
+        pasteText("dave", "months thirty ");
+
+        assertThat(listMarkedTexts()).containsExactly("months thirty");
+    }
+
+    @Test
+    @ExpectedToFail(value = "Each paste of that length is marked", withExceptions = AssertionError.class)
+    void marksOnlyTheFirstUnprovenPasteOfTheDeletedLength() {
+        deleteText("carol", CLAUSE);
+        fixture.logReadAccess("guest", fixture.getSeq());
+        pasteText("guest", CLAUSE);
+        fixture.runRound(List.of(), List.of(fixture.listConflicts("").get(0).id()));
+        deleteText("guest", CLAUSE);
+        pasteText("guest", CLAUSE);
+
+        assertThat(listMarkedTexts()).isEmpty();
     }
 
     @Test
