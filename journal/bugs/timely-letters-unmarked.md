@@ -10,4 +10,4 @@ A model noted it as a limit of [known-freeze-precedes-original](known-freeze-pre
 
 **Test.** `TimelyWordTest`, of whose first 18 cases 10 failed before the fix.
 
-**Cost.** An overtaken keystroke scans the positions of its concurrent entries again. Later checks of the document wait behind a repeated one. One run of `closing-call-short` passed, with a p99 of 7 to 21 ms in each 2 s; there was no run for comparison. Of 140 pairs of SDK typists at one index, one got a new false mark, on a mistyped first key that extended the previous word.
+**Cost.** An overtaken keystroke scans the positions of its concurrent entries again. Later checks of the document wait behind a repeated one. One run of `closing-call-short` passed, with a p99 of 7 to 21 ms in each 2 s; there was no run for comparison. Of 140 pairs of SDK typists at one index, two had a false mark that the run before the fix lacked.

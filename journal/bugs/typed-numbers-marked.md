@@ -9,3 +9,5 @@ It was the remainder of [clause-numbers-at-one-index](clause-numbers-at-one-inde
 **Wrong guess.** That the owner was the only cause. Its test passed while real SDKs still marked every run.
 
 **Tests.** `ProvisionalOriginalTest.marksNoListItemsThatTwoTypistsAddBeforeANumber` and `web/client/test/unit/typed-numbers.test.ts` fail without the fix.
+
+**Open.** Six of the 20 runs are still marked: those with a Backspace. So are six of 20 with two clause numbers, against five before. `WordComparison.isBeingTyped` exempts only inserts, so a correction counts as a change to an existing number. No fix was tried. `TimelyWordTest.marksNoCorrectionBetweenTwoTypedNumbers` is expected to fail.

@@ -12,6 +12,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Two clients that report nothing change one word at once. */
 class TimelyWordTest {
@@ -106,6 +107,22 @@ class TimelyWordTest {
         submitEdit("a", 3, 3, replaceText(4, 1, ""));
         submitEdit("b", 1, 3, Delta.insertAt(11, "s"));
         fixture.runForMillis(100);
+
+        assertThat(listRanges()).isEmpty();
+    }
+
+    @Test
+    @ExpectedToFail(value = "The Backspace counts as a change to a number", withExceptions = AssertionError.class)
+    void marksNoCorrectionBetweenTwoTypedNumbers() {
+        submitEdit("a", 1, 1, Delta.insertAt(4, "19"));
+        submitEdit("b", 1, 1, Delta.insertAt(4, "7"));
+        fixture.runForMillis(200);
+        submitEdit("a", 2, 3, replaceText(5, 1, ""));
+        submitEdit("b", 2, 3, Delta.insertAt(7, "5"));
+        fixture.runForMillis(200);
+        submitEdit("a", 3, 5, Delta.insertAt(5, ", "));
+        submitEdit("b", 3, 5, Delta.insertAt(7, ", "));
+        fixture.runForMillis(200);
 
         assertThat(listRanges()).isEmpty();
     }
