@@ -120,7 +120,11 @@ final class ConflictCheck {
             StoredMark part = mark;
             long seq = part.conflict().seq();
             mark = MarkTable.advanceMark(reader, first, seq + 1);
-            if (mark.getDetails().endedSeq() > seq
+            // An insert fills an empty mark, but is outside a joined one that starts or ends there.
+            boolean mayDiverge = mark.getDetails().endedSeq() > seq
+                    || (part.conflict().start() == part.conflict().end()
+                            && mark.conflict().start() < mark.conflict().end());
+            if (mayDiverge
                     && storedMarks.stream()
                             .filter(stored -> stored.conflict().seq() <= seq)
                             .map(stored -> MarkTable.advanceMark(reader, stored, seq))
