@@ -50,4 +50,13 @@ public interface MetadataStore {
      * may skip versions, but the versions of one key only grow, and the latest one is eventually reported.
      */
     <T> void watchTable(MetadataTable<T> table, BiConsumer<String, Versioned<T>> listener);
+
+    /**
+     * Like {@link #watchTable}, for a listener that accepts versions in any order. After each connection to the coordinators,
+     * which may have lost writes, it runs {@code onReset}, and then reports reused versions too.
+     */
+    default <T> void watchTableWithResets(
+            MetadataTable<T> table, BiConsumer<String, Versioned<T>> listener, Runnable onReset) {
+        watchTable(table, listener);
+    }
 }

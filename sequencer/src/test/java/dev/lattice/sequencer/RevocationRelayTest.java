@@ -11,6 +11,7 @@ import dev.lattice.protocol.link.DocumentResponse;
 import dev.lattice.protocol.link.OwnerMessage;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class RevocationRelayTest {
@@ -77,6 +78,38 @@ class RevocationRelayTest {
         assertThat(gateway.listMessages(OwnerMessage.Revocations.class))
                 .flatMap(OwnerMessage.Revocations::revocations)
                 .contains(new Revocation("ann", "deal", 9));
+    }
+
+    @Test
+    void recoversAllBucketsWithinOneSecondOfRollback() {
+        long nowMillis = fixture.process.getWallClockMillis();
+        List<Revocation> expected = revokeUsers(nowMillis);
+        fixture.coordinator.rollBackTable(MetadataTable.REVOCATIONS, Map.of());
+
+        fixture.runForMillis(1_000);
+
+        assertThat(listStoredRevocations()).containsExactlyInAnyOrderElementsOf(expected);
+    }
+
+    @Test
+    void sendsRevocationsWithinHalfASecondAfterRollback() {
+        revokeUsers(5);
+        fixture.coordinator.rollBackTable(MetadataTable.REVOCATIONS, Map.of());
+
+        List<Revocation> expected = revokeUsers(9);
+
+        assertThat(gateway.listMessages(OwnerMessage.Revocations.class))
+                .flatMap(OwnerMessage.Revocations::revocations)
+                .containsAll(expected);
+    }
+
+    private List<Revocation> revokeUsers(long issuedBeforeMillis) {
+        List<Revocation> revocations = IntStream.range(0, 20)
+                .mapToObj(index -> new Revocation("user-" + index, "deal", issuedBeforeMillis))
+                .toList();
+        revocations.forEach(revocation -> gateway.call("deal", new DocumentRequest.Revoke(revocation, "", List.of())));
+        fixture.runForMillis(500);
+        return revocations;
     }
 
     private List<Revocation> listStoredRevocations() {

@@ -17,6 +17,7 @@ import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A linearizable {@link MetadataStore} on the host {@link #HOST}. Requests and answers are lost while it is unavailable
@@ -68,10 +69,11 @@ public final class SimulatedCoordinator {
         state.watches.forEach(watch -> watch.scheduleReport(key, sampleDelayNanos()));
     }
 
-    /** Returns {@code table} to earlier {@code records} and their versions. No watch reports that. */
+    /** Returns {@code table} to earlier {@code records} and their versions. Only a watch with resets notices. */
     public <T> void rollBackTable(MetadataTable<T> table, Map<String, Versioned<T>> records) {
         getTable(table).records.clear();
         getTable(table).records.putAll(records);
+        getTable(table).watches.forEach(Watch::handleRollback);
     }
 
     /** Returns the store as {@code process} sees it. */
@@ -110,7 +112,16 @@ public final class SimulatedCoordinator {
 
             @Override
             public <T> void watchTable(MetadataTable<T> table, BiConsumer<String, Versioned<T>> listener) {
-                var watch = new Watch<>(process, getTable(table), listener);
+                addWatch(new Watch<>(process, getTable(table), listener, null));
+            }
+
+            @Override
+            public <T> void watchTableWithResets(
+                    MetadataTable<T> table, BiConsumer<String, Versioned<T>> listener, Runnable onReset) {
+                addWatch(new Watch<>(process, getTable(table), listener, onReset));
+            }
+
+            private void addWatch(Watch<?> watch) {
                 watch.register();
                 process.addSnapshotListener(watch::takeSnapshot);
             }
@@ -185,8 +196,14 @@ public final class SimulatedCoordinator {
         private final Table<T> table;
         private final BiConsumer<String, Versioned<T>> listener;
         private final Map<String, Integer> reportedVersions = new HashMap<>();
+        private final @Nullable Runnable onReset;
 
-        Watch(SimulatedProcess process, Table<T> table, BiConsumer<String, Versioned<T>> listener) {
+        Watch(
+                SimulatedProcess process,
+                Table<T> table,
+                BiConsumer<String, Versioned<T>> listener,
+                @Nullable Runnable onReset) {
+            this.onReset = onReset;
             this.process = process;
             this.table = table;
             this.listener = listener;
@@ -196,6 +213,13 @@ public final class SimulatedCoordinator {
             table.watches.remove(this);
             table.watches.add(this);
             table.records.keySet().forEach(key -> scheduleReport(key, sampleDelayNanos()));
+        }
+
+        void handleRollback() {
+            if (onReset != null) {
+                reportedVersions.clear();
+                process.execute(onReset);
+            }
         }
 
         Runnable takeSnapshot() {

@@ -80,7 +80,16 @@ public final class ZooKeeperMetadataStore implements MetadataStore, AutoCloseabl
 
     @Override
     public <T> void watchTable(MetadataTable<T> table, BiConsumer<String, Versioned<T>> listener) {
-        var watch = new Watch<>(table, listener);
+        addWatch(new Watch<>(table, listener, null));
+    }
+
+    @Override
+    public <T> void watchTableWithResets(
+            MetadataTable<T> table, BiConsumer<String, Versioned<T>> listener, Runnable onReset) {
+        addWatch(new Watch<>(table, listener, onReset));
+    }
+
+    private void addWatch(Watch<?> watch) {
         executor.execute(() -> {
             watches.add(watch);
             ZooKeeperSession session = connector.getSession();
@@ -213,16 +222,22 @@ public final class ZooKeeperMetadataStore implements MetadataStore, AutoCloseabl
     private final class Watch<T> {
         private final MetadataTable<T> table;
         private final BiConsumer<String, Versioned<T>> listener;
+        private final @Nullable Runnable onReset;
         /** Confined to the event loop. */
         private final Map<String, Integer> reportedVersions = new HashMap<>();
 
-        Watch(MetadataTable<T> table, BiConsumer<String, Versioned<T>> listener) {
+        Watch(MetadataTable<T> table, BiConsumer<String, Versioned<T>> listener, @Nullable Runnable onReset) {
+            this.onReset = onReset;
             this.table = table;
             this.listener = listener;
         }
 
         /** Watches before it reads, so that no change falls between the two. */
         void registerWith(ZooKeeperSession session) {
+            if (onReset != null) {
+                loop.execute(reportedVersions::clear);
+                loop.execute(onReset);
+            }
             reportRead(
                     session,
                     session.watchKeys(table.name(), key -> reportRead(session, session.readRecord(table.name(), key)))

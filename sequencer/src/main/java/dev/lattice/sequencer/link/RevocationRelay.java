@@ -11,6 +11,7 @@ import dev.lattice.runtime.MetadataStore;
 import dev.lattice.runtime.MetadataStore.Versioned;
 import dev.lattice.runtime.RevocationWriter;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
@@ -55,8 +56,13 @@ public final class RevocationRelay {
             table.get().forEach((key, bucket) -> mergeBucket(key, bucket.value(), message -> {}));
             loaded = true;
             loadListener.run();
-            metadata.watchTable(
-                    MetadataTable.REVOCATIONS, (key, bucket) -> mergeBucket(key, bucket.value(), changeListener));
+            metadata.watchTableWithResets(
+                    MetadataTable.REVOCATIONS,
+                    (key, bucket) -> mergeBucket(key, bucket.value(), changeListener),
+                    () -> metadata.readTable(
+                            MetadataTable.REVOCATIONS,
+                            result -> result.ifPresent(records -> List.copyOf(buckets.keySet())
+                                    .forEach(key -> auditBucket(key, records, changeListener)))));
             scheduleAudit("", changeListener);
         });
     }
@@ -75,7 +81,7 @@ public final class RevocationRelay {
         writer.storeRevocation(revocation, respond);
     }
 
-    /** Reads the known buckets in turn. Coordinators can lose writes, and a watch reports neither that nor the reused versions. */
+    /** Audits the known buckets in turn, which repeats the reads and writes that have failed after a reset of the watch. */
     private void scheduleAudit(String previousKey, Consumer<OwnerMessage> changeListener) {
         loop.schedule(AUDIT_INTERVAL_NANOS, () -> {
             String key = buckets.higherKey(previousKey);
@@ -84,15 +90,18 @@ public final class RevocationRelay {
                 return;
             }
             metadata.readRecord(MetadataTable.REVOCATIONS, key, table -> {
-                if (table.isPresent()) {
-                    Versioned<RevocationBucket> stored = table.get().get(key);
-                    // The next audit repeats a write that fails.
-                    mergeBucket(key, stored == null ? new RevocationBucket(List.of()) : stored.value(), changeListener)
-                            .forEach(lost -> repairWriter.storeRevocation(lost, response -> {}));
-                }
+                table.ifPresent(records -> auditBucket(key, records, changeListener));
                 scheduleAudit(key, changeListener);
             });
         });
+    }
+
+    /** Stores again the revocations of bucket {@code key} that the coordinators' {@code records} have lost. */
+    private void auditBucket(
+            String key, Map<String, Versioned<RevocationBucket>> records, Consumer<OwnerMessage> changeListener) {
+        Versioned<RevocationBucket> stored = records.get(key);
+        mergeBucket(key, stored == null ? new RevocationBucket(List.of()) : stored.value(), changeListener)
+                .forEach(lost -> repairWriter.storeRevocation(lost, response -> {}));
     }
 
     /** Adopts {@code stored}, but keeps and returns the known revocations that it has lost. */
