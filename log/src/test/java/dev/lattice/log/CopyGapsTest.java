@@ -58,6 +58,24 @@ class CopyGapsTest {
         assertThat(nodes.get(0).getLog().getHealth().unverifiedShards()).containsExactly(0);
     }
 
+    /** The two replicas with gaps would be a quorum, and leave the only intact one behind their retained entries. */
+    @Test
+    void memberAcceptsNoGapWhileAnotherMemberIsDown() {
+        nodes.get(2).getLog().reportCorruption(0);
+        cluster.waitUntil("the start of the copy", () -> StoreFormat.readCopyCursor(getStore(2), 0) != null);
+        nodes.get(0).kill();
+        cluster.startLoad(Duration.ofMillis(200));
+        damageReplicas(1);
+        cluster.stopLoad();
+        assertThat(getStore(2).hasLostKeys(START_KEY, END_KEY)).isFalse();
+
+        nodes.get(0).start();
+        cluster.runFor(Duration.ofSeconds(60));
+
+        assertThat(nodes).allMatch(TestNode::isVerified);
+        cluster.assertReplicasConverge();
+    }
+
     @Test
     void copyThatIsInterruptedAfterGapKeepsIt() {
         damageReplicas(0, 1, 2);

@@ -18,6 +18,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -110,25 +111,32 @@ class DamagedReplicasTest {
         assertThat(nodes.get(2).getLog().getCommitIndex(0)).isPositive();
     }
 
-    /** Release 0.3.0 cannot finish a repair in place, and would take such a replica for an intact one. */
     @Test
-    void damagedReplicaReturnsToServiceOnlyFromFeatureLevelFour() {
+    void shardWithBadBlockOnEachReplicaStaysServedAtFeatureLevelThree() {
+        cluster.getCoordinator().putRecord(MetadataTable.CLUSTER, ClusterConfig.KEY, new ClusterConfig(7, 1, 3));
+        nodes.forEach(node -> restartWithBadBlock(node, false));
+
+        nodes.forEach(node -> node.getLog().reportCorruption(0));
+
+        cluster.runFor(Duration.ofSeconds(1));
+        cluster.commitEntries(0, 1);
+    }
+
+    /** Peers of release 0.3.0 answer no request of a repair in place. */
+    @Test
+    void unansweredRepairFallsBackToCopyAtFeatureLevelThree() {
         TestNode node = nodes.get(1);
         cluster.getCoordinator().putRecord(MetadataTable.CLUSTER, ClusterConfig.KEY, new ClusterConfig(7, 1, 3));
         restartWithBadBlock(node, false);
         cluster.isolateNode(node);
+        BooleanSupplier needsCopy = () -> node.getLog().getHealth().replication().ownerlessLogs().values().stream()
+                .anyMatch(ReplicaLog::damaged);
 
         node.getLog().reportCorruption(0);
-        cluster.runFor(Duration.ofSeconds(20));
 
-        assertThat(node.getLog().getHealth().replication().ownerlessLogs().values())
-                .singleElement()
-                .matches(ReplicaLog::damaged);
-        cluster.getCoordinator().putRecord(MetadataTable.CLUSTER, ClusterConfig.KEY, new ClusterConfig(7, 1, 4));
-        cluster.runFor(Duration.ofSeconds(5));
-        assertThat(node.getLog().getHealth().replication().ownerlessLogs().values())
-                .singleElement()
-                .matches(log -> !log.damaged());
+        cluster.waitUntil("the damage report", needsCopy);
+        cluster.waitUntil("the repair in place", () -> !needsCopy.getAsBoolean());
+        cluster.waitUntil("the fallback to a copy", needsCopy);
     }
 
     /** A salvage does not know the shard count, and every read searches the lost ranges. */

@@ -44,7 +44,7 @@ public enum Feature {
     FORMAT_COSTS(4),
     /** An empty replica copies a damaged shard, and stores the ranges that its source cannot read. */
     COPY_GAPS(4),
-    /** A damaged replica serves during its repair, and stores a marker for each document whose records it cannot apply. */
+    /** Every node answers repair requests, and a damaged replica marks each document whose records it cannot apply. */
     IN_PLACE_REPAIRS(4),
     /** An edit may carry provisional originals. */
     PROVISIONAL_ORIGINALS(4);

@@ -74,7 +74,7 @@ public final class ShardHost {
                 storage,
                 directory,
                 network,
-                new Transfers(context, storage, network, this::getRecoveryEpoch),
+                new Transfers(context, storage, network, this::getRecoveryEpoch, this::mayAcceptGaps),
                 new LeaseTable(context, directory, network, shardCount),
                 new NodeHealth(context, storage),
                 new ShardScheduler(context.getLoop(), storage.getGroupCommit(), shardCount, this::reviewShard),
@@ -309,6 +309,13 @@ public final class ShardHost {
             }
         }
         return laggingShards;
+    }
+
+    /** A replica with gaps would complete a quorum, which could leave an absent intact one behind its retained entries. */
+    private boolean mayAcceptGaps(int shard) {
+        List<String> replicas = services.directory().getRecord(shard).replicas();
+        return !replicas.contains(context.getNodeId())
+                || services.listPeers(replicas).stream().allMatch(Peer::isReachable);
     }
 
     private ShardServices getServices() {

@@ -8,7 +8,6 @@ import dev.lattice.log.storage.PartitionReader.KeyRange;
 import dev.lattice.log.storage.Replica;
 import dev.lattice.log.storage.StorageFailures;
 import dev.lattice.log.storage.StoreFormat;
-import dev.lattice.protocol.Feature;
 import dev.lattice.runtime.storage.KeyValueStore;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -116,11 +115,9 @@ public final class ReplicaRepairs {
         isClosed = true;
     }
 
-    private boolean isDamaged(Replica replica) {
+    private static boolean isDamaged(Replica replica) {
         return replica.isDamageTolerated()
-                || (replica.getState().needsCopy()
-                        && replica.getTail().getLastIndex() > 0
-                        && context.environment().getClusterLevel().isEnabled(Feature.IN_PLACE_REPAIRS));
+                || (replica.getState().needsCopy() && replica.getTail().getLastIndex() > 0);
     }
 
     private void startPass(Replica replica) {
@@ -158,7 +155,7 @@ public final class ReplicaRepairs {
                                         .toList();
                                 // With fewer than two peers, the shard has no quorum without this replica.
                                 readablePassCounts[shard] += sourceIds.size() > 1 ? 1 : 0;
-                                isPassComplete = true;
+                                isPassComplete = sourceIds.size() > 1;
                                 repairRanges(replica, ranges, sourceIds, 0, isActive);
                             }
                         },

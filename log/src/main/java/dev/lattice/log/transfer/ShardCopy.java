@@ -12,6 +12,7 @@ import dev.lattice.runtime.storage.WriteBatch;
 import java.util.Arrays;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 
 /** Replaces a replica's stored state with a peer's snapshot, one chunk at a time. A damaged replica first reads the
  * whole snapshot without storing it, because its own state may be needed if the peer is damaged too. For the same
@@ -21,6 +22,7 @@ final class ShardCopy extends Transfer {
     private final NodeStorage storage;
     private final TransferClient client;
     private final CopyThrottle throttle;
+    private final IntPredicate mayAcceptGaps;
     private final String defaultSourceId;
     private long checkedSnapshotId;
 
@@ -29,6 +31,7 @@ final class ShardCopy extends Transfer {
             NodeStorage storage,
             TransferClient client,
             CopyThrottle throttle,
+            IntPredicate mayAcceptGaps,
             Replica replica,
             String defaultSourceId,
             Consumer<TransferOutcome> onFinished) {
@@ -37,6 +40,7 @@ final class ShardCopy extends Transfer {
         this.storage = storage;
         this.client = client;
         this.throttle = throttle;
+        this.mayAcceptGaps = mayAcceptGaps;
         this.defaultSourceId = defaultSourceId;
     }
 
@@ -54,7 +58,8 @@ final class ShardCopy extends Transfer {
 
     private void requestChunk(CopyCursor cursor) {
         boolean acceptsGaps = replica.getTail().getLastIndex() == 0
-                && context.environment().getClusterLevel().isEnabled(Feature.COPY_GAPS);
+                && context.environment().getClusterLevel().isEnabled(Feature.COPY_GAPS)
+                && mayAcceptGaps.test(replica.getShard());
         var request =
                 new TransferRequest.ReadChunk(replica.getShard(), cursor.snapshotId(), cursor.nextKey(), acceptsGaps);
         throttle.runWhenAllowed(guardTask(() -> client.sendRequest(
