@@ -19,7 +19,7 @@ That kept the data, but needed an operator, a backup and a restore. An unapplied
 - Damage that outlasts two passes in which every peer could read it, such as a document over a quarter of the heap, is left to a copy again.
 - A backup asks each replica for the bounds of its damage, omits only what none can read, lists that in `omitted.txt`, and exits with 1.
 
-The repair and its marker [need feature level 4](damaged-replica-below-level-4.md).
+The marker [needs feature level 4](damaged-replica-below-level-4.md).
 
 **Wrong guesses.** The first version skipped a document that had an entry after the peer's position, so a busy one was repaired only by chance. Three of 20,000 simulator seeds failed on that version, which had no fallback to a copy either.
 A bad block usually damages two documents, because it starts with the head of the previous one.

@@ -9,3 +9,5 @@
 **Test.** `ReplicaLagTest.catchUpGainsOnBusyOwnerDespiteSlowLinkAndDisk`.
 
 **Cost.** A transfer holds two unsynced pages instead of one.
+
+**Open.** A catch-up still fetches one page per round trip. In seeds 9503670 and 9508455 of `eddf732b`, with pages of 512 bytes, the owner appends faster, and the lag grows. Pages have 1 MiB in production. Pipelined requests were not tried.

@@ -4,10 +4,12 @@
 
 **Cause.** Sequencers held the revocation in memory, but never wrote it back. Their watches also ignored later revocations that reused the lost versions of that bucket.
 
-**Fix.** Each sequencer reads one of its known buckets per second, adopts what is new, and stores again what is missing and under 30 days old. That is always safe, since nothing withdraws a revocation. The same run now ends with 401.
+**Fix.** After each new coordinator session, a sequencer resets its watch and reads all buckets. It also reads one per second. Each time, it adopts what is new, and stores again what is missing and under 30 days old. That is always safe, since nothing withdraws a revocation. The same run now ends with 401.
 
 **Tests.** `RevocationRelayTest.storesRevocationAgainAfterCoordinatorsHaveLostIt` and `sendsRevocationThatReusesVersionOfLostWrite`.
 
-**Limit.** With all 256 buckets in use, a cycle takes over 4 minutes. The revocation stays lost if every sequencer that knew it restarts first.
+**First attempt.** With only the periodic read, a model tester saw new revocations unenforced for over 2 minutes. Its script now finds no accepted token, and `sendsRevocationsWithinHalfASecondAfterRollback` covers it.
+
+**Limit.** A failed write is repeated within about 5 minutes. The revocation stays lost if every sequencer that knew it restarts first.
 
 **Cost.** One linearizable read of the coordinators per sequencer and second, in a cluster that has revocations.

@@ -27,3 +27,5 @@ On real processes, with 256 shards, 400 typists and three cuts while a cell was 
 | After | 0 | 1.6, 0.8 and 1.5 s |
 
 **Limit.** The abort needs the owner and the coordinators. If one cut separates the owner and most next replicas from the coordinators, a shard in its joint epoch waits, as it would a moment later with its move finished.
+
+With three of six sequencers on 0.3.0, one of three cuts left one shard unserved. An owner of that release has no such abort, which is the likely cause.

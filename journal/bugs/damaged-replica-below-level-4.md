@@ -8,9 +8,9 @@
 **Cause.** The [repair in place](all-replicas-corrupt.md) and the salvage had no feature level. The repair durably clears the replica's need for a copy, and 0.3.0 ignores lost ranges.
 Peers of 0.3.0 refuse the repair's requests, so it neither finished nor fell back to a copy.
 
-**Fix.** A damaged replica returns to service, and stores damage markers, only from level 4. A salvage precedes the node's knowledge of the level, so a store with lost ranges keeps a `DAMAGED` file that only this release ignores.
+**Fix.** Below level 4, a replica stores no damage marker, and falls back to a copy if its peers refuse two passes of its repair. A salvage precedes the node's knowledge of the level, so a store with lost ranges keeps a `DAMAGED` file that only this release ignores.
 Release 0.3.0 sets such a store aside and copies its replicas, as it would have without the salvage.
 
-**Tests.** `DamagedReplicasTest.damagedReplicaReturnsToServiceOnlyFromFeatureLevelFour` and `StoreSalvageTest.hasDamageMarkerUntilLostKeysAreDurablyReplaced`. Both real runs now end with `VERIFIED`.
+**Tests.** `DamagedReplicasTest.unansweredRepairFallsBackToCopyAtFeatureLevelThree`, `shardWithBadBlockOnEachReplicaStaysServedAtFeatureLevelThree` and `StoreSalvageTest.hasDamageMarkerUntilLostKeysAreDurablyReplaced`. Both real runs now end with `VERIFIED`.
 
-**Cost.** Below level 4, a shard whose replicas are all damaged is unserved, as in 0.3.0.
+**First attempt.** The whole repair needed level 4. A model tester showed that three damaged replicas then stayed unserved at level 3, and that `force-recover` kept only one of them. Its script now ends with every document correct.

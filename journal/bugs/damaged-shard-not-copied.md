@@ -30,3 +30,5 @@ It can only drop the version or set it aside. Setting it aside was not built: no
 A replica that has moved away is kept, but is no source for a repair.
 
 **Cost.** Any replica that has moved away keeps its disk space while one successor is down.
+
+A model tester confirmed on real processes that documents stay unreadable when their only intact replica returns too far behind, or after its replacement.
