@@ -10,4 +10,6 @@ The fix of [connectors-2](connectors-2.md) left it open. It needs a tab that clo
 
 **Tests.** "the keys after 300000 unsaved characters" in the editor's `unloading.test.ts` fails without the fix. It passes in both browsers, as does the case of 6,000,000. The SDK's `revision-chain.test.ts` has the property tests.
 
+**Cost.** In Chromium, the median of 21 keys took 4.3 ms instead of 3.0 at 900,000 pending characters, 13.9 instead of 9.5 at 3.9 million, and about 1 ms as before with a small record (one run each, SDK only).
+
 **Limit.** A single change beyond the quota is stored only by IndexedDB, because a page has no other synchronous storage.
