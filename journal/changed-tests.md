@@ -107,3 +107,21 @@ A further model, which wrote none of them, read every other test and fixture tha
 - 2.3 s for `editor.json` kept a page of `unsaved-edits` on the second gateway. Its two tests of that move now remove the request's timeout.
 
 Two dependencies remain: "two sentences that are typed at one index" types in real time, and the page waits only 2 s for IndexedDB before it moves to the first gateway.
+
+## From `4c95bb32` to `b146c3ec`
+
+Three model testers read these changes, and ran none.
+
+| File | Verdict |
+|---|---|
+| `ProvisionalOriginalTest` | **Weaker, and not restored.** See [the bug](bugs/freeze-times-out-among-typists.md), which the new inputs of `NegotiationTest` also avoid |
+| `CommonPhraseTest` | **Reversed.** It now requires a mark, on another sentence |
+| `ClusterRun` | **Looser.** It adds 500 ms for each change of owner, without a cap |
+| `RollingRestart`, `SimulatedCluster` | Slightly looser, and justified: the only gateway's restart is deferred |
+| `unsaved-edits.test.ts` | The same assertions, with the timeout of 2 s disabled |
+| `LineFormatComparisonTest`, `format-gaps.test.ts`, `lost-formats.test.ts` | As strict. Bold text and range edges now expect a mark |
+| `closing-call.ts` | The same limits. It acknowledges any number of empty carriers |
+| `SecretRotationTest` | As strict, now for an offline client |
+| `concurrent-lines.test.ts`, `reverted-marks.test.ts`, `slow-transfers.test.ts`, `MarkPersistenceTest`, `ForcedRecoveryTest` | Stricter |
+
+The simulator's checks in `129516e5` (looser), `eddf732b` and `e7796496`, and every change after `b146c3ec`, have had no second reader.

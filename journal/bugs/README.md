@@ -30,6 +30,8 @@ One file for each bug: who found it, how it showed, its cause, the fix and the t
 | [api-21](api-21.md) | a redline hid that a struck word was revived |
 | [api-22](api-22.md) | a wording that two users chose appeared twice |
 | [append-lands-in-new-last-line](append-lands-in-new-last-line.md) | words appended to the last line landed in a line that another user added |
+| [awaited-paste-confirms-guess](awaited-paste-confirms-guess.md) | a later user recovered deleted text by pasting candidates |
+| [backlog-counts-ended-marks](backlog-counts-ended-marks.md) | edits without a conflict marked the whole document |
 | [backup-waits-for-lost-replica](backup-waits-for-lost-replica.md) | no backup completed with an unreadable document and a lost sequencer |
 | [catch-up-hardly-gains](catch-up-hardly-gains.md) | On slow links and disks, a new replica of a busy shard took 28 s to catch up |
 | [check-backlog-after-overload](check-backlog-after-overload.md) | After a crowded room's overload, its conflicts could not be read for minutes |
@@ -70,6 +72,7 @@ One file for each bug: who found it, how it showed, its cause, the fix and the t
 | [connectors-15](connectors-15.md) | recovering one offline Enter froze the tab for 77 s |
 | [coordinator-lists-differ](coordinator-lists-differ.md) | coordinators with lists of three and five joined one quorum |
 | [coordinator-new-address](coordinator-new-address.md) | Replacing a coordinator at a new address, as the runbook says, left the coordinators without a quorum |
+| [coordinators-lose-revocation](coordinators-lose-revocation.md) | a revoked token worked again after the coordinators lost a write |
 | [copies-1](copies-1.md) | One new sequencer that its peers could not reach stopped the repair of a lost one |
 | [copies-2](copies-2.md) | A sequencer that became slow during rebalancing blocked the drain and the repair of others |
 | [copies-3](copies-3.md) | an undo of a recent resolution brought back unmarked text |
@@ -77,16 +80,21 @@ One file for each bug: who found it, how it showed, its cause, the fix and the t
 | [copies-5](copies-5.md) | an invalid edit that was sent once got `client_closed` |
 | [copies-6](copies-6.md) | After the sequencers were replaced, a gateway answered 503 after 1 s of an ordinary failover |
 | [copy-repeated-after-owner-change](copy-repeated-after-owner-change.md) | A shard copy that outlasted the retention period started over if the owner had changed |
+| [crash-revives-first-key](crash-revives-first-key.md) | after two browser crashes, a corrected key was offered as unsaved |
 | [cut-before-first-mark](cut-before-first-mark.md) | an HTTP editor's own cut and paste lost a document's first mark |
 | [cut-during-move-stops-shard](cut-during-move-stops-shard.md) | a network cut during a move left shards unserved |
 | [cut-of-last-copy](cut-of-last-copy.md) | an empty conflict offered a clause that had been pasted elsewhere |
 | [damaged-current-file](damaged-current-file.md) | a sequencer with a damaged CURRENT file or no manifest never started |
+| [damaged-replica-below-level-4](damaged-replica-below-level-4.md) | a downgrade made a damaged replica look intact |
 | [damaged-shard-not-copied](damaged-shard-not-copied.md) | a lost replica was not rebuilt while one document was unreadable on the others |
 | [damaged-shard-stops-again](damaged-shard-stops-again.md) | a recovered shard stopped again, and its backup failed |
 | [damaged-stores-discarded](damaged-stores-discarded.md) | one flipped bit on each sequencer emptied every store |
+| [degraded-followers-block-drain](degraded-followers-block-drain.md) | an owner's replica did not move while both followers were degraded |
 | [deletion-between-keys](deletion-between-keys.md) | a freeze did not wait for the mark of a clause deleted between two keystrokes |
+| [dismissal-removes-later-conflict](dismissal-removes-later-conflict.md) | a late dismissal removes a conflict that its user never saw |
 | [dismissed-conflict-returns](dismissed-conflict-returns.md) | a dismissed conflict was open again after 10 idle seconds |
 | [diverged-replica-erased](diverged-replica-erased.md) | The last copy of lost edits was overwritten when its sequencer returned |
+| [diverged-replica-never-catches-up](diverged-replica-never-catches-up.md) | the survivor of a forced recovery refused every catch-up |
 | [drafting-D1](drafting-D1.md) | Ctrl+Z in a dialog or a version preview deleted saved clauses behind it |
 | [drafting-D2](drafting-D2.md) | a pasted phrase lost its last space, or got a no-break space |
 | [drafting-D3](drafting-D3.md) | formats from a Word style were dropped in a paste |
@@ -104,12 +112,16 @@ One file for each bug: who found it, how it showed, its cause, the fix and the t
 | [drafting-D15](drafting-D15.md) | formatting all of a long contract froze the tab |
 | [drafting-smaller-finds](drafting-smaller-finds.md) | misleading notices, plain-text copies and links |
 | [empty-cluster-accepts-old-seq](empty-cluster-accepts-old-seq.md) | an HTTP caller changed other content than it had read |
+| [format-lost-with-its-text](format-lost-with-its-text.md) | a format was lost, unmarked, when its text was concurrently replaced, moved or extended |
 | [format-replay-unbounded](format-replay-unbounded.md) | small format edits made a document's replay take seconds |
 | [freeze-admits-last-announcer](freeze-admits-last-announcer.md) | a freeze sealed the late edit of an SDK of 0.3.0 |
+| [freeze-precedes-delayed-mark](freeze-precedes-delayed-mark.md) | a freeze seals a collision whose mark waits in a paused gateway |
 | [freeze-precedes-undo-mark](freeze-precedes-undo-mark.md) | a freeze sealed an undo that had met another user's older change |
 | [freeze-starves-among-typists](freeze-starves-among-typists.md) | a freeze of the latest version got 503 after 15 s among 30 typists |
+| [freeze-times-out-among-typists](freeze-times-out-among-typists.md) | a freeze of the latest version is refused while people type |
 | [fused-after-backspaces](fused-after-backspaces.md) | a word that Backspaces had fused got no mark |
 | [future-stamp-hides-versions](future-stamp-hides-versions.md) | a query by time returned an old version |
+| [gaps-outrun-intact-replica](gaps-outrun-intact-replica.md) | one bad block made a document unreadable |
 | [gateway-starts-in-foreign-cluster](gateway-starts-in-foreign-cluster.md) | a starting gateway that reaches only another cluster joins it |
 | [guards-1](guards-1.md) | an edit of 4 kB put the sequencers into a crash loop |
 | [guards-2](guards-2.md) | one late HTTP edit of 6 kB ended two sequencers |
@@ -138,14 +150,20 @@ One file for each bug: who found it, how it showed, its cause, the fix and the t
 | [known-reused-client-seq](known-reused-client-seq.md) | another delta under a saved ID got 200 |
 | [large-entry-expires-leases](large-entry-expires-leases.md) | On links of 100 Mbit/s or less, one large paste moved every shard of its owner and took over 10 s |
 | [large-original-unchecked](large-original-unchecked.md) | an overtaken HTTP edit with over 4 MiB of formats was never checked for conflicts |
+| [large-record-loses-last-keys](large-record-loses-last-keys.md) | a tab with over 250,000 unsaved characters lost its last keys |
 | [line-format-on-wrong-line](line-format-on-wrong-line.md) | a line format landed on another line after a concurrent split or join |
+| [long-mark-lost-on-revision](long-mark-lost-on-revision.md) | a long mark was lost when its passage was pasted with another first word |
+| [long-round-trip-never-opens](long-round-trip-never-opens.md) | at a round trip of 8 s, only the first key was saved |
 | [lost-heads](lost-heads.md) | documents that 0.3.0 had stored as absent stayed absent after the upgrade |
-| [mark-stays-after-restore](mark-stays-after-restore.md) | correct text stays marked after a restore |
+| [manifest-has-request-ids](manifest-has-request-ids.md) | 0.3.0 could not restore a level 3 backup that had a revocation |
+| [mark-stays-after-restore](mark-stays-after-restore.md) | correct text stayed marked after a restore |
 | [marks-lost-with-their-context](marks-lost-with-their-context.md) | an undo or a restore brought merged text back unmarked |
 | [missing-document-inspection](missing-document-inspection.md) | `admin document` did not say that a document is missing |
 | [missing-table-file](missing-table-file.md) | a sequencer with a missing table file never started |
 | [moved-choice-loses-mark](moved-choice-loses-mark.md) | an undo or a restore brings merged text back unmarked after its choice was moved |
+| [ninth-original-skipped](ninth-original-skipped.md) | an edit after eight pending originals was never checked |
 | [one-slow-gateway-link](one-slow-gateway-link.md) | typists stay on a gateway whose link from their owner is slow |
+| [open-fails-at-long-round-trip](open-fails-at-long-round-trip.md) | a document does not open at a round trip of several seconds |
 | [open-mark-ignores-paste](open-mark-ignores-paste.md) | a mark stayed behind when its text was pasted elsewhere |
 | [operator-1](operator-1.md) | after a restore, a new replica lost each frozen or marked document |
 | [operator-2](operator-2.md) | a long backup gave up at its first failover |
@@ -156,11 +174,14 @@ One file for each bug: who found it, how it showed, its cause, the fix and the t
 | [operator-7](operator-7.md) | `raise-level` ignored a drained sequencer of an earlier release |
 | [operator-8](operator-8.md) | `GET /authors` answered 200 for a deleted or absent document |
 | [oracle-follows-joined-mark](oracle-follows-joined-mark.md) | the simulator demanded a mark on unrelated padding |
-| [partial-cut-grows-mark](partial-cut-grows-mark.md) | a mark grew over unrelated clauses |
+| [partial-cut-grows-mark](partial-cut-grows-mark.md) | a mark grew over unrelated clauses, or missed a pasted part |
+| [partial-snapshot-seq-0](partial-snapshot-seq-0.md) | an `OPEN` made a gateway load one snapshot repeatedly |
 | [paste-before-deletion](paste-before-deletion.md) | a clause that was pasted before its original was deleted lost its conflict |
 | [paste-from-libreoffice](paste-from-libreoffice.md) | a paste from LibreOffice lost labels and tabs, and stored a part of a comment |
 | [paste-from-terminal-or-markdown](paste-from-terminal-or-markdown.md) | a paste kept `[32m`, or dropped struck text |
 | [paste-from-web-page](paste-from-web-page.md) | a paste from a web page changed numbers without a notice |
+| [paste-fuses-laid-out-numbers](paste-fuses-laid-out-numbers.md) | a paste moved a field's value, fused numbers or dropped visible text |
+| [paste-splits-flex-items](paste-splits-flex-items.md) | a paste puts spaces into a number or a word |
 | [paste-splits-padded-words](paste-splits-padded-words.md) | a paste stored `N o party` and `1, 500,000` |
 | [procedures-1](procedures-1.md) | Long after `force-recover`, one empty disk overwrote two intact replicas |
 | [procedures-2](procedures-2.md) | a repeated restore erased acknowledged edits |
@@ -168,6 +189,7 @@ One file for each bug: who found it, how it showed, its cause, the fix and the t
 | [procedures-4](procedures-4.md) | a restore succeeded, but a contract answered 410 |
 | [procedures-5](procedures-5.md) | a conflict that the SDK of 0.2.0 reported was dropped |
 | [procedures-6](procedures-6.md) | a restore ignored the target's feature level |
+| [progressing-download-is-hedged](progressing-download-is-hedged.md) | the SDK repeats a download that is making progress |
 | [provisional-original-wrong-indexes](provisional-original-wrong-indexes.md) | a check marked the wrong words, or failed and marked the whole document |
 | [record-1](record-1.md) | a refused freeze froze the document later, and a confirmed name was lost |
 | [record-2](record-2.md) | one request named a version twice, over a later name |
@@ -175,10 +197,12 @@ One file for each bug: who found it, how it showed, its cause, the fix and the t
 | [record-4](record-4.md) | a repeated PUT reopened a dismissed conflict |
 | [record-5](record-5.md) | the history showed an author's ID instead of the name |
 | [record-6](record-6.md) | a reader is stale for over 2 s after a short partition |
+| [recovery-ignores-next-replicas](recovery-ignores-next-replicas.md) | `force-recover` ignored the next replicas of a move |
 | [recovery-needs-seventh-stream](recovery-needs-seventh-stream.md) | with six documents on HTTP streams, stored edits were not saved |
 | [redline-credits-bystander](redline-credits-bystander.md) | a redline credited a change to a user who had only written the text, or undone their own edit |
 | [redline-credits-deletion-to-creator](redline-credits-deletion-to-creator.md) | a redline credited a deletion to a user who deleted nothing |
 | [rejected-edit-is-saved](rejected-edit-is-saved.md) | an edit that both clients had reported as rejected was saved afterwards |
+| [reload-after-restore-loses-text](reload-after-restore-loses-text.md) | the editor advised a reload that discards the only copy |
 | [renamed-retry](renamed-retry.md) | a retry with another display name in its token counted as a new write |
 | [repair-entry-changes-text](repair-entry-changes-text.md) | the owner's repair of a choice made wrong text that could be frozen |
 | [repair-leaves-upload-index](repair-leaves-upload-index.md) | a repaired replica had a wrong list of unfinished uploads |
@@ -198,12 +222,15 @@ One file for each bug: who found it, how it showed, its cause, the fix and the t
 | [revision-by-other-user](revision-by-other-user.md) | a revised clause that another user pasted lost its mark |
 | [revocations-delay-restart](revocations-delay-restart.md) | with many revocations, a sequencer's restart delays typing |
 | [route-omits-stalled-gateway](route-omits-stalled-gateway.md) | a test found a document's clients on both gateways |
+| [salvage-leaves-lost-ranges](salvage-leaves-lost-ranges.md) | a sequencer stayed slow after a salvage |
 | [salvage-needs-more-space](salvage-needs-more-space.md) | a damaged sequencer did not start with the documented free space |
 | [shard-stays-in-two-cells](shard-stays-in-two-cells.md) | After a cell with a lost sequencer was drained, its shards stayed spread over several cells |
+| [simulator-false-failures](simulator-false-failures.md) | four seeds failed although the product was right |
 | [sixth-stream-stalls-saving](sixth-stream-stalls-saving.md) | behind a proxy with a login cookie, a sixth tab stalled the other five |
 | [slow-clock-selects-later-version](slow-clock-selects-later-version.md) | a query by time returned text that was written after that time |
 | [slow-machine-delays-commits](slow-machine-delays-commits.md) | one slow machine with a sequencer and the leading coordinator delayed every document |
 | [slow-mark-replay](slow-mark-replay.md) | listing conflicts and freezing took 14 to 22 s after every idle period |
+| [slow-storage-leaves-origin](slow-storage-leaves-origin.md) | the editor left the origin that held its unsaved edits |
 | [small-clock-error-hides-versions](small-clock-error-hides-versions.md) | a query by time returns an old version after a clock ran minutes ahead |
 | [stale-revocation](stale-revocation.md) | a delayed attempt of a revocation revoked the token that was issued after it |
 | [status-during-removal](status-during-removal.md) | admin status reported a missing node and unserved shards during a remove-node |
@@ -215,6 +242,7 @@ One file for each bug: who found it, how it showed, its cause, the fix and the t
 | [storage-5](storage-5.md) | One damaged sector in one coordinator's log made the sequencers delete up to 18 of 18 replicas |
 | [storage-6](storage-6.md) | After a coordinator restarted from a snapshot, moves were undone and the sequencers deleted every replica |
 | [text-input-across-lines](text-input-across-lines.md) | text from an input method was saved wrongly over several paragraphs |
+| [timely-letters-unmarked](timely-letters-unmarked.md) | simultaneous changes to one word stayed unmarked without an SDK |
 | [together-1](together-1.md) | an offline undo deleted a letter that another user had saved |
 | [together-2](together-2.md) | undo did not bring back a word that another user's text contained |
 | [together-3](together-3.md) | the text moved under a reader in Chromium |
@@ -233,7 +261,16 @@ One file for each bug: who found it, how it showed, its cause, the fix and the t
 | [token-expires-during-page-load](token-expires-during-page-load.md) | the token renewal tests depended on the machine's speed |
 | [token-times](token-times.md) | a token with an extreme `exp` or a future `iat` stayed valid |
 | [two-sentences-marked](two-sentences-marked.md) | two sentences that were typed at one index got a false mark after a short disconnect |
+| [typed-numbers-marked](typed-numbers-marked.md) | two typists who each began a number before another got a false mark |
 | [undo-leaves-false-mark](undo-leaves-false-mark.md) | a mark stayed after a redo, or after both users had undone one deletion |
+| [undo-leaves-format-gap](undo-leaves-format-gap.md) | an undo or redo left a gap in a strikethrough, unmarked |
+| [undo-misses-moved-text](undo-misses-moved-text.md) | an undo silently did nothing although its text was on the screen |
+| [undo-misses-revised-text](undo-misses-revised-text.md) | an undo does nothing, or marks the wrong phrase |
+| [undo-reverts-saved-deletion](undo-reverts-saved-deletion.md) | the undo of a revision or a move brought back a deleted word, or repeated the clause, unmarked |
+| [unproven-paste-unmarked](unproven-paste-unmarked.md) | a deleted conflict that a user without proven access pasted back had no mark |
 | [unrecognized-move](unrecognized-move.md) | a short or heavily revised move brought back a deleted word unmarked |
 | [upload-forwarded-repeatedly](upload-forwarded-repeatedly.md) | one large paste delayed other documents for 21 s |
+| [upload-waits-at-frozen-gateway](upload-waits-at-frozen-gateway.md) | behind a load balancer, a large write waited for minutes |
+| [upload-waits-behind-entries](upload-waits-behind-entries.md) | in a busy room, an edit with 30,000 replacements stayed unsaved |
+| [verify-loses-its-report](verify-loses-its-report.md) | `admin verify` printed none of its findings once a sequencer had stopped |
 | [warmup-during-outage](warmup-during-outage.md) | a sequencer warmed up while unserved shards waited for it |
